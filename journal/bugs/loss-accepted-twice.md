@@ -9,4 +9,4 @@ The next takeover found that ledger empty, on two nodes that were not retired. S
 
 **Fix.** The write that lists the new ledger also records the mark through which the loss is excused, and later takeovers count the log as reaching that far.
 
-**Held by** `LostLaneEndTest.statusNamesBothNodesAndARetirementEndsTheWait`, which fails without the fix.
+**Held by** `LostLaneEndTest.statusNamesTheNodesAndAcceptingTheLossEndsTheWait`, which failed without the fix.

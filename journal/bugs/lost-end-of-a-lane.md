@@ -11,8 +11,8 @@ and status names both nodes. Either disk ends the wait. If both are gone, retiri
 
 **What it costs.** Losing both disks now freezes T until an operator acts, even if the lane was idle, because nobody can know that it was.
 
-**What is left.** The loss goes unnoticed if nothing had been read from the lost entries yet, which is the first moment of a new ledger. After the retirement, the sites may
-differ about the edges of the lost epochs. A cluster of two sites cannot retire one, so there only a disk ends the wait.
+**What was left.** The loss [went unnoticed](vanished-ledger.md) if nothing had been read from the lost entries yet. After the retirement, the sites could
+[differ about the edges](accepted-loss-halted-nodes.md) of the lost epochs. Both have been fixed since, and a command of its own now accepts the loss.
 
 **A wrong guess.** I expected the two rebuilt replicas to miss the edges of the whole ledger. They got them from the other first-seen logs. Only what no slice had read was lost.
 

@@ -15,6 +15,9 @@ public interface Operations {
      */
     record Identity(String name, long firstStamp) {}
 
+    /** The batches of a lane with stamps after the one, through the other, are in no count. */
+    record LostStamps(long after, long through) {}
+
     Identity identity();
 
     /** From what this node has heard; it never waits. */
@@ -61,6 +64,12 @@ public interface Operations {
      * with CONFLICT while any still disagree, or some part has no tally at T.
      */
     void endDispute();
+
+    /**
+     * Lets a lane go on without records that status says are lost. No answer that was given changes. Fails with CONFLICT
+     * if some node does not answer, or if the sites would be left with different edges.
+     */
+    LostStamps acceptLoss(String site, int lane);
 
     /** The tokens that were registered or used. One that expired a month ago is dropped. */
     List<ListedToken> tokens();

@@ -1,6 +1,5 @@
 package dev.tercet.bookkeeper;
 
-import java.util.ArrayList;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -9,6 +8,7 @@ import dev.tercet.platform.Ledgers;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,10 +1,10 @@
 package dev.tercet.bookkeeper;
 
-import java.util.ArrayList;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,7 +66,9 @@ final class LedgerWriter implements Ledgers.Writer {
 
     private synchronized void stored(Append append, BookieLink bookie) {
         append.awaited.remove(bookie);
-        while (failure == null && !unconfirmed.isEmpty() && unconfirmed.peek().awaited.isEmpty()) {
+        while (failure == null
+                && !unconfirmed.isEmpty()
+                && unconfirmed.peek().awaited.isEmpty()) {
             unconfirmed.remove().confirmed.complete(null);
         }
     }

@@ -1,17 +1,17 @@
 package dev.tercet.fakes;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import dev.tercet.fakes.Links.Traffic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One process's ledger client. Each bookie is reached separately, so an entry may be on any of them. */

@@ -68,6 +68,12 @@ final class Dealer implements Share.Dealer {
         return new Chunk(chunk.through(), items);
     }
 
+    @Override
+    public void forget() {
+        recent.clear();
+        recentBytes = 0;
+    }
+
     /** How many passes an epoch with these shares takes. All parts of the duty get the same number. */
     static int passes(List<byte[]> shares, Grouping grouping) {
         long most = shares.stream()

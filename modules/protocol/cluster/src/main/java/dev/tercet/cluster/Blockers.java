@@ -184,15 +184,16 @@ final class Blockers {
                                 && graph.report().applied() >= archived));
     }
 
-    /** The nodes of a site that is out of reach are left out, since that site is named as a whole. */
+    /** The absent nodes of a site that is out of reach are left out, since that site is named as a whole. */
     List<Cause> stuckLanes() {
         List<Cause> causes = new ArrayList<>();
         for (int site = 0; site < record.sites(); site++) {
             for (int index = 0; index < record.settings().lanesPerSite(); index++) {
                 peers.laneWait(site, index)
                         .ifPresent(wait -> wait.nodes().stream()
-                                .filter(node ->
-                                        topology.node(node).isPresent() && peers.isReachable(topology.siteOf(node)))
+                                .filter(node -> wait.isLost()
+                                        || (topology.node(node).isPresent()
+                                                && peers.isReachable(topology.siteOf(node))))
                                 .forEach(node -> causes.add(cause(wait, node))));
             }
         }
@@ -208,10 +209,13 @@ final class Blockers {
         return new Cause(
                 "node",
                 node,
-                "has lost the end of the log of " + lane + ", and so has the other copy",
-                "start either node on the disk that it had before; if both disks are gone, `tercet site retire "
-                        + topology.siteName(topology.siteOf(node))
-                        + "` goes on without the lane's last batches, although they were acknowledged");
+                "has lost the end of the log of " + lane
+                        + ", or another part that is needed, and so have the other copies",
+                "start one of " + String.join(", ", wait.nodes()) + " on the disk that it had before"
+                        + (wait.nodes().stream().anyMatch(record::isGone) ? ", restoring its site if need be" : "")
+                        + "; if all those disks are gone, `tercet accept-loss "
+                        + topology.nameOf(wait.site(), wait.index())
+                        + "` goes on without the lost batches, or says that a backup must be restored");
     }
 
     private String start(String node) {

@@ -5,6 +5,7 @@ import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -78,6 +79,13 @@ public record Frontier(ClusterState state, Peers peers) {
             Arrays.setAll(closed, site -> Math.min(closed[site], bySite[site]));
         }
         return ranked(closed, 1);
+    }
+
+    /** A duty that has not {@linkplain #closed closed} this epoch, if there is one. */
+    public OptionalInt dutyBefore(long epoch) {
+        return IntStream.range(0, state.record().layout().duties())
+                .filter(duty -> closed(duty) < epoch)
+                .findFirst();
     }
 
     /** Every part has a tally, at whichever site, that has passed this epoch. */

@@ -6,6 +6,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Deadlines;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -147,7 +148,7 @@ public final class Peers {
                 .flatMap(report -> report.laneWaits().stream())
                 .filter(wait -> wait.site() == site && wait.index() == index)
                 .filter(wait -> wait.isLost() || !wait.nodes().stream().allMatch(this::isAlive))
-                .findFirst();
+                .min(Comparator.comparing(wait -> !wait.isLost()));
     }
 
     /** The newest epoch that some graph or answer has taken from all the lanes. */

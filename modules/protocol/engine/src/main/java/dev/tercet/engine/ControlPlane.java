@@ -12,6 +12,8 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.ingest.Lanes;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.reads.GraphClient;
@@ -89,6 +91,7 @@ final class ControlPlane implements Operations {
     public void retire(String site) {
         Copies copies = new Copies(state, peers);
         int number = state.record().topology().site(site);
+        refuseToRetireForALoss(number);
         // A replica that only seems to be down for a moment is no reason to refuse.
         state.changed().await(() -> copies.obstacleToRetiring(number).isEmpty(), lateMillis);
         awaitSpread(changes.retire(site, copies));
@@ -127,6 +130,11 @@ final class ControlPlane implements Operations {
     }
 
     @Override
+    public LostStamps acceptLoss(String site, int lane) {
+        return lanes.acceptLoss(site, lane);
+    }
+
+    @Override
     public List<ListedToken> tokens() {
         return tokens.tokens().stream()
                 .map(token -> new ListedToken(token, isRevoked(token)))
@@ -151,6 +159,23 @@ final class ControlPlane implements Operations {
     @Override
     public long reserveRecords(Token token, long wanted) {
         return tokens.reserveRecords(token, wanted);
+    }
+
+    /** Earlier releases accepted a lane's loss in this way. Now it would only cost a site that is running. */
+    private void refuseToRetireForALoss(int site) {
+        Topology topology = state.record().topology();
+        peers.liveReports().stream()
+                .flatMap(report -> report.laneWaits().stream())
+                .filter(wait -> wait.isLost() && peers.isReachable(site))
+                .filter(wait -> wait.nodes().stream().anyMatch(topology.nodeNames(site)::contains))
+                .map(wait -> topology.nameOf(wait.site(), wait.index()))
+                .findFirst()
+                .ifPresent(lane -> {
+                    throw new TercetException(
+                            ErrorCode.CONFLICT,
+                            "that would not end the wait for the lost records of lane " + lane
+                                    + "; put a disk back, run `tercet accept-loss " + lane + "`, or restore a backup");
+                });
     }
 
     private boolean readsAllLanes() {

@@ -231,20 +231,24 @@ final class Cluster implements AutoCloseable {
     /** The totals, and every subscriber's counts, have every acknowledged edge. */
     void assertExact() {
         Moment moment = Moment.atLeast(lastStamp);
-        Answers.Count count = call("a-2", engine -> engine.answers().count(moment));
+        Answers.Count count = call(asked(), engine -> engine.answers().count(moment));
         assertThat(count)
                 .extracting(Answers.Count::triangles, Answers.Count::edges)
                 .containsExactly(triangles, edges);
         for (int first = 0; first < SUBSCRIBERS; first += SUBSCRIBERS / 2) {
             int[] some = IntStream.range(first, first + SUBSCRIBERS / 2).toArray();
             List<Long> numbers = Arrays.stream(some).mapToObj(Cluster::number).toList();
-            assertThat(call("a-2", engine -> engine.answers().subscribers(numbers, moment))
+            assertThat(call(asked(), engine -> engine.answers().subscribers(numbers, moment))
                             .subscribers())
                     .map(row -> List.of(row.contacts(), row.triangles()))
                     .isEqualTo(Arrays.stream(some)
                             .mapToObj(one -> List.of((long) neighbours.get(one).cardinality(), trianglesOf(one)))
                             .toList());
         }
+    }
+
+    private String asked() {
+        return engines.containsKey("a-2") ? "a-2" : "a-1";
     }
 
     /** Sends every record again. An edge that a graph had lost would pass for a new one, and be counted twice. */

@@ -40,11 +40,15 @@ class LostLaneEndTest {
     }
 
     @Test
-    void statusNamesBothNodesAndARetirementEndsTheWait() {
+    void statusNamesTheNodesAndAcceptingTheLossEndsTheWait() {
+        // The lanes move to site c, so that the three disks do not hold all the replicas of a part as well.
+        world.cutLink(0, 1);
+        world.runFor(10_000);
         cluster.grow(20);
         world.runFor(1_000);
         List<Machine> holders = holders();
         startEmpty(holders);
+        world.heal();
         world.runFor(60_000);
 
         Status status = cluster.status();
@@ -52,13 +56,12 @@ class LostLaneEndTest {
         for (Machine holder : holders) {
             assertThat(status.heldBackBy())
                     .anyMatch(cause -> cause.name().equals(holder.name())
-                            && String.valueOf(cause.remedy()).contains("tercet site retire"));
+                            && String.valueOf(cause.remedy()).contains("tercet accept-loss"));
         }
 
-        int partnerSite = holders.getLast().site();
-        cluster.operate(operations -> operations.retire(cluster.topology.siteName(partnerSite)));
-        world.machines(partnerSite).forEach(Machine::losePower);
+        cluster.operate(operations -> operations.acceptLoss("a", 0));
         cluster.awaitWhole();
+        cluster.assertGraphsHoldEveryEdge();
     }
 
     /** The leader of the lane that has taken the batches, and its partner, with the spare between them. */

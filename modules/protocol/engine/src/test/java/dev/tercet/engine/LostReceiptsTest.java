@@ -11,14 +11,17 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Counter;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** One copy of a lane's receipts is at a site that is lost, and the other on a disk that is emptied. */
+/** One copy of a lane's receipts is at a site that is lost, and the others on disks that are emptied or damaged. */
 @Tag("slow")
 class LostReceiptsTest {
     private static final int PRODUCERS = 4;
+    private static final Pattern ACCEPT = Pattern.compile("accept-loss (\\w+)/(\\d+)");
 
     private final Cluster cluster =
             new Cluster(5, Topologies.of(5, 2, Settings.DEFAULT.withParts(1, 1).withEpochs(500, 2))).startAll();
@@ -41,6 +44,7 @@ class LostReceiptsTest {
                 .getLast();
         world.machines(partner).forEach(Machine::wipe);
         leader.wipe();
+        world.machines(0).forEach(spare -> spare.disk().damageLedgers(_ -> true));
         cluster.start(leader);
         world.runFor(30_000);
         assertThat(cluster.count(Counter.RECEIPT_GAPS))
@@ -48,7 +52,14 @@ class LostReceiptsTest {
                 .isZero();
 
         cluster.operate(operations -> operations.retire(cluster.topology.siteName(partner)));
-        world.runFor(30_000);
+        world.runFor(15_000);
+        // The same disks held the ends of some lanes.
+        cluster.status().heldBackBy().stream()
+                .flatMap(cause -> ACCEPT.matcher(String.valueOf(cause.remedy())).results())
+                .map(lane -> Map.entry(lane.group(1), Integer.valueOf(lane.group(2))))
+                .distinct()
+                .forEach(lane -> cluster.operate(operations -> operations.acceptLoss(lane.getKey(), lane.getValue())));
+        world.runFor(15_000);
 
         long stamp = saveNamedBatches(1);
         assertThat(cluster.count(Counter.RECEIPT_GAPS)).isPositive();

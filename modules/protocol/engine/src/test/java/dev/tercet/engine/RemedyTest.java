@@ -87,16 +87,19 @@ class RemedyTest {
     }
 
     @Test
-    void bothNodesThatHoldTheEndOfALaneAreStarted() {
+    void theNodesThatHoldTheEndOfALaneAreStarted() {
         Status.Buffer lane = cluster.status().buffers().getLast();
         world.machine(lane.node()).losePower();
         world.machine(lane.partner()).losePower();
+        Machine spare = world.machine(lane.node().equals("d-2") ? "d-3" : "d-2");
+        spare.losePower();
         assertThat(awaitRemedy(lane.node())).contains("--name " + lane.node());
         assertThat(awaitRemedy(lane.partner())).contains("--name " + lane.partner());
         assertThat(cluster.status().shortages()).anyMatch(shortage -> shortage.contains("lane " + lane.lane()));
 
         cluster.start(world.machine(lane.node()));
         cluster.start(world.machine(lane.partner()));
+        cluster.start(spare);
         assertRecovers();
     }
 

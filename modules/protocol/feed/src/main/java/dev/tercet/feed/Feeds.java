@@ -12,8 +12,11 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.Tuning;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
 /** Serves this node's feeds to others, and reads feeds from wherever they are served. */
@@ -26,6 +29,9 @@ public final class Feeds {
     private final Gateway gateway;
     private final CopyThrottle throttle;
     private final Map<FeedId, FeedSource> sources = new ConcurrentHashMap<>();
+    private final Map<FeedId, Long> passedThrough = new ConcurrentHashMap<>();
+    private final Queue<Merge> laneMerges = new ConcurrentLinkedQueue<>();
+    private long mergedThrough;
     private References references = (chunk, _) -> chunk;
     private Share.Dealer dealer = (lane, _, _) -> {
         throw notHere(lane);
@@ -75,6 +81,40 @@ public final class Feeds {
     /** Starts an empty merge of the epochs after the given one. It ends with the scope, or when closed. */
     public Merge merge(Scope scope, long after) {
         return new Merge(platform, this, scope.child(), after);
+    }
+
+    /** The newest epoch of the feed that this process has sent or received, and so may lie in some buffer; or 0. */
+    public long passedThrough(FeedId feed) {
+        return passedThrough.getOrDefault(feed, 0L);
+    }
+
+    /** The newest epoch that this process has begun to count, or of which it has seen changes or credits; or 0. */
+    public long countedThrough() {
+        return passedThrough.entrySet().stream()
+                .filter(feed -> feed.getKey().kind() != FeedId.Kind.LANE)
+                .mapToLong(Map.Entry::getValue)
+                .reduce(mergedThrough, Math::max);
+    }
+
+    /** Empties every buffer of the lane on this node, and begins {@link #passedThrough} anew. */
+    public void forget(FeedId lane) {
+        gateway.forget(lane);
+        List.copyOf(laneMerges).forEach(Merge::abort);
+        dealer.forget();
+        passedThrough.remove(lane);
+    }
+
+    void noteLaneMerge(Merge merge, Scope scope) {
+        laneMerges.add(merge);
+        scope.ended().thenRun(() -> laneMerges.remove(merge));
+    }
+
+    void noteMerged(long epoch) {
+        mergedThrough = Math.max(mergedThrough, epoch);
+    }
+
+    void notePassed(FeedId feed, long epoch) {
+        passedThrough.merge(feed, epoch, Math::max);
     }
 
     Subscription subscribe(Want want, long after, Consumer<Chunk> sink) {
@@ -135,7 +175,10 @@ public final class Feeds {
                     : cached.read(cursor);
             Share share = pull.share();
             Chunk wanted = share == null ? chunk : dealer.deal(pull.feed(), chunk, share);
-            cursor = Math.max(cursor, chunk.through());
+            if (chunk.through() > cursor) {
+                cursor = chunk.through();
+                notePassed(pull.feed(), cursor);
+            }
             return wanted;
         }
 

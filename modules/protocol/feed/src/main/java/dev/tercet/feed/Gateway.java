@@ -66,6 +66,12 @@ final class Gateway {
         }
     }
 
+    void forget(FeedId feed) {
+        List.copyOf(windows).stream()
+                .filter(window -> window.pull.feed().equals(feed))
+                .forEach(Window::close);
+    }
+
     private void closeIdleWindows() {
         while (true) {
             scheduler.sleep(tuning.idleFetchMillis / 5);

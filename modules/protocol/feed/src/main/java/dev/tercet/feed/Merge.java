@@ -1,5 +1,6 @@
 package dev.tercet.feed;
 
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
@@ -24,6 +25,7 @@ public final class Merge implements AutoCloseable {
     private final List<EpochBuffer> inputs = new ArrayList<>();
     private final StepSize stepSize;
     private long cursor;
+    private boolean readsLanes;
     private @Nullable TercetException failure;
 
     Merge(Platform platform, Feeds feeds, Scope scope, long after) {
@@ -105,6 +107,9 @@ public final class Merge implements AutoCloseable {
                 epochs.add(new Epoch(cursor, payloads));
             }
         }
+        if (readsLanes) {
+            feeds.noteMerged(cursor);
+        }
         stepSize.began(platform.scheduler().monotonicMillis(), bytes);
         moved.fire();
         return new Step(cursor, epochs);
@@ -115,7 +120,17 @@ public final class Merge implements AutoCloseable {
         scope.close();
     }
 
+    /** Drops what it has read ahead. Its reader has to begin again. */
+    void abort() {
+        fail(new TercetException(ErrorCode.TRIMMED, "a lane has lost records"));
+        close();
+    }
+
     private Merge add(Want want) {
+        if (want.feed().kind() == FeedId.Kind.LANE && !readsLanes) {
+            readsLanes = true;
+            feeds.noteLaneMerge(this, scope);
+        }
         Subscription subscription = feeds.subscribe(want, cursor, sinkOf(newInput()));
         scope.spawn("read " + want.feed(), () -> fail(subscription.run()));
         return this;

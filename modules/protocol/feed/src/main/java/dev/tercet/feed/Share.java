@@ -8,5 +8,8 @@ public record Share(long classes, int part) {
     /** Cuts a share out of a lane's chunk, on the node that serves the reader. It may wait. */
     public interface Dealer {
         Chunk deal(FeedId lane, Chunk chunk, Share share);
+
+        /** Drops whatever it remembers of earlier chunks. */
+        default void forget() {}
     }
 }

@@ -151,6 +151,7 @@ final class Subscription {
                 boolean advances = chunk.through() > cursor;
                 burst.add(chunk.bytes());
                 if (advances) {
+                    feeds.notePassed(feed, chunk.through());
                     sink.accept(byReference ? resolve(chunk) : chunk);
                     cursor = chunk.through();
                     routes.advanced(route, cursor);

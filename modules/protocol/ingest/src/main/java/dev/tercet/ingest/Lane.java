@@ -3,7 +3,9 @@ package dev.tercet.ingest;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Frontier;
 import dev.tercet.cluster.LaneReport;
+import dev.tercet.cluster.LaneWait;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.feed.FeedSource;
@@ -124,6 +126,23 @@ final class Lane {
         return feed;
     }
 
+    void stepDown() {
+        log.close();
+    }
+
+    /** Lost records matter only while some duty needs them. A replica that is merely behind copies from another. */
+    Optional<LaneWait> loss() {
+        return feed.missing()
+                .filter(missing ->
+                        new Frontier(state, peers).dutyBefore(missing.through()).isPresent())
+                .map(missing -> new LaneWait(id.site(), id.index(), missing.nodes(), true));
+    }
+
+    /** One that a reader needs, or 0. */
+    long lostSegment() {
+        return feed.missing().map(LaneFeed.Missing::segment).orElse(0L);
+    }
+
     /** No record of this epoch or an earlier one is left. */
     long trimmedThrough() {
         return log.deletedMark();
@@ -173,7 +192,7 @@ final class Lane {
         }
         Optional<ReceiptTable.Receipt> receipt = receipts().find(batch);
         if (receipt.isEmpty() && !receipts().isComplete()) {
-            throw new TercetException(ErrorCode.NOT_READY, "both copies of some receipts of its lane are lost");
+            throw new TercetException(ErrorCode.NOT_READY, "all copies of some receipts of its lane are lost");
         }
         return receipt.map(found -> settings.stampOf(found.epoch())).orElse(null);
     }

@@ -4,6 +4,7 @@ import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedSource;
 import dev.tercet.log.LogReader;
 import dev.tercet.log.LogRecord;
+import dev.tercet.log.Loss;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Sections;
@@ -14,11 +15,13 @@ import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.IngestTuning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a lane's sealed epochs: the recent ones from memory, older ones from its ledgers. */
 final class LaneFeed implements FeedSource {
@@ -27,6 +30,14 @@ final class LaneFeed implements FeedSource {
 
     /** A reader's place in the ledgers, with what was read ahead for it. It is found again by its epoch. */
     private record Replay(LogReader reader, SealedEpochs epochs, long usedMillis) {}
+
+    /**
+     * Why the reader at the cursor {@code after} could not be served.
+     *
+     * @param through the last epoch that is affected
+     * @param segment 0 if the loss has been accepted
+     */
+    record Missing(long after, long through, long segment, List<String> nodes, long atMillis) {}
 
     private final Scheduler scheduler;
     private final IngestTuning tuning;
@@ -37,6 +48,8 @@ final class LaneFeed implements FeedSource {
     private final SealedEpochs recent;
     private final Signal grown;
     private final Deque<Replay> replays = new ArrayDeque<>();
+    private final Optional<Loss> readLoss;
+    private @Nullable Missing missing;
 
     /** @param liveNodes by site */
     LaneFeed(Platform platform, long cachedEpochs, IntFunction<List<String>> liveNodes, ReplicatedLog log) {
@@ -47,12 +60,24 @@ final class LaneFeed implements FeedSource {
         this.liveNodes = liveNodes;
         this.log = log;
         this.grown = new Signal(scheduler);
+        readLoss = log.losses().stream().filter(Loss::wasRead).max(Comparator.comparingLong(Loss::after));
         // The last leader may have stamped batches into the epoch that it left open.
         recent = new SealedEpochs(log.mark() + 1, log.mark());
     }
 
     long sealed() {
         return recent.sealed();
+    }
+
+    /** No epoch through this one is served, since some were read before they were lost. */
+    private long floor() {
+        return readLoss.map(Loss::after).orElse(ReplicatedLog.NO_MARK);
+    }
+
+    /** The lost records that a reader has lately asked for, if any. */
+    Optional<Missing> missing() {
+        return Optional.ofNullable(missing)
+                .filter(last -> scheduler.monotonicMillis() - last.atMillis < tuning.replayIdleMillis);
     }
 
     /** @param edges empty for a seal */
@@ -67,6 +92,12 @@ final class LaneFeed implements FeedSource {
 
     @Override
     public Chunk read(long after, long tags, int referencesFor) {
+        if (after < floor()) {
+            if (missing().filter(last -> last.segment != 0).isEmpty()) {
+                missing = new Missing(after, floor(), 0, readLoss.orElseThrow().nodes(), scheduler.monotonicMillis());
+            }
+            throw new TercetException(ErrorCode.TRIMMED, "the lane has lost records through epoch " + floor());
+        }
         if (!grown.await(() -> sealed() > after, heartbeatMillis)) {
             return Chunk.empty(after);
         }
@@ -87,8 +118,19 @@ final class LaneFeed implements FeedSource {
         try {
             fill(replay);
         } catch (TercetException unreadable) {
+            if (unreadable.code() == ErrorCode.NOT_FOUND) {
+                missing = new Missing(
+                        after,
+                        replay.reader.segmentMark() + 1,
+                        replay.reader.segmentNumber(),
+                        replay.reader.nodes(),
+                        scheduler.monotonicMillis());
+            }
             // TRIMMED may only mean that this replay is out of date. The next call finds out if the epochs are gone.
             throw new TercetException(ErrorCode.NOT_READY, unreadable.getMessage());
+        }
+        if (missing != null && missing.after == after) {
+            missing = null;
         }
         Chunk chunk = replay.epochs.chunk(after, tuning.chunkBytes, toPayload);
         replay.epochs.dropThrough(chunk.through());

@@ -1,12 +1,14 @@
 package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Operations;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CrossSiteCalls;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Feeds;
+import dev.tercet.log.Loss;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.Regions;
@@ -37,6 +39,8 @@ public final class Lanes implements Ingest {
     private final CrossSiteCalls crossSite;
     private final Feeds feeds;
     private final ClusterHealth health;
+    private final LaneReaders readers;
+    private final LossAcceptance losses;
     private final Leadership leadership;
     private final BatchRouter router;
     private final BatchLookup lookup;
@@ -52,14 +56,18 @@ public final class Lanes implements Ingest {
         this.crossSite = membership.crossSite();
         this.feeds = feeds;
         health = new ClusterHealth(platform, state, peers, membership.links(), membership.diagnosis());
+        readers = new LaneReaders(platform, state, peers, crossSite);
+        Leadership.Logs logs = (scope, key, rolling, waitingFor, checkEnd) ->
+                ReplicatedLog.takeOver(platform, membership, scope, key, rolling, waitingFor, checkEnd);
+        losses = new LossAcceptance(platform, state, peers, membership.clock(), readers, logs);
         leadership = new Leadership(
                 platform,
                 state,
                 peers,
                 new Assignment(platform, state, peers, membership.links()),
                 feeds,
-                (scope, key, rolling, waitingFor, checkEnd) ->
-                        ReplicatedLog.takeOver(platform, membership, scope, key, rolling, waitingFor, checkEnd),
+                readers,
+                logs,
                 (id, log, permitted) -> new Lane(
                         platform,
                         state,
@@ -96,6 +104,7 @@ public final class Lanes implements Ingest {
         feeds.resolveWith(new LocalCopies(platform));
         router.serve();
         lookup.serve(network);
+        readers.serve(network, feeds, leadership);
         network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
         network.serve(TRAFFIC, id -> leadership.lane(id).traffic().perHour());
         platform.scope().spawn("lane leadership", () -> {
@@ -127,6 +136,14 @@ public final class Lanes implements Ingest {
     /** Saves the erasures as a batch that has no records. */
     public Receipt erase(String producer, long sequence, List<Erasure> erasures) {
         return router.erase(producer, sequence, erasures);
+    }
+
+    /** See {@link Operations#acceptLoss}. */
+    public Operations.LostStamps acceptLoss(String site, int lane) {
+        ClusterRecord record = state.record();
+        Loss loss = losses.accept(new LaneId(record.topology().site(site), lane));
+        return new Operations.LostStamps(
+                record.settings().stampOf(loss.after()), record.settings().stampOf(loss.through()));
     }
 
     /** The epoch through which all lanes have let their records go, or 0 if some lane does not say. */

@@ -7,6 +7,7 @@ import dev.tercet.cluster.LaneWait;
 import dev.tercet.cluster.Peers;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Feeds;
+import dev.tercet.log.Loss;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -19,12 +20,13 @@ import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.IngestTuning;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +42,7 @@ final class Leadership {
                 String key,
                 ReplicatedLog.Rolling rolling,
                 Consumer<List<String>> waitingFor,
-                ToLongFunction<ReplicatedLog.End> checkEnd);
+                Function<ReplicatedLog.End, Optional<Loss>> checkEnd);
     }
 
     interface LaneFactory {
@@ -55,6 +57,7 @@ final class Leadership {
     private final Peers peers;
     private final Assignment assignment;
     private final Feeds feeds;
+    private final LaneReaders readers;
     private final Logs logs;
     private final LaneFactory factory;
     private final int life;
@@ -62,6 +65,7 @@ final class Leadership {
     private final Map<LaneId, Lane> led = new TreeMap<>();
     private final Map<String, LaneWait> waitsByLog = new TreeMap<>();
     private final Map<LaneId, LaneWait> lostEnds = new TreeMap<>();
+    private final Map<LaneId, Long> standBackUntilMillis = new TreeMap<>();
 
     Leadership(
             Platform platform,
@@ -69,6 +73,7 @@ final class Leadership {
             Peers peers,
             Assignment assignment,
             Feeds feeds,
+            LaneReaders readers,
             Logs logs,
             LaneFactory factory) {
         this.platform = platform;
@@ -79,6 +84,7 @@ final class Leadership {
         this.peers = peers;
         this.assignment = assignment;
         this.feeds = feeds;
+        this.readers = readers;
         this.logs = logs;
         this.factory = factory;
         life = state.record().lives().get(state.site());
@@ -88,7 +94,7 @@ final class Leadership {
     void review(boolean mayTakeOver, boolean mayRebalance) {
         lostEnds.keySet().removeIf(id -> id.leader(peers).isPresent());
         for (LaneId id : assignment.wanted(mayRebalance)) {
-            if (mayTakeOver && !isRetired() && attempted.add(id)) {
+            if (mayTakeOver && !isRetired() && !standsBack(id) && attempted.add(id)) {
                 platform.scope().spawn("lane " + id, () -> attempt(id));
             }
         }
@@ -111,8 +117,27 @@ final class Leadership {
     }
 
     List<LaneWait> waits() {
-        return Stream.concat(lostEnds.values().stream(), waitsByLog.values().stream())
+        Stream<LaneWait> lostRecords = led.values().stream().flatMap(lane -> lane.loss().stream());
+        return Stream.of(lostEnds.values().stream(), lostRecords, waitsByLog.values().stream())
+                .flatMap(waits -> waits)
                 .toList();
+    }
+
+    /** Returns once this node does not serve the lane. It leaves it alone for a while, or until {@link #resume}. */
+    void standBack(LaneId id) {
+        standBackUntilMillis.put(id, scheduler.monotonicMillis() + tuning.standBackMillis);
+        while (leads(id)) {
+            lane(id).stepDown();
+            scheduler.sleep(retryMillis);
+        }
+    }
+
+    void resume(LaneId id) {
+        standBackUntilMillis.remove(id);
+    }
+
+    private boolean standsBack(LaneId id) {
+        return scheduler.monotonicMillis() < standBackUntilMillis.getOrDefault(id, Long.MIN_VALUE);
     }
 
     /** Fails unless this node's site was still in the cluster at some moment after the call began. */
@@ -153,7 +178,8 @@ final class Leadership {
 
     private void lead(LaneId id, Scope scope) {
         long startMillis = scheduler.monotonicMillis();
-        CompletableFuture<Receipts> receipts = scope.async(() -> loadReceipts(id, scope));
+        CompletableFuture<ReplicatedLog> taken = new CompletableFuture<>();
+        CompletableFuture<Receipts> receipts = scope.async(() -> loadReceipts(id, scope, taken));
         long rollBytes = Math.min((state.record().settings().backlogMb() << 20) / 8, tuning.maxLedgerBytes);
         long readThrough = peers.readFromLanesThrough();
         ReplicatedLog log = logs.takeOver(
@@ -162,6 +188,10 @@ final class Leadership {
                 new ReplicatedLog.Rolling(tuning.ledgerMillis, rollBytes),
                 waitReporter(id, id.logKey()),
                 end -> checkEnd(id, end, readThrough));
+        if (standsBack(id)) {
+            throw new TercetException(ErrorCode.NOT_READY, "an operator is accepting a loss");
+        }
+        taken.complete(log);
         // If the site is retired after this check, the survivors' takeover comes after ours, and fences it.
         Lane lane = factory.create(id, log, scope.async(this::awaitPermission));
         led.put(id, lane);
@@ -177,49 +207,42 @@ final class Leadership {
     }
 
     /**
-     * A log that ends before an epoch that was read from it has lost confirmed records at both bookies. To go on would
-     * delete their ledger, and show later readers empty epochs where earlier ones saw edges. Only a retirement allows it.
+     * To go on with a log that has lost its end would delete the ledger, and show later readers empty epochs where earlier
+     * ones saw edges. Only a {@link LossAcceptance} allows it.
      */
-    private long checkEnd(LaneId id, ReplicatedLog.End end, long readThrough) {
-        ClusterRecord record = state.record();
-        boolean isShort = end.hasVanished() || (wasRead(id, readThrough) && Math.max(end.mark(), record.firstEpoch()) < readThrough);
-        boolean mayComeBack = !end.nodes().isEmpty() && end.nodes().stream().noneMatch(record::isGone);
-        if (isShort && lostEnds.put(id, new LaneWait(id.site(), id.index(), end.nodes(), true)) == null) {
-            LOG.error(
-                    "Lane {} was read through epoch {}, but {} have it only through {}",
-                    name(id),
-                    readThrough,
-                    end.nodes(),
-                    end.mark());
+    private Optional<Loss> checkEnd(LaneId id, ReplicatedLog.End end, long counted) {
+        if (!readers.isShort(id, end, counted)) {
+            lostEnds.remove(id);
+            return Optional.empty();
         }
-        if (isShort && mayComeBack) {
-            throw new TercetException(ErrorCode.NOT_READY, "both copies of the end of its log are lost");
+        if (lostEnds.put(id, new LaneWait(id.site(), id.index(), end.nodes(), true)) == null) {
+            LOG.error("{} have lost what followed epoch {} in lane {}", end.nodes(), end.mark(), name(id));
         }
-        lostEnds.remove(id);
-        return isShort ? readThrough : ReplicatedLog.NO_MARK;
+        throw new TercetException(ErrorCode.NOT_READY, "every copy of the end of its log is lost");
     }
 
-    /** The lanes of a site that was added are read only from some epoch on. In doubt, they count as read. */
-    private boolean wasRead(LaneId id, long epoch) {
-        return state.rulesAt(epoch)
-                .map(inForce -> id.site() < inForce.rules().sites())
-                .orElse(true);
+    /** The lane can do without lost receipts. But while it waits for a disk to be put back, they are not given up. */
+    private Optional<Loss> checkEndOfReceipts(ReplicatedLog.End end, CompletableFuture<ReplicatedLog> lane) {
+        if (!end.isCertain()) {
+            scheduler.await(lane);
+        }
+        return Optional.empty();
     }
 
     /** Retries by itself, since a passing failure here would otherwise cost the lane a second failover. */
-    private Receipts loadReceipts(LaneId id, Scope scope) {
+    private Receipts loadReceipts(LaneId id, Scope scope, CompletableFuture<ReplicatedLog> lane) {
         ReplicatedLog.Rolling rolling =
                 new ReplicatedLog.Rolling(tuning.receiptLedgerMillis, tuning.receiptLedgerBytes);
         Consumer<List<String>> waitingFor = waitReporter(id, id.receiptsKey());
         ReplicatedLog log = null;
         while (log == null) {
             try {
-                log = logs.takeOver(scope, id.receiptsKey(), rolling, waitingFor, _ -> ReplicatedLog.NO_MARK);
+                log = logs.takeOver(scope, id.receiptsKey(), rolling, waitingFor, end -> checkEndOfReceipts(end, lane));
             } catch (TercetException failed) {
                 scheduler.sleep(retryMillis);
             }
         }
-        return new Receipts(platform, log, waitingFor);
+        return new Receipts(platform, log, waitingFor, scheduler.await(lane).losses());
     }
 
     /** Puts the absent nodes that one of the lane's two logs is waiting for into gossip. */

@@ -2,6 +2,7 @@ package dev.tercet.ingest;
 
 import dev.tercet.log.LogReader;
 import dev.tercet.log.LogRecord;
+import dev.tercet.log.Loss;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -46,6 +47,7 @@ final class Receipts {
     private final ReceiptTable table;
     private final Counters counters;
     private final Consumer<List<String>> waitingFor;
+    private final List<Loss> losses;
     private long lostThrough = ReplicatedLog.NO_MARK;
     private long firstUnsaved;
     private long savedThrough = ReplicatedLog.NO_MARK;
@@ -55,8 +57,9 @@ final class Receipts {
      * Reads all receipts, waiting for as long as some cannot be read but may still exist.
      *
      * @param waitingFor is told which absent nodes the reading waits for, and when there are none
+     * @param losses the lane's. The receipts of those batches are void, so that resends of them are saved again.
      */
-    Receipts(Platform platform, ReplicatedLog log, Consumer<List<String>> waitingFor) {
+    Receipts(Platform platform, ReplicatedLog log, Consumer<List<String>> waitingFor, List<Loss> losses) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().ingest();
         this.retryMillis = platform.tuning().deadlines().retryMillis;
@@ -64,6 +67,11 @@ final class Receipts {
         this.waitingFor = waitingFor;
         this.table = new ReceiptTable(tuning.maxReceipts, scheduler.random().nextLong());
         this.log = log;
+        this.losses = losses;
+        lostThrough = losses.stream()
+                .mapToLong(Loss::through)
+                .filter(through -> through > log.trimmedMark())
+                .reduce(lostThrough, Math::max);
         readAll(log.read(ReplicatedLog.NO_MARK), record -> {
             if (record.bytes().length == 0) {
                 noteLoss(record.mark());
@@ -158,6 +166,9 @@ final class Receipts {
     }
 
     private void add(ReceiptTable.Receipt receipt) {
+        if (losses.stream().anyMatch(loss -> receipt.epoch() > loss.after() && receipt.epoch() <= loss.through())) {
+            return;
+        }
         // The same batch may be found again in the lane's own log, which does not say who sent it.
         ReceiptTable.Receipt known = table.find(receipt.id());
         if (known == null || known.epoch() != receipt.epoch() || known.contentHash() != receipt.contentHash()) {
@@ -191,7 +202,7 @@ final class Receipts {
         lostThrough = Math.max(lostThrough, throughMark);
         counters.increment(Counter.RECEIPT_GAPS);
         LOG.error(
-                "Both copies of some receipts up to epoch {} are lost. Resends of those batches get new stamps.",
+                "All copies of some receipts up to epoch {} are lost. Resends of those batches get new stamps.",
                 throughMark);
     }
 

@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.log.LogRecord;
+import dev.tercet.log.Loss;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
@@ -50,7 +51,9 @@ final class Stamper {
         this.settings = record.settings();
         this.log = log;
         this.appended = new Signal(scheduler);
-        mark = Math.max(log.mark(), record.firstEpoch());
+        mark = log.losses().stream()
+                .mapToLong(Loss::through)
+                .reduce(Math.max(log.mark(), record.firstEpoch()), Math::max);
     }
 
     /** The epoch of this moment, or else the first that is not sealed. */

@@ -23,7 +23,8 @@ class DeadlineTest {
             long stamp = cluster.save("a-1", saved);
             String other = otherThan(cluster.world.machine(cluster.leaderOf(0, "p")));
             // Its own site's two copies cannot stand in for it, since both may be old.
-            Machine absent = cluster.world.machine(cluster.lanes().get(BatchId.laneOf("p", 0, 2)).partner());
+            Machine absent = cluster.world.machine(
+                    cluster.lanes().get(BatchId.laneOf("p", 0, 2)).partner());
             cluster.world.machines().forEach(Machine::losePower);
             cluster.world.machines().stream()
                     .filter(machine -> machine != absent)

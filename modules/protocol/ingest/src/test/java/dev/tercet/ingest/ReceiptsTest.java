@@ -16,6 +16,7 @@ import dev.tercet.platform.tuning.Tuning;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -90,8 +91,8 @@ class ReceiptsTest {
                         new LaneId(0, 0).receiptsKey(),
                         new ReplicatedLog.Rolling(1_000, 1 << 20),
                         _ -> {},
-                        _ -> ReplicatedLog.NO_MARK);
-                Receipts receipts = new Receipts(platform, log, _ -> {});
+                        _ -> Optional.empty());
+                Receipts receipts = new Receipts(platform, log, _ -> {}, List.of());
                 return Stream.of("a-1", "a-2")
                         .map(producer -> receipts.find(BatchId.of(producer, 1))
                                 .orElseThrow()
@@ -149,7 +150,7 @@ class ReceiptsTest {
                     key,
                     new ReplicatedLog.Rolling(1_000, 1 << 20),
                     _ -> {},
-                    _ -> ReplicatedLog.NO_MARK);
+                    _ -> Optional.empty());
             List<Boolean> complete = machine.call(() -> {
                 ReplicatedLog lane = takeOver.apply("a lane");
                 for (long mark = 1; mark <= 20; mark++) {
@@ -161,7 +162,7 @@ class ReceiptsTest {
                 assertThat(lane.trimmedMark()).isPositive();
                 List<Boolean> ofEachLeader = new ArrayList<>();
                 for (int leader = 0; leader < 2; leader++) {
-                    Receipts receipts = new Receipts(platform, takeOver.apply("its receipts"), _ -> {});
+                    Receipts receipts = new Receipts(platform, takeOver.apply("its receipts"), _ -> {}, List.of());
                     receipts.catchUpWith(lane, (_, _) -> {});
                     ofEachLeader.add(receipts.isComplete());
                     platform.scheduler().sleep(platform.tuning().ingest().idleReceiptsMillis);

@@ -125,11 +125,7 @@ final class Bookies {
     }
 
     boolean areAtTwoSites(List<String> nodes) {
-        return nodes.stream()
-                        .flatMap(node -> siteOf(node).stream())
-                        .distinct()
-                        .count()
-                >= 2;
+        return nodes.stream().flatMap(node -> siteOf(node).stream()).distinct().count() >= 2;
     }
 
     /** The copy as it would be recorded now, if its node is running again after a restart. */
@@ -183,7 +179,8 @@ final class Bookies {
         Collections.rotate(nodes, -nodes.indexOf(first));
         Stream<Copy> spares = nodes.stream()
                 .filter(node -> !node.equals(first) && isReachable(node) && !suspects.contains(node))
-                .sorted(Comparator.comparing(state.record().topology().nodeNames(state.site()).getFirst()::equals))
+                .sorted(Comparator.comparing(
+                        state.record().topology().nodeNames(state.site()).getFirst()::equals))
                 .map(this::copyAt)
                 .filter(spare -> !failedSpareMillis.containsKey(spare));
         return Stream.concat(Stream.of(copyAt(first)), spares.limit(1)).toList();

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ final class Catalog {
      * @param garbage ledgers that no segment needs any more
      * @param excusedMark records through this mark may be missing, and a takeover has accepted that
      * @param areBegun the open ledgers had an entry before they were listed, which earlier releases did not see to
+     * @param losses those that were accepted, of which earlier releases kept only the excused mark
      */
     record Document(
             int format,
@@ -43,7 +45,12 @@ final class Catalog {
             List<Segment> open,
             List<Long> garbage,
             long excusedMark,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean areBegun) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean areBegun,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Loss> losses) {
+        Document {
+            losses = Objects.requireNonNullElse(losses, List.of());
+        }
+    }
 
     private final Platform platform;
     private final String key;
@@ -52,6 +59,7 @@ final class Catalog {
     private final Signal idle;
     private final TreeMap<Long, Segment> closed = new TreeMap<>();
     private final List<Long> garbage;
+    private final List<Loss> losses;
     private List<Segment> open;
     private Segment trimmed;
     private long deletedMark = ReplicatedLog.NO_MARK;
@@ -76,13 +84,23 @@ final class Catalog {
         open = document.open();
         excusedMark = document.excusedMark();
         areBegun = document.areBegun();
+        losses = new ArrayList<>(document.losses());
         garbage = new ArrayList<>(document.garbage());
     }
 
     private Document decode(Registry.Document stored) {
         if (stored.version() == Registry.ABSENT) {
             return new Document(
-                    FORMAT, 0, 0, Segment.ORIGIN, List.of(), List.of(), List.of(), ReplicatedLog.NO_MARK, false);
+                    FORMAT,
+                    0,
+                    0,
+                    Segment.ORIGIN,
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    ReplicatedLog.NO_MARK,
+                    false,
+                    List.of());
         }
         Document document = Wire.decode(stored.bytes(), Document.class);
         if (document.format() != FORMAT) {
@@ -111,6 +129,14 @@ final class Catalog {
         return excusedMark;
     }
 
+    List<Loss> losses() {
+        return List.copyOf(losses);
+    }
+
+    void note(Loss loss) {
+        losses.add(loss);
+    }
+
     void excuseThrough(long mark) {
         excusedMark = Math.max(excusedMark, mark);
     }
@@ -129,8 +155,12 @@ final class Catalog {
     }
 
     long bytesOf(Segment segment) {
+        return segment.offsetBytes() - before(segment).offsetBytes();
+    }
+
+    Segment before(Segment segment) {
         Map.Entry<Long, Segment> before = closed.lowerEntry(segment.number());
-        return segment.offsetBytes() - (before == null ? trimmed : before.getValue()).offsetBytes();
+        return before == null ? trimmed : before.getValue();
     }
 
     /** Whether every bookie of the open ledgers is known to have had their first entries. */
@@ -157,6 +187,13 @@ final class Catalog {
         boolean replaced = closed.replace(old.number(), old, copy);
         if (old.ledger() != copy.ledger()) {
             discard(replaced ? old.ledger() : copy.ledger());
+        }
+    }
+
+    void drop(long segmentNumber) {
+        Segment dropped = closed.remove(segmentNumber);
+        if (dropped != null) {
+            discard(dropped.ledger());
         }
     }
 
@@ -198,7 +235,8 @@ final class Catalog {
                 open,
                 List.copyOf(garbage),
                 excusedMark,
-                areBegun);
+                areBegun,
+                losses());
         Registry.Document stored;
         try {
             if (platform.scheduler().await(platform.registry().write(key, Wire.encode(document), version))) {

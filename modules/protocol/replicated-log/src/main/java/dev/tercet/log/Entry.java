@@ -98,6 +98,11 @@ record Entry(int part, int parts, long mark, long offsetBytes, byte[] encoded) {
         return isOpening() && previousLast() < 0;
     }
 
+    /** False if entries between the two are lost. */
+    boolean follows(Entry other) {
+        return offsetBytes == other.offsetBytes + encoded.length;
+    }
+
     boolean endsRecord() {
         return part == parts - 1;
     }

@@ -63,7 +63,7 @@ public final class LogReader {
             if (entry.isOpening()) {
                 continue;
             }
-            if (entry.part() != parts.size()) {
+            if (entry.part() != parts.size() || (!parts.isEmpty() && !entry.follows(parts.getLast()))) {
                 parts.clear();
             }
             if (entry.part() == parts.size() && entry.mark() >= fromMark) {
@@ -82,6 +82,16 @@ public final class LogReader {
     public long skipSegment() {
         parts.clear();
         entryId = current().last() + 1;
+        return current().mark();
+    }
+
+    /** That of the segment which holds the next record. It is positive. */
+    public long segmentNumber() {
+        return number;
+    }
+
+    /** The last mark in that segment. */
+    public long segmentMark() {
         return current().mark();
     }
 

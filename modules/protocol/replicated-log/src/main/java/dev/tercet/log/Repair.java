@@ -49,7 +49,8 @@ final class Repair {
     }
 
     /**
-     * Has each bookie that can be reached verify its copies. Fails with CORRUPT until every damaged one is replaced.
+     * Has each bookie that can be reached verify its copies. Fails with CORRUPT until every damaged one is replaced, or
+     * has turned out to be beyond repair.
      *
      * @param open the confirmed part of the segment that is being written
      */
@@ -67,7 +68,7 @@ final class Repair {
                 }
             }
         }
-        if (!damaged.isEmpty()) {
+        if (!lost.containsAll(damaged)) {
             throw new TercetException(ErrorCode.CORRUPT, "a copy of each of the ledgers " + damaged + " is damaged");
         }
     }
@@ -109,7 +110,8 @@ final class Repair {
         }
         // A third copy is not worth sending the segment across a link again.
         Segment rest = segment.movedTo(segment.ledger(), checked);
-        if (checked.size() < segment.copies().size() && !(bookies.areAtTwoSites(rest.nodes()) && bookies.areIntact(checked))) {
+        if (checked.size() < segment.copies().size()
+                && !(bookies.areAtTwoSites(rest.nodes()) && bookies.areIntact(checked))) {
             copyElsewhere(segment);
         } else if (!checked.equals(segment.copies())) {
             catalog.replace(segment, rest);

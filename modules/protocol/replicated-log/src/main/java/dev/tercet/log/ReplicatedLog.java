@@ -10,10 +10,11 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.LogTuning;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +44,12 @@ public final class ReplicatedLog implements AutoCloseable {
      * @param mark the last that a takeover has found, or an earlier one has excused
      * @param nodes those that it asked. A new log has none.
      * @param hasVanished they have lost a whole ledger, so any number of records may have followed the mark
+     * @param isCertain a bookie that has not restarted vouches for it. Otherwise all their disks might be old.
      */
-    public record End(long mark, List<String> nodes, boolean hasVanished) {}
+    public record End(long mark, List<String> nodes, boolean hasVanished, boolean isCertain) {}
+
+    /** A closed segment, whose records have marks from the one to the other. */
+    public record Stretch(long fromMark, long toMark, List<String> nodes) {}
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -90,7 +95,7 @@ public final class ReplicatedLog implements AutoCloseable {
      * @param scope the log's tasks run in it, and the log is closed with it
      * @param waitingFor is told which absent nodes the takeover cannot end without, and when there are none
      * @param checkEnd sees where the log would end before anything is deleted, and may throw to stop the takeover. It
-     *     returns the mark through which it accepts that records are lost, or {@link #NO_MARK}.
+     *     returns the loss that it accepts, if any.
      */
     public static ReplicatedLog takeOver(
             Platform platform,
@@ -99,7 +104,7 @@ public final class ReplicatedLog implements AutoCloseable {
             String key,
             Rolling rolling,
             Consumer<List<String>> waitingFor,
-            ToLongFunction<End> checkEnd) {
+            Function<End, Optional<Loss>> checkEnd) {
         Bookies bookies = new Bookies(platform, membership.state(), membership.peers(), membership.links());
         Takeover.Result taken = new Takeover(platform, bookies, waitingFor, checkEnd).run(scope, key);
         ReplicatedLog log = new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);
@@ -125,7 +130,25 @@ public final class ReplicatedLog implements AutoCloseable {
         catalog.trimBelow(mark);
     }
 
-    /** Every record with a higher mark than this is still there. */
+    /** Drops a closed segment for good, if it is still listed. The function says what that costs, or throws to keep it. */
+    public Optional<Loss> giveUp(long segmentNumber, Function<Stretch, Loss> accept) {
+        Segment segment = catalog.closed().get(segmentNumber);
+        if (segment == null) {
+            return Optional.empty();
+        }
+        Loss loss = accept.apply(new Stretch(catalog.before(segment).mark(), segment.mark(), segment.nodes()));
+        catalog.note(loss);
+        catalog.drop(segmentNumber);
+        catalog.save();
+        return Optional.of(loss);
+    }
+
+    /** Oldest first. */
+    public List<Loss> losses() {
+        return catalog.losses();
+    }
+
+    /** Every record with a higher mark than this is still there, apart from the {@link #losses}. */
     public long trimmedMark() {
         return catalog.trimmed().mark();
     }

@@ -28,8 +28,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>a fenced bookie never had it, and now never will; or
  *   <li>every bookie has restarted and lacks it, or is gone for good, so there is nobody left to ask; or
- *   <li>two at different sites have restarted with the ledger and lack it, only one site may have lost data, and the
- *       third is down.
+ *   <li>two at different sites have restarted and lack it, only one site may have lost data, and the third is down.
  * </ul>
  *
  * <p>If none of them has anything of the ledger, it has {@linkplain #hasVanished vanished}, and its end is unknown.
@@ -48,10 +47,16 @@ final class Tail {
     private final TreeMap<Long, Entry> found = new TreeMap<>();
     private final Map<String, Map<Long, Ledgers.Presence>> missing = new TreeMap<>();
     private final Set<String> lost = new TreeSet<>();
+    private final Set<String> reading = new TreeSet<>();
     /** An entry that the old writer is known to have seen confirmed. */
     private long hint = -1;
     /** The first entry, from the hint on, that no bookie has shown yet. */
     private long gap;
+
+    // These keep what was known when the end was settled, since late answers go on arriving.
+    private boolean isInDoubt;
+    private boolean isEndUnknown;
+    private boolean wasEmpty;
 
     /** Works until the scope is closed. */
     Tail(Platform platform, Scope scope, Bookies bookies, Segment segment) {
@@ -84,7 +89,7 @@ final class Tail {
      */
     @Nullable
     End awaitEnd(Consumer<List<String>> waitingFor) {
-        for (int tries = 1; !learned.await(this::hasEnded, retryMillis); tries++) {
+        for (int tries = 1; !learned.await(() -> hasEnded() || hasLostItsEnd(), retryMillis); tries++) {
             if (tries == platform.tuning().log().takeoverWarningMillis / retryMillis) {
                 LOG.warn(
                         "Only {} know where ledger {} ends; its lane waits until they are running",
@@ -96,7 +101,10 @@ final class Tail {
             waitingFor.accept(neededNodes());
         }
         waitingFor.accept(List.of());
-        if (gap <= openingId()) {
+        isInDoubt = gap == hint || lacking(Ledgers.Presence.ABSENT).isEmpty();
+        isEndUnknown = gap == hint || lacking(Ledgers.Presence.UNSURE).isEmpty();
+        wasEmpty = gap == 0;
+        if (gap == hint || gap <= openingId()) {
             return null;
         }
         long last = Math.max(hint, openingId());
@@ -105,14 +113,22 @@ final class Tail {
                 List.copyOf(found.subMap(last + 1, gap).values()));
     }
 
+    Segment segment() {
+        return segment;
+    }
+
+    /** Whether {@link #awaitEnd} has returned although no bookie could vouch for the end. */
+    boolean isInDoubt() {
+        return isInDoubt;
+    }
+
     /**
-     * Only once {@link #awaitEnd} has returned.
+     * Whether it has returned without having seen anything of the ledger, or anything of its end.
      *
      * @param wasBegun whether all its bookies are known to have had its first entry
      */
     boolean hasVanished(boolean wasBegun) {
-        return lacking(Ledgers.Presence.ABSENT).isEmpty()
-                && (lacking(Ledgers.Presence.UNSURE).isEmpty() || (wasBegun && gap == 0));
+        return isInDoubt && (isEndUnknown || (wasBegun && wasEmpty));
     }
 
     /** Only for a ledger that was used. */
@@ -147,13 +163,19 @@ final class Tail {
 
     private boolean hasEnded() {
         List<String> silent = silentNodes();
-        boolean haveTwoKeptIt = bookies.areAtTwoSites(lacking(Ledgers.Presence.UNSURE).stream()
-                        .filter(node -> !missingAt(node).containsKey(0L)).toList());
+        List<String> unsure = lacking(Ledgers.Presence.UNSURE);
+        boolean isOneIntact = bookies.areAtTwoSites(unsure)
+                && !unsure.stream().allMatch(node -> missingAt(node).containsKey(0L));
         boolean isThirdDown = silent.stream().allMatch(bookies::isDown)
                 && scheduler.monotonicMillis() - beganMillis
                         >= platform.tuning().deadlines().lateMillis;
         return gap > hint
-                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || (haveTwoKeptIt && isThirdDown));
+                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || (isOneIntact && isThirdDown));
+    }
+
+    /** No bookie has the last entry that is known to have been confirmed, or any after it. */
+    private boolean hasLostItsEnd() {
+        return gap == hint && silentNodes().isEmpty() && reading.isEmpty() && found.higherKey(hint) == null;
     }
 
     /** The nodes that have given this answer about the first entry that nobody has shown. */
@@ -177,10 +199,13 @@ final class Tail {
                 hint = Math.max(hint, confirmed);
                 advance();
                 while (true) {
+                    reading.add(node);
                     readOn(node);
+                    reading.remove(node);
                     learned.await(() -> !missingAt(node).containsKey(gap));
                 }
             } catch (TercetException unreachable) {
+                reading.remove(node);
                 scheduler.sleep(retryMillis);
             }
         }

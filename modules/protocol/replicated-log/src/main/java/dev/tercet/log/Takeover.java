@@ -7,12 +7,12 @@ import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,14 +28,14 @@ final class Takeover {
     private final Scheduler scheduler;
     private final Bookies bookies;
     private final Consumer<List<String>> waitingFor;
-    private final ToLongFunction<ReplicatedLog.End> checkEnd;
+    private final Function<ReplicatedLog.End, Optional<Loss>> checkEnd;
     private @Nullable Draft unlisted;
 
     Takeover(
             Platform platform,
             Bookies bookies,
             Consumer<List<String>> waitingFor,
-            ToLongFunction<ReplicatedLog.End> checkEnd) {
+            Function<ReplicatedLog.End, Optional<Loss>> checkEnd) {
         this.checkEnd = checkEnd;
         this.waitingFor = waitingFor;
         this.platform = platform;
@@ -64,18 +64,17 @@ final class Takeover {
 
     private Result attempt(Scope parent, Catalog catalog) {
         try (Scope scope = parent.child()) {
-            CompletableFuture<Draft> early =
-                    scope.async(() -> unlisted = draft(catalog));
+            CompletableFuture<Draft> early = scope.async(() -> unlisted = draft(catalog));
             List<Tail> tails = catalog.open().stream()
                     .map(open -> new Tail(platform, scope, bookies, open))
                     .toList();
             catalog.save();
-            List<Segment> vanished = new ArrayList<>();
-            Tail.End end = settle(catalog, tails, vanished::add);
-            long mark = Math.max(end.mark(), catalog.excusedMark());
-            // It is saved with the new ledger, whose nodes the next takeover would otherwise blame for the same loss.
-            List<String> nodes = nodesOf(vanished.isEmpty() ? catalog.open() : vanished);
-            catalog.excuseThrough(checkEnd.applyAsLong(new ReplicatedLog.End(mark, nodes, !vanished.isEmpty())));
+            Tail.End end = settle(catalog, tails);
+            // A loss is saved with the new ledger, whose nodes the next takeover would otherwise blame for it.
+            checkEnd.apply(describe(end, catalog, tails)).ifPresent(loss -> {
+                catalog.note(loss);
+                catalog.excuseThrough(loss.through());
+            });
             Futures.succeeds(scheduler, early, Scheduler.FOREVER);
             Segment segment = copy(end, catalog);
             Ledgers.Writer writer = Objects.requireNonNull(unlisted).writer();
@@ -94,13 +93,10 @@ final class Takeover {
     }
 
     /** Closes the open segments in the catalog. Only the last one that was used has a tail. */
-    private Tail.End settle(Catalog catalog, List<Tail> tails, Consumer<Segment> vanished) {
+    private Tail.End settle(Catalog catalog, List<Tail> tails) {
         List<Segment> open = catalog.open();
         for (int index = open.size() - 1; index >= 0; index--) {
             Tail.End end = tails.get(index).awaitEnd(waitingFor);
-            if (tails.get(index).hasVanished(catalog.areBegun())) {
-                vanished.accept(open.get(index));
-            }
             if (end == null) {
                 catalog.discard(open.get(index).ledger());
                 continue;
@@ -112,6 +108,18 @@ final class Takeover {
             return end;
         }
         return new Tail.End(open.isEmpty() ? Segment.ORIGIN : open.getFirst(), List.of());
+    }
+
+    private static ReplicatedLog.End describe(Tail.End end, Catalog catalog, List<Tail> tails) {
+        List<Segment> vanished = tails.stream()
+                .filter(tail -> tail.hasVanished(catalog.areBegun()))
+                .map(Tail::segment)
+                .toList();
+        return new ReplicatedLog.End(
+                Math.max(end.mark(), catalog.excusedMark()),
+                nodesOf(vanished.isEmpty() ? catalog.open() : vanished),
+                !vanished.isEmpty(),
+                tails.stream().noneMatch(Tail::isInDoubt));
     }
 
     private static List<String> nodesOf(List<Segment> segments) {
@@ -144,7 +152,8 @@ final class Takeover {
 
     /** The old writer's node has probably died. If not, the log soon moves to give it the spare. */
     private Draft draft(Catalog catalog) {
-        List<String> oldWriters = catalog.open().stream().map(open -> open.nodes().getFirst()).toList();
+        List<String> oldWriters =
+                catalog.open().stream().map(open -> open.nodes().getFirst()).toList();
         return new Draft(platform, bookies, catalog.author(), oldWriters);
     }
 

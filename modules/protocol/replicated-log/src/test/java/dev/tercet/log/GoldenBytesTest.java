@@ -31,7 +31,8 @@ class GoldenBytesTest {
     @Test
     void theDocument() {
         assertGolden(
-                new Catalog.Document(1, 7, 8, Segment.ORIGIN, List.of(SEGMENT), List.of(), List.of(9L), 10, false),
+                new Catalog.Document(
+                        1, 7, 8, Segment.ORIGIN, List.of(SEGMENT), List.of(), List.of(9L), 10, false, List.of()),
                 Catalog.Document.class,
                 "bf66666f726d617401647465726d0765746f6b656e08677472696d6d6564bf666e756d62657200666c656467"
                         + "65722066636f7069657380646c61737400646d61726b206b6f6666736574427974657300ff66636c6f736564"

@@ -178,7 +178,9 @@ class ReplicatedLogTest {
         try (Writers writers = new Writers(3, Topologies.of(3, 3))) {
             Writers.Writer writer = writers.takeOver("a-2");
             String partner = writer.log().partner();
-            writers.world.machines(0).stream().filter(other -> other != writer.machine()).forEach(Machine::losePower);
+            writers.world.machines(0).stream()
+                    .filter(other -> other != writer.machine())
+                    .forEach(Machine::losePower);
             assertThat(writers.write(writer, 0, 100)).as("virtual milliseconds").isLessThan(3_000);
             assertThat(writer.log().partner()).isEqualTo(partner);
 
@@ -197,14 +199,17 @@ class ReplicatedLogTest {
                 Writers.Writer old = writers.takeOver("a-1");
                 writers.write(old, 0, 10);
                 writers.world.runFor(15L * (moment / 2));
-                List<Machine> holders = List.of(old.machine(), writers.world.machine(old.log().partner()));
+                List<Machine> holders =
+                        List.of(old.machine(), writers.world.machine(old.log().partner()));
                 boolean areLost = moment % 2 == 0;
                 holders.forEach(areLost ? Machine::wipe : Machine::losePower);
                 holders.forEach(writers::boot);
                 writers.world.runFor(3_000);
 
                 writers.takeOver("a-1");
-                assertThat(writers.lastEnd.hasVanished()).as("at moment %d", moment).isEqualTo(areLost);
+                assertThat(writers.lastEnd.hasVanished())
+                        .as("at moment %d", moment)
+                        .isEqualTo(areLost);
             }
         }
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -78,11 +79,10 @@ final class Writers implements AutoCloseable {
         return machine.start(() -> new Writer(
                 machine,
                 platform,
-                ReplicatedLog.takeOver(
-                        platform, membership, platform.scope(), KEY, rolling, _ -> {}, end -> {
-                            lastEnd = end;
-                            return ReplicatedLog.NO_MARK;
-                        })));
+                ReplicatedLog.takeOver(platform, membership, platform.scope(), KEY, rolling, _ -> {}, end -> {
+                    lastEnd = end;
+                    return Optional.empty();
+                })));
     }
 
     Writer takeOver(String node) {

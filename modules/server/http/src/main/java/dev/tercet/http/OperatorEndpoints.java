@@ -46,6 +46,7 @@ final class OperatorEndpoints {
                 Route.post("/v1/triples/cancel", this::cancelReassignment),
                 Route.post("/v1/sites/{site}/regions/{region}", this::moveRegion),
                 Route.post("/v1/dispute/end", this::endDispute),
+                Route.post("/v1/sites/{site}/lanes/{lane}/accept-loss", this::acceptLoss),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
                 Route.open("/readyz", this::ready),
                 Route.open("/metrics", this::metrics),
@@ -121,6 +122,13 @@ final class OperatorEndpoints {
         note(exchange, "end-dispute", "the tallies");
         operations.endDispute();
         exchange.reply(Map.of("disputed", false));
+    }
+
+    private void acceptLoss(Exchange exchange) throws IOException {
+        String site = exchange.parameters().name("site");
+        int lane = (int) exchange.parameters().integer("lane", 0, Integer.MAX_VALUE);
+        note(exchange, "accept-loss", site + "/" + lane);
+        exchange.reply(operations.acceptLoss(site, lane));
     }
 
     private void ready(Exchange exchange) throws IOException {

@@ -234,6 +234,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     public void endDispute() {}
 
     @Override
+    public LostStamps acceptLoss(String site, int lane) {
+        return new LostStamps(1_000, 2_000);
+    }
+
+    @Override
     public List<ListedToken> tokens() {
         return listed.stream()
                 .map(token -> new ListedToken(token, isRevoked(token)))

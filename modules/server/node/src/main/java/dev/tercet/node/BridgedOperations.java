@@ -62,6 +62,11 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) imple
     }
 
     @Override
+    public LostStamps acceptLoss(String site, int lane) {
+        return bridge.call(backend -> backend.operations().acceptLoss(site, lane));
+    }
+
+    @Override
     public List<ListedToken> tokens() {
         return bridge.call(backend -> backend.operations().tokens());
     }

@@ -31,6 +31,7 @@ import picocli.CommandLine.HelpCommand;
             SiteCommand.class,
             ReplanCommand.class,
             EndDisputeCommand.class,
+            AcceptLossCommand.class,
             PlanCommand.class,
             LoadCommand.class,
             VerifyCommand.class,

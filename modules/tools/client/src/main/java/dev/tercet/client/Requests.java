@@ -196,6 +196,12 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         post("/v1/dispute/end", new byte[0]);
     }
 
+    /** See {@link Operations#acceptLoss}. */
+    public Operations.LostStamps acceptLoss(String site, int lane) {
+        byte[] reply = post("/v1/sites/" + encoded(site) + "/lanes/" + lane + "/accept-loss", new byte[0]);
+        return Json.read(reply, Operations.LostStamps.class);
+    }
+
     /** See {@link Privacy#erase}. */
     public Privacy.Receipt erase(List<Long> numbers) {
         return Json.read(post("/v1/erasures?numbers=" + joined(numbers), new byte[0]), Privacy.Receipt.class);

@@ -32,6 +32,9 @@ public final class IngestTuning extends DerivedSection {
     /** In a new cluster, a node waits this long for its neighbours to start before it takes their lanes. */
     public final long foundingMillis = 8_000;
 
+    /** While an operator accepts a loss, no node leads that lane for at most this long. It takes a dozen round trips. */
+    public final long standBackMillis = deadlines.freshMillis;
+
     /** The lanes of a site that is out of reach go to its partner after this long. A short cut is not worth two moves. */
     public final long siteAwayMillis = shrink(12_000, 1_000);
 

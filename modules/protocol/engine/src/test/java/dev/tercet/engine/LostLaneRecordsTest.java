@@ -1,0 +1,227 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Settings;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Disks with records of a lane are lost. If no copy is left, that must be told, and cost nothing but those records. */
+@Tag("slow")
+class LostLaneRecordsTest {
+    private static final Settings ONE_LANE = Settings.DEFAULT.withParts(1, 1).withEpochs(500, 1);
+
+    @Test
+    void theSpareOutlivesTheDisksOfTheLeaderAndItsPartnerInAPowerCut() {
+        try (Cluster cluster = started(3, 2)) {
+            cluster.growInEveryEpoch(11);
+            List<Machine> holders = holders(cluster);
+            cluster.world.machines().forEach(Machine::losePower);
+            holders.forEach(Machine::wipe);
+            cluster.startAll().awaitWhole();
+            cluster.assertGraphsHoldEveryEdge();
+        }
+    }
+
+    /** No epoch is counted while a site is cut off. The lane begins a ledger because its partner pauses. */
+    @Test
+    void aNewLedgerThatNobodyHasCountedIsMissedUntilADiskIsBack() {
+        try (Cluster cluster = started(5, 1)) {
+            cluster.world.cutSite(4);
+            cluster.world.runFor(1_000);
+            changePartner(cluster, 0);
+            cluster.saveOneBatch();
+            List<Machine> holders = holders(cluster);
+            Machine.Backup disk = holders.getLast().backUp();
+            cluster.world.heal();
+            cluster.world.machines().forEach(Machine::kill);
+            holders.forEach(Machine::wipe);
+            cluster.startAll();
+            awaitLoss(cluster, "a");
+
+            putBack(cluster, holders.getLast(), disk);
+            assertThat(edges(cluster)).isEqualTo(cluster.edges());
+        }
+    }
+
+    @Test
+    void twoOldDisksAreNoticedByWhatTheOtherNodesHaveReceived() {
+        try (Cluster cluster = started(5, 1)) {
+            cluster.world.cutSite(4);
+            cluster.world.runFor(2_000);
+            List<Machine> holders = holders(cluster);
+            List<Machine.Backup> old = holders.stream().map(Machine::backUp).toList();
+            cluster.saveOneBatch();
+            cluster.world.runFor(2_000);
+            holders.getFirst().rollBack(old.getFirst());
+            holders.getLast().rollBack(old.getLast());
+            holders.forEach(cluster::start);
+            cluster.world.heal();
+            awaitLoss(cluster, "a");
+        }
+    }
+
+    @Test
+    void aBatchThatIsGivenUpCanBeSentAgain() {
+        try (Cluster cluster = started(5, 1)) {
+            cluster.fill(3);
+            changePartner(cluster, 0);
+            long stamp = save(cluster, 1);
+            cluster.world.runFor(5_000);
+            long lostStamp = save(cluster, 2);
+            startEmpty(cluster, holders(cluster));
+
+            Operations.LostStamps lost = awaitAndAcceptLoss(cluster);
+            assertThat(stamp).isLessThanOrEqualTo(lost.after());
+            assertThat(lostStamp).isGreaterThan(lost.after()).isLessThanOrEqualTo(lost.through());
+            cluster.awaitWhole();
+            assertThat(edges(cluster)).isEqualTo(cluster.edges() + 1);
+            assertThatThrownBy(
+                            () -> cluster.call("a-1", engine -> engine.ingest().stampOf("a", "p", 2)))
+                    .as("a look-up does not deny an acknowledged batch")
+                    .hasMessageContaining("cannot tell");
+
+            assertThat(save(cluster, 2)).isGreaterThan(lost.through());
+            cluster.awaitWhole();
+            assertThat(edges(cluster)).isEqualTo(cluster.edges() + 2);
+        }
+    }
+
+    @Test
+    void aLossIsNotAcceptedIfOnlySomeDutiesHaveCountedTheBatches() {
+        try (Cluster cluster = started(4, 1)) {
+            cluster.growInEveryEpoch(41);
+            List<Machine> holders = holders(cluster);
+            cluster.world.machines().forEach(Machine::losePower);
+            Machine.Backup disk = holders.getLast().backUp();
+            holders.forEach(Machine::wipe);
+            cluster.startAll();
+
+            assertThatThrownBy(() -> awaitAndAcceptLoss(cluster)).hasMessageContaining("restore a backup");
+            assertThatThrownBy(
+                            () -> cluster.operate(operations -> operations.retire(siteOf(cluster, holders.getLast()))))
+                    .hasMessageContaining("tercet accept-loss a/0");
+
+            putBack(cluster, holders.getLast(), disk);
+            assertThat(edges(cluster)).isEqualTo(cluster.edges());
+        }
+    }
+
+    @Test
+    void anOlderSegmentThatIsLostIsNamedAndCanBeGivenUp() {
+        try (Cluster cluster = started(5, 1)) {
+            cluster.world.cutSite(4);
+            cluster.world.runFor(1_000);
+            changePartner(cluster, 0);
+            List<Machine> holders = holders(cluster);
+            long stamp = save(cluster, 1);
+            cluster.world.runFor(3_000);
+            changePartner(cluster, 0);
+            cluster.world.runFor(1_000);
+            cluster.world.heal();
+            cluster.world.machines().forEach(Machine::kill);
+            holders.forEach(holder -> holder.disk().damageLedgers(_ -> true));
+            cluster.startAll();
+
+            Operations.LostStamps lost = awaitAndAcceptLoss(cluster);
+            assertThat(stamp).isGreaterThan(lost.after()).isLessThanOrEqualTo(lost.through());
+            cluster.awaitWhole();
+            assertThat(edges(cluster)).isZero();
+            assertThat(save(cluster, 1)).as("the stamp of a resend").isGreaterThan(lost.through());
+            cluster.awaitWhole();
+            assertThat(edges(cluster)).isOne();
+        }
+    }
+
+    @Test
+    void aLaneWhoseSitesAreBothRetiredGoesOnOnceItsLossIsAccepted() {
+        try (Cluster cluster = started(List.of(2, 1, 1, 1, 1))) {
+            cluster.fill(3);
+            changePartner(cluster, 4);
+            cluster.world.runFor(3_000);
+            List<Machine> holders = holders(cluster, 4);
+            holders.forEach(Machine::wipe);
+            cluster.world.runFor(20_000);
+            holders.forEach(lost -> cluster.operate(operations -> operations.retire(siteOf(cluster, lost))));
+
+            awaitLoss(cluster, "e");
+            cluster.operate(operations -> operations.acceptLoss("e", 0));
+            cluster.awaitWhole();
+            cluster.assertGraphsHoldEveryEdge();
+        }
+    }
+
+    /** The first partner is also the shadow site, and to lose both would be to lose a duty. */
+    private static void changePartner(Cluster cluster, int site) {
+        List<Machine> holders = holders(cluster, site);
+        holders.getLast().pause();
+        cluster.await(_ -> !holders(cluster, site).equals(holders), 5_000);
+        holders.getLast().resume();
+    }
+
+    private static void putBack(Cluster cluster, Machine machine, Machine.Backup disk) {
+        machine.rollBack(disk);
+        cluster.start(machine);
+        cluster.awaitWhole();
+    }
+
+    private static Cluster started(int sites, int nodesPerSite) {
+        return started(Collections.nCopies(sites, nodesPerSite));
+    }
+
+    private static Cluster started(List<Integer> nodesBySite) {
+        Cluster cluster = new Cluster(5, Topologies.of(nodesBySite, ONE_LANE)).startAll();
+        cluster.awaitWhole();
+        return cluster;
+    }
+
+    private static void awaitLoss(Cluster cluster, String site) {
+        cluster.world.runFor(20_000);
+        assertThat(cluster.status().heldBackBy())
+                .anyMatch(cause -> String.valueOf(cause.remedy()).contains("`tercet accept-loss " + site + "/0`"));
+    }
+
+    private static Operations.LostStamps awaitAndAcceptLoss(Cluster cluster) {
+        awaitLoss(cluster, "a");
+        return cluster.call("a-1", engine -> engine.operations().acceptLoss("a", 0));
+    }
+
+    private static long save(Cluster cluster, long sequence) {
+        Ingest.Batch batch = new Ingest.Batch("p", sequence, Edges.wrap(1_900_000, 1_800_000 + sequence));
+        return cluster.call("a-1", engine -> engine.ingest().save(batch)).stamp();
+    }
+
+    private static long edges(Cluster cluster) {
+        return cluster.call("a-1", engine -> engine.answers().count(Moment.LATEST))
+                .edges();
+    }
+
+    private static String siteOf(Cluster cluster, Machine machine) {
+        return cluster.topology.siteName(machine.site());
+    }
+
+    /** The lane's leader, and its partner. */
+    private static List<Machine> holders(Cluster cluster) {
+        return holders(cluster, 0);
+    }
+
+    private static List<Machine> holders(Cluster cluster, int site) {
+        Status.Buffer lane = cluster.status().buffers().get(site);
+        return List.of(cluster.world.machine(lane.node()), cluster.world.machine(lane.partner()));
+    }
+
+    private static void startEmpty(Cluster cluster, List<Machine> machines) {
+        machines.forEach(Machine::wipe);
+        machines.forEach(cluster::start);
+    }
+}
