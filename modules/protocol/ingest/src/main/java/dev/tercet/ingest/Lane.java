@@ -296,12 +296,13 @@ final class Lane {
         loaded.fire();
         while (true) {
             // The next leader reads the lane from the receipts' mark on, and so finds the erasures that are left.
-            kept.saveIfDue(Math.min(feed.sealed(), erasures.listedThrough()));
+            boolean isAway = peers.missingSites().contains(id.site());
+            kept.saveIfDue(Math.min(feed.sealed(), erasures.listedThrough()), isAway);
             Progress progress = state.progress();
             log.trimBelow(Math.min(progress.archived(), kept.savedThrough()));
             // A retired site's producers may ask about their batches at any later time.
             if (!state.record().isRetired(id.site())) {
-                kept.forgetBelow(progress.watermark() - state.record().epochs(tuning.keepReceiptsMillis));
+                kept.forgetOld(progress.watermark());
             }
             scheduler.sleep(pollMillis);
         }

@@ -242,7 +242,8 @@ final class Leadership {
                 scheduler.sleep(retryMillis);
             }
         }
-        return new Receipts(platform, log, waitingFor, scheduler.await(lane).losses());
+        return new Receipts(
+                platform, state.record(), log, waitingFor, scheduler.await(lane).losses());
     }
 
     /** Puts the absent nodes that one of the lane's two logs is waiting for into gossip. */

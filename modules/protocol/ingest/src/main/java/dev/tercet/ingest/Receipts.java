@@ -1,10 +1,12 @@
 package dev.tercet.ingest;
 
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.log.LogReader;
 import dev.tercet.log.LogRecord;
 import dev.tercet.log.Loss;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
@@ -27,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * it. A record's mark says that every receipt through that epoch is in it or before it. A new leader therefore reads
  * the receipts, then the lane's log from that mark on; and the lane is never trimmed past the mark.
  *
+ * <p>Receipts grow older only while the lane's own site is writing this log, since at other times no producer can ask
+ * about them. Such a <i>pause</i> shows as a leap between two marks, so every later leader sees it too.
+ *
  * <pre>
  * record = version (1 byte) | (id (16) | content hash (8) | sender (2) | epoch (6))*
  *        | nothing, which says that receipts through the record's mark are lost
@@ -40,6 +45,8 @@ final class Receipts {
     private static final int RECEIPT_BYTES = 32;
     private static final int EPOCH_BITS = 48;
 
+    private record Pause(long from, long to) {}
+
     private final Scheduler scheduler;
     private final IngestTuning tuning;
     private final long retryMillis;
@@ -48,6 +55,9 @@ final class Receipts {
     private final Counters counters;
     private final Consumer<List<String>> waitingFor;
     private final List<Loss> losses;
+    private final Settings settings;
+    private final List<Pause> pauses = new ArrayList<>();
+    private final long firstMark;
     private long lostThrough = ReplicatedLog.NO_MARK;
     private long firstUnsaved;
     private long savedThrough = ReplicatedLog.NO_MARK;
@@ -59,7 +69,12 @@ final class Receipts {
      * @param waitingFor is told which absent nodes the reading waits for, and when there are none
      * @param losses the lane's. The receipts of those batches are void, so that resends of them are saved again.
      */
-    Receipts(Platform platform, ReplicatedLog log, Consumer<List<String>> waitingFor, List<Loss> losses) {
+    Receipts(
+            Platform platform,
+            ClusterRecord cluster,
+            ReplicatedLog log,
+            Consumer<List<String>> waitingFor,
+            List<Loss> losses) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().ingest();
         this.retryMillis = platform.tuning().deadlines().retryMillis;
@@ -68,6 +83,8 @@ final class Receipts {
         this.table = new ReceiptTable(tuning.maxReceipts, scheduler.random().nextLong());
         this.log = log;
         this.losses = losses;
+        this.settings = cluster.settings();
+        this.firstMark = Math.max(cluster.firstEpoch(), log.trimmedMark());
         lostThrough = losses.stream()
                 .mapToLong(Loss::through)
                 .filter(through -> through > log.trimmedMark())
@@ -78,7 +95,7 @@ final class Receipts {
             } else {
                 decode(record.bytes()).forEach(this::add);
             }
-            savedThrough = record.mark();
+            advanceTo(record.mark());
         });
         firstUnsaved = table.end();
         savedMillis = scheduler.monotonicMillis();
@@ -142,21 +159,46 @@ final class Receipts {
         return savedThrough;
     }
 
-    /** @param sealed an epoch through which every receipt has been added */
-    void saveIfDue(long sealed) {
+    /**
+     * @param sealed an epoch through which every receipt has been added
+     * @param isPaused whether look-ups go unanswered, because the lane's site is away
+     */
+    void saveIfDue(long sealed, boolean isPaused) {
         if (log.isClosed()) {
             throw new TercetException(ErrorCode.FENCED, "another node has taken its receipts over");
         }
         long periodMillis = firstUnsaved < table.end() ? tuning.saveReceiptsMillis : tuning.idleReceiptsMillis;
-        if (sealed >= log.mark() && scheduler.monotonicMillis() - savedMillis >= periodMillis) {
+        boolean isWanted = firstUnsaved < table.end() || !isPaused;
+        if (isWanted && sealed >= log.mark() && scheduler.monotonicMillis() - savedMillis >= periodMillis) {
             byte[] record = encode(table.since(firstUnsaved));
             firstUnsaved = table.end();
             savedMillis = scheduler.monotonicMillis();
-            savedThrough = scheduler.await(log.append(sealed, record)).mark();
+            advanceTo(scheduler.await(log.append(sealed, record)).mark());
         }
     }
 
-    void forgetBelow(long epoch) {
+    /** Forgets the receipts that producers have had two hours to ask about, before T. */
+    void forgetOld(long watermark) {
+        long end = Math.min(watermark, savedThrough);
+        long epoch = end - tuning.keepReceiptsMillis / settings.epochMs();
+        for (Pause pause : pauses.reversed()) {
+            if (pause.to > epoch && pause.from < end) {
+                epoch -= Math.min(pause.to, end) - pause.from;
+            }
+        }
+        forgetBelow(epoch);
+    }
+
+    private void advanceTo(long mark) {
+        long previous = Math.max(savedThrough, firstMark);
+        if (mark - previous > tuning.receiptsPauseMillis / settings.epochMs()) {
+            pauses.add(new Pause(previous, mark));
+        }
+        savedThrough = mark;
+    }
+
+    private void forgetBelow(long epoch) {
+        pauses.removeIf(pause -> pause.to < epoch);
         table.forgetBelow(epoch);
         if (epoch > lostThrough + 1) {
             lostThrough = ReplicatedLog.NO_MARK;

@@ -92,7 +92,8 @@ class ReceiptsTest {
                         new ReplicatedLog.Rolling(1_000, 1 << 20),
                         _ -> {},
                         _ -> Optional.empty());
-                Receipts receipts = new Receipts(platform, log, _ -> {}, List.of());
+                Receipts receipts = new Receipts(
+                        platform, cluster.nodes.get("a-1").membership().state().record(), log, _ -> {}, List.of());
                 return Stream.of("a-1", "a-2")
                         .map(producer -> receipts.find(BatchId.of(producer, 1))
                                 .orElseThrow()
@@ -162,11 +163,12 @@ class ReceiptsTest {
                 assertThat(lane.trimmedMark()).isPositive();
                 List<Boolean> ofEachLeader = new ArrayList<>();
                 for (int leader = 0; leader < 2; leader++) {
-                    Receipts receipts = new Receipts(platform, takeOver.apply("its receipts"), _ -> {}, List.of());
+                    Receipts receipts = new Receipts(
+                            platform, membership.state().record(), takeOver.apply("its receipts"), _ -> {}, List.of());
                     receipts.catchUpWith(lane, (_, _) -> {});
                     ofEachLeader.add(receipts.isComplete());
                     platform.scheduler().sleep(platform.tuning().ingest().idleReceiptsMillis);
-                    receipts.saveIfDue(20);
+                    receipts.saveIfDue(20, false);
                 }
                 return ofEachLeader;
             });

@@ -89,6 +89,9 @@ public final class IngestTuning extends DerivedSection {
     /** Resends keep their stamp for at least an hour. Receipts are kept until T has passed them by twice that. */
     public final long keepReceiptsMillis = 2 * 3_600_000;
 
+    /** A longer time between two records of receipts does not count towards their age. A failover is much shorter. */
+    public final long receiptsPauseMillis = 12 * idleReceiptsMillis;
+
     /** The receipts that one lane keeps: about 100 MB, or 270 batches a second. */
     public final int maxReceipts = 2_000_000;
 
