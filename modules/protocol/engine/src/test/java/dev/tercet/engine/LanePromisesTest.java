@@ -1,8 +1,11 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -29,6 +32,83 @@ class LanePromisesTest {
                 assertThat(cluster.<Long>call("a-1", engine -> engine.ingest().stampOf("a", "p", 1)))
                         .isEqualTo(stamp);
             }
+        }
+    }
+
+    @Test
+    void aFullLaneTakesBatchesAgainOnceItsLimitHasBeenRaised() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, withBacklogMb(1))).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.cutSite(2);
+            cluster.world.runFor(20_000);
+            assertThatThrownBy(() -> {
+                        for (int batch = 0; batch < 1_000; batch++) {
+                            cluster.saveOneBatch();
+                        }
+                    })
+                    .hasMessage("lane a/0 holds its limit of 1 MB");
+
+            cluster.operate(operations -> operations.replan(cluster.topology.with(withBacklogMb(4_096))));
+            cluster.world.runFor(5_000);
+            assertThatCode(cluster::saveOneBatch).doesNotThrowAnyException();
+        }
+    }
+
+    private static Settings withBacklogMb(long backlogMb) {
+        return new Settings(500, 1, backlogMb, null, null).withParts(1, 1);
+    }
+
+    /** The spare is emptied first, so that the older receipts are only at the leader and behind the dead link. */
+    @Test
+    void namedBatchesGoOnWhenTheLeaderDiesSomeTimeAfterTheLinkToItsPartner() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            long stamp = save(cluster, 1);
+            cluster.world.runFor(10_000);
+            cluster.world.machine("a-1").wipe();
+            cluster.start(cluster.world.machine("a-1"));
+            cluster.world.runFor(8_000);
+            cutLinkToPartner(cluster);
+            cluster.world.runFor(25_000);
+            cluster.world.machine("a-2").losePower();
+            cluster.world.runFor(10_000);
+            assertThat(save(cluster, 1)).isEqualTo(stamp);
+        }
+    }
+
+    @Test
+    void aLaneGoesOnWhenItsLeaderDiesWithTheLinkToItsPartner() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            long stamp = save(cluster, 1);
+            cutLinkToPartner(cluster);
+            cluster.world.machine("a-2").losePower();
+            cluster.world.runFor(15_000);
+            assertThat(cluster.status().state()).isEqualTo(Status.State.FRESH);
+            assertThat(save(cluster, 1)).isEqualTo(stamp);
+        }
+    }
+
+    private static void cutLinkToPartner(Cluster cluster) {
+        Status.Buffer lane = cluster.status().buffers().getFirst();
+        assertThat(lane.node()).isEqualTo("a-2");
+        cluster.world.cutLink(0, cluster.world.machine(lane.partner()).site());
+    }
+
+    /** What is not counted during the outage has to be counted after a retirement, before T can be fresh. */
+    @Test
+    void theOthersCountOnWhileTheSiteThatSealsARetiredSitesLanesIsDown() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(5, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machines(4).forEach(Machine::losePower);
+            cluster.world.runFor(5_000);
+            cluster.operate(operations -> operations.retire("e"));
+            cluster.awaitWhole();
+
+            cluster.world.machine(cluster.status().buffers().getLast().node()).losePower();
+            cluster.world.runFor(40_000);
+            Status status = cluster.status();
+            assertThat(status.now() - status.sites().getFirst().counted()).isLessThan(15_000);
         }
     }
 

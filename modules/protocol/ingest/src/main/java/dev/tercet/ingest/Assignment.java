@@ -132,7 +132,7 @@ final class Assignment {
     }
 
     /**
-     * The lanes of a site that is retired or away go to its best partner, which is likely to have their second copies.
+     * The lanes of a site that is retired or away go to its best partner that is not, which is likely to have their second copies.
      * They then seal empty epochs, so the other sites can keep counting, and have nothing to catch up on at its return.
      */
     private int hostSite(LaneId id) {
@@ -142,7 +142,7 @@ final class Assignment {
                         record.layout().plan().partners().get(id.site()),
                         sites().boxed().toList())
                 .flatMap(List::stream)
-                .filter(site -> !record.isRetired(site) && !(site == id.site() && isAway(site)))
+                .filter(site -> !record.isRetired(site) && !isAway(site))
                 .findFirst()
                 .orElseThrow();
     }

@@ -223,9 +223,10 @@ final class Lane {
                     ErrorCode.NO_SECOND_SITE,
                     log.partner() + " is not taking the second copy, and no other site has taken its place");
         }
-        if (log.storedBytes() >= settings.backlogMb() << 20) {
+        long limitMb = state.record().settings().backlogMb();
+        if (log.storedBytes() >= limitMb << 20) {
             throw new TercetException(
-                    ErrorCode.BUFFERS_FULL, "lane " + name + " holds its limit of " + settings.backlogMb() + " MB");
+                    ErrorCode.BUFFERS_FULL, "lane " + name + " holds its limit of " + limitMb + " MB");
         }
     }
 

@@ -136,12 +136,16 @@ final class Bookies {
                 : Optional.empty();
     }
 
-    /** Whether the node is leaving, or has been away for so long that its copies should be made again elsewhere. */
+    /** Whether the node is leaving, or has been out of reach for so long that its copies should be made again elsewhere. */
     boolean isGivenUp(String node) {
         if (state.record().isLeaving(node)) {
             return true;
         }
-        if (peers.isAlive(node)) {
+        // Ledger traffic is not relayed, so a copy behind a dead link is of no more use than one on a dead node.
+        if (isReachable(node)
+                && siteOf(node)
+                        .filter(site -> links.isLinkUp(state.site(), site))
+                        .isPresent()) {
             deadSinceMillis.remove(node);
             return false;
         }
