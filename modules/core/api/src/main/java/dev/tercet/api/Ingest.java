@@ -24,6 +24,11 @@ public interface Ingest {
      */
     Receipt save(Batch batch);
 
+    /** The same, for a batch that has already used some of the time in which it must be answered. */
+    default Receipt save(Batch batch, long spentMillis) {
+        return save(batch);
+    }
+
     /**
      * Fails as {@link #save} would, if that is known without the records. It spares an overloaded node the reading of a
      * large batch. Returning promises nothing.
@@ -32,4 +37,9 @@ public interface Ingest {
 
     /** Fails with NOT_FOUND if the batch is not saved. */
     long stampOf(String site, String producer, long sequence);
+
+    /** The same, on behalf of a batch that has already used some of its time. */
+    default long stampOf(String site, String producer, long sequence, long spentMillis) {
+        return stampOf(site, producer, sequence);
+    }
 }

@@ -44,12 +44,13 @@ final class BatchLookup {
         network.serve(STAMP_OF, this::answer);
     }
 
-    long stampOf(String site, String producer, long sequence) {
+    long stampOf(String site, String producer, long sequence, long spentMillis) {
         ClusterRecord record = state.record();
         LaneId id = new LaneId(
                 record.topology().site(site),
                 BatchId.laneOf(producer, sequence, record.settings().lanesPerSite()));
-        Long stamp = ask(new Question(id, BatchId.of(producer, sequence))).stamp;
+        Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis - spentMillis);
+        Long stamp = ask(new Question(id, BatchId.of(producer, sequence)), deadline).stamp;
         if (stamp == null) {
             throw new TercetException(
                     ErrorCode.NOT_FOUND, site + " has not saved batch " + sequence + " of " + producer);
@@ -57,9 +58,8 @@ final class BatchLookup {
         return stamp;
     }
 
-    private Answer ask(Question question) {
+    private Answer ask(Question question, Deadline deadline) {
         int site = question.lane.site();
-        Deadline deadline = Deadline.after(scheduler, tuning.deadlines().refusalMillis);
         String trouble = "its lane has no leader";
         do {
             Optional<String> leader = question.lane.leader(peers).filter(_ -> mayAnswerFor(site));

@@ -72,8 +72,8 @@ final class BatchRouter {
      * with a producer is retried, since another could be saved twice and told the later stamp; and no later failure is
      * reported as a refusal.
      */
-    Ingest.Receipt save(Ingest.Batch batch, CostLimit costs) {
-        Deadline deadline = Deadline.after(scheduler, tuning.replyMillis);
+    Ingest.Receipt save(Ingest.Batch batch, CostLimit costs, long spentMillis) {
+        Deadline deadline = Deadline.after(scheduler, tuning.replyMillis - spentMillis);
         costs.check(batch, deadline.minus(tuning.confirmMillis));
         return save(encode(batch, deadline.minus(tuning.confirmMillis)), batch.producer(), batch.sequence(), deadline);
     }

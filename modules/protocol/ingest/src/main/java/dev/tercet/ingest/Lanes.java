@@ -85,7 +85,7 @@ public final class Lanes implements Ingest {
                 platform,
                 state.record().layout().parts(),
                 subscribers -> contacts.apply(subscribers),
-                batch -> lookup.stampOf(site, Objects.requireNonNull(batch.producer()), batch.sequence()));
+                batch -> lookup.stampOf(site, Objects.requireNonNull(batch.producer()), batch.sequence(), 0));
         membership.reporter().lanes(leadership::reports);
         membership.reporter().laneWaits(leadership::waits);
     }
@@ -120,7 +120,12 @@ public final class Lanes implements Ingest {
 
     @Override
     public Receipt save(Batch batch) {
-        return router.save(batch, costs);
+        return save(batch, 0);
+    }
+
+    @Override
+    public Receipt save(Batch batch, long spentMillis) {
+        return router.save(batch, costs, spentMillis);
     }
 
     @Override
@@ -130,7 +135,12 @@ public final class Lanes implements Ingest {
 
     @Override
     public long stampOf(String site, String producer, long sequence) {
-        return lookup.stampOf(site, producer, sequence);
+        return stampOf(site, producer, sequence, 0);
+    }
+
+    @Override
+    public long stampOf(String site, String producer, long sequence, long spentMillis) {
+        return lookup.stampOf(site, producer, sequence, spentMillis);
     }
 
     /** Saves the erasures as a batch that has no records. */

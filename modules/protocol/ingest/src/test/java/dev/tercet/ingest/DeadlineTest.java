@@ -7,6 +7,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +16,21 @@ class DeadlineTest {
     private static final long PROMISED_MILLIS = 5_000;
 
     private record Reply(Long stamp, ErrorCode code, String detail, long tookMillis) {}
+
+    @Test
+    void timeThatABatchHasAlreadySpentCountsTowardsItsDeadline() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 1))) {
+            cluster.world.cutSite(0);
+            Lanes lanes = cluster.nodes.get("a-1").lanes();
+            for (Runnable call : List.<Runnable>of(
+                    () -> lanes.stampOf("a", "p", 1, 3_000), () -> lanes.save(Cluster.batch("p", 1, 10), 3_000))) {
+                long startMillis = cluster.world.nowMillis();
+                assertThat(Cluster.failureOf(() -> cluster.world.machine("a-1").run(call)))
+                        .isNotNull();
+                assertThat(cluster.world.nowMillis() - startMillis).isLessThan(PROMISED_MILLIS - 3_000);
+            }
+        }
+    }
 
     @Test
     void aLaneThatNeedsAnAbsentMachineRefusesAtOnceAndNamesIt() {

@@ -10,6 +10,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /** Saves batches, and looks up whether one was saved. */
 final class IngestEndpoints {
@@ -89,11 +90,14 @@ final class IngestEndpoints {
         }
     }
 
+    /** The quota, the look-up for a resend and the lane share one deadline, which begins here. */
     private Ingest.Receipt save(Exchange exchange, Ingest.Batch batch) {
-        int charged = charge(exchange.token(), batch);
+        long readNanos = System.nanoTime();
+        LongSupplier spentMillis = () -> (System.nanoTime() - readNanos) / 1_000_000;
+        int charged = charge(exchange.token(), batch, spentMillis);
         exchange.mayBeSaved(true);
         try {
-            Ingest.Receipt receipt = ingest.save(batch);
+            Ingest.Receipt receipt = ingest.save(batch, spentMillis.getAsLong());
             metrics.acknowledged(receipt.records());
             return receipt;
         } catch (TercetException e) {
@@ -110,26 +114,26 @@ final class IngestEndpoints {
     }
 
     /** Returns what it took from the token's quota. A batch that is already saved gets its stamp even without quota. */
-    private int charge(Token token, Ingest.Batch batch) {
+    private int charge(Token token, Ingest.Batch batch, LongSupplier spentMillis) {
         try {
             quota.take(token, batch.records().size());
             return batch.records().size();
         } catch (TercetException refusal) {
-            if (isSaved(batch)) {
+            if (isSaved(batch, spentMillis.getAsLong())) {
                 return 0;
             }
             throw refusal;
         }
     }
 
-    private boolean isSaved(Ingest.Batch batch) {
+    private boolean isSaved(Ingest.Batch batch, long spentMillis) {
         Optional<String> site = status.get().map(Status::site);
         String producer = batch.producer();
         if (producer == null || site.isEmpty()) {
             return false;
         }
         try {
-            ingest.stampOf(site.get(), producer, batch.sequence());
+            ingest.stampOf(site.get(), producer, batch.sequence(), spentMillis);
             return true;
         } catch (TercetException notSavedOrUnknown) {
             return false;

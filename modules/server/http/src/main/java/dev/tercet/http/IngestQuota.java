@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,8 @@ final class IngestQuota {
     private static final int SHARES_PER_DAY = 200;
     /** After a failed reservation the registry is left alone for this long, however many batches arrive. */
     private static final long RETRY_NANOS = 1_000_000_000;
+    /** Half of the time in which a batch is answered, which leaves enough to save it. The reservation itself goes on. */
+    private static final long WAIT_NANOS = 2_500_000_000L;
 
     private final Operations operations;
     private final Executor background;
@@ -45,10 +49,17 @@ final class IngestQuota {
                     "the batch is larger than this token's quota of " + token.recordsPerDay() + " records a day");
         }
         Account account = accountOf(token);
+        long untilNanos = System.nanoTime() + WAIT_NANOS;
         for (CompletableFuture<Void> refill; (refill = account.takeOrRefill(records)) != null; ) {
             try {
-                refill.join();
+                refill.copy()
+                        .orTimeout(untilNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                        .join();
             } catch (CompletionException e) {
+                if (e.getCause() instanceof TimeoutException) {
+                    throw new TercetException(
+                            ErrorCode.NO_QUORUM, "more of this token's quota could not be reserved in time");
+                }
                 throw e.getCause() instanceof TercetException refusal ? refusal : e;
             }
         }

@@ -13,6 +13,7 @@ import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
@@ -33,6 +34,8 @@ final class FakeCluster implements Ingest, Answers, Operations {
     volatile Consumer<BooleanSupplier> onQuestion = _ -> {};
     volatile boolean hasRoom = true;
     volatile boolean quorum = true;
+    volatile CompletableFuture<Void> registryAnswers = CompletableFuture.completedFuture(null);
+    volatile long spentBeforeLookUpMillis;
     volatile boolean talliesReachable = true;
     volatile boolean ready = true;
     volatile String nextTriangles = "more";
@@ -80,6 +83,12 @@ final class FakeCluster implements Ingest, Answers, Operations {
         onSave.run();
         saved.add(batch);
         return new Receipt(START, batch.records().size());
+    }
+
+    @Override
+    public long stampOf(String site, String producer, long sequence, long spentMillis) {
+        spentBeforeLookUpMillis = spentMillis;
+        return stampOf(site, producer, sequence);
     }
 
     @Override
@@ -262,7 +271,12 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
-    public synchronized long reserveRecords(Token token, long wanted) {
+    public long reserveRecords(Token token, long wanted) {
+        registryAnswers.join();
+        return reserve(token, wanted);
+    }
+
+    private synchronized long reserve(Token token, long wanted) {
         long granted = Math.min(wanted, token.recordsPerDay() - reservedRecords);
         if (!quorum || granted == 0) {
             throw new TercetException(quorum ? ErrorCode.QUOTA_EXCEEDED : ErrorCode.NO_QUORUM, "nothing is reserved");

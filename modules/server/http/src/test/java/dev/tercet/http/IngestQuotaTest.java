@@ -7,6 +7,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +47,18 @@ class IngestQuotaTest extends Served {
         cluster.quorum = false;
         assertThat(send(feed, 2, 900).status()).isEqualTo(200);
         assertThat(send(feed, 3, 1).verdict()).isEqualTo("503 no_quorum refused");
+    }
+
+    @Test
+    void aSilentRegistryCostsABatchOnlyPartOfItsTime() throws IOException {
+        String feed = issuer.issue("feed", Role.INGEST, null, 200_000L).token();
+        cluster.registryAnswers = new CompletableFuture<>();
+        try {
+            assertThat(send(feed, 1, 100).verdict()).isEqualTo("503 no_quorum refused");
+            assertThat(cluster.spentBeforeLookUpMillis).isGreaterThan(2_000);
+        } finally {
+            cluster.registryAnswers.complete(null);
+        }
     }
 
     @Test

@@ -7,7 +7,12 @@ import org.jspecify.annotations.Nullable;
 record BridgedIngest(Bridge bridge) implements Ingest {
     @Override
     public Receipt save(Batch batch) {
-        return bridge.call(backend -> backend.ingest().save(batch));
+        return save(batch, 0);
+    }
+
+    @Override
+    public Receipt save(Batch batch, long spentMillis) {
+        return bridge.call(backend -> backend.ingest().save(batch, spentMillis));
     }
 
     @Override
@@ -17,6 +22,11 @@ record BridgedIngest(Bridge bridge) implements Ingest {
 
     @Override
     public long stampOf(String site, String producer, long sequence) {
-        return bridge.call(backend -> backend.ingest().stampOf(site, producer, sequence));
+        return stampOf(site, producer, sequence, 0);
+    }
+
+    @Override
+    public long stampOf(String site, String producer, long sequence, long spentMillis) {
+        return bridge.call(backend -> backend.ingest().stampOf(site, producer, sequence, spentMillis));
     }
 }
