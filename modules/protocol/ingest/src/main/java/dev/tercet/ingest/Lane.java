@@ -14,6 +14,7 @@ import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
@@ -49,6 +50,7 @@ final class Lane {
     private final Stamper stamper;
     private final LaneFeed feed;
     private final LaneGate gate;
+    private final Uplink uplink;
     private final TrafficMix traffic;
     private final Signal loaded;
     private final Map<BatchId, Unconfirmed> inFlight = new HashMap<>();
@@ -63,6 +65,7 @@ final class Lane {
             Platform platform,
             ClusterState state,
             Peers peers,
+            Network network,
             AgreedClock clock,
             ClusterHealth health,
             LaneId id,
@@ -93,6 +96,7 @@ final class Lane {
                 health::epochBudget);
         gate = new LaneGate(
                 platform, health.controller, health.throughput, id, configuredPerS, settings, stamper, epochLimit);
+        uplink = new Uplink(platform, network, log::partner);
         traffic = new TrafficMix(
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());
         loaded = new Signal(scheduler);
@@ -169,6 +173,7 @@ final class Lane {
         long epoch = 0;
         if (!isResend(batchId)) {
             checkRoom();
+            uplink.requireRoom(batch, stampBy);
             epoch = gate.awaitTurn(batch.records(), batch.bytes().length, stampBy);
         }
         // Another attempt at the same batch may have been stamped while this one waited.
@@ -278,6 +283,7 @@ final class Lane {
         byte[] edges = batch == null ? StoredBatch.SEAL : batch.edges();
         feed.confirmed(record, edges);
         lastConfirmMillis = scheduler.monotonicMillis() - append.atMillis();
+        uplink.carried(append.inFlightBytes(), lastConfirmMillis);
         gate.confirmed(append.inFlightBytes(), lastConfirmMillis);
         if (batch != null) {
             records += batch.records();

@@ -72,6 +72,7 @@ public final class Lanes implements Ingest {
                         platform,
                         state,
                         peers,
+                        network,
                         membership.clock(),
                         health,
                         id,
@@ -104,6 +105,7 @@ public final class Lanes implements Ingest {
         feeds.resolveWith(new LocalCopies(platform));
         router.serve();
         lookup.serve(network);
+        Uplink.serve(network);
         readers.serve(network, feeds, leadership);
         network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
         network.serve(TRAFFIC, id -> leadership.lane(id).traffic().perHour());

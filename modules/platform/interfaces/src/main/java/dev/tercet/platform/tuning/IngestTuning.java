@@ -32,6 +32,15 @@ public final class IngestTuning extends DerivedSection {
     /** In a new cluster, a node waits this long for its neighbours to start before it takes their lanes. */
     public final long foundingMillis = 8_000;
 
+    /** A batch is stamped only if its lane's link can carry it in this time. The feeds then carry it once more. */
+    public final long carryMillis = deadlines.lateMillis;
+
+    /** For this long a lane goes by what it has measured of that link. */
+    public final long uplinkMemoryMillis = deadlines.freshMillis * 2 / 3;
+
+    /** Every link is taken to carry this much, which is 0.5 Mbit/s, so that small batches need no measurement. */
+    public final long leastUplinkBytesPerS = 64 << 10;
+
     /** While an operator accepts a loss, no node leads that lane for at most this long. It takes a dozen round trips. */
     public final long standBackMillis = deadlines.freshMillis;
 

@@ -1,0 +1,102 @@
+package dev.tercet.ingest;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.IngestTuning;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Refuses a batch that the link to its lane's partner cannot carry promptly. Once a batch is stamped, the lane can seal
+ * nothing until it has crossed, and T waits at every site.
+ *
+ * <p>The link's speed is known from what the log has lately confirmed. If that is too little to go by, filler is sent
+ * first. It grows only as the link proves to be fast, so it never builds a long queue.
+ */
+final class Uplink {
+    private static final Rpc<byte[], Boolean> FILLER = new Rpc<>("lane-filler", byte[].class, Boolean.class);
+
+    /** One probe may be unlucky, and a connection takes a few round trips to reach its speed. */
+    private static final int ATTEMPTS = 2;
+
+    private static final double LEAST_GAIN = 1.25;
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final IngestTuning tuning;
+    private final Network network;
+    private final Supplier<String> partner;
+    private CompletableFuture<?> probing = CompletableFuture.completedFuture(null);
+    private long provenBytesPerS;
+    private long provenUntilMillis = Long.MIN_VALUE;
+    private long narrowUntilMillis = Long.MIN_VALUE;
+
+    Uplink(Platform platform, Network network, Supplier<String> partner) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().ingest();
+        this.network = network;
+        this.partner = partner;
+    }
+
+    static void serve(Network network) {
+        network.serve(FILLER, _ -> true);
+    }
+
+    /** A short wait is mostly the round trip, and so can only show that the link is at least that fast. */
+    void carried(long bytes, long waitedMillis) {
+        long bytesPerS = 1_000 * bytes / Math.max(1, waitedMillis);
+        if (2 * bytesPerS >= bytesPerS() || waitedMillis > tuning.carryMillis) {
+            provenBytesPerS = bytesPerS;
+            provenUntilMillis = scheduler.monotonicMillis() + tuning.uplinkMemoryMillis;
+        }
+    }
+
+    void requireRoom(StoredBatch batch, Deadline deadline) {
+        long neededBytesPerS = 1_000L * batch.bytes().length / tuning.carryMillis;
+        while (bytesPerS() < neededBytesPerS) {
+            if (scheduler.monotonicMillis() < narrowUntilMillis) {
+                throw new TercetException(
+                        ErrorCode.BUFFERS_FULL,
+                        "the link to " + partner.get() + " is too narrow for this batch just now; send at most "
+                                + Math.max(1, batch.records() * bytesPerS() / neededBytesPerS / 2)
+                                + " records in one");
+            }
+            if (probing.isDone()) {
+                probing = platform.scope().async(() -> probe(neededBytesPerS));
+            }
+            try {
+                scheduler.await(probing, deadline.remainingMillis());
+            } catch (TercetException unknown) {
+                throw new TercetException(
+                        ErrorCode.NOT_READY,
+                        "cannot tell yet whether the link to " + partner.get() + " is wide enough");
+            }
+        }
+    }
+
+    /** Each probe is a second's worth of what has been proven. */
+    private boolean probe(long neededBytesPerS) {
+        for (int failures = 0; bytesPerS() < neededBytesPerS; ) {
+            long bytes = bytesPerS();
+            long sentMillis = scheduler.monotonicMillis();
+            scheduler.await(network.call(partner.get(), FILLER, new byte[(int) bytes], tuning.carryMillis));
+            carried(bytes, scheduler.monotonicMillis() - sentMillis);
+            failures = bytesPerS() < LEAST_GAIN * bytes ? failures + 1 : 0;
+            if (failures == ATTEMPTS) {
+                narrowUntilMillis = scheduler.monotonicMillis() + tuning.uplinkMemoryMillis;
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private long bytesPerS() {
+        return Math.max(
+                tuning.leastUplinkBytesPerS, scheduler.monotonicMillis() < provenUntilMillis ? provenBytesPerS : 0);
+    }
+}

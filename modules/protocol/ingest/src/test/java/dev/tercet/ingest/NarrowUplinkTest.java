@@ -1,0 +1,46 @@
+package dev.tercet.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Settings;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Every link of one site carries 2 Mbit/s, and its lane is idle until a large batch arrives. */
+@Tag("slow")
+class NarrowUplinkTest {
+    @Test
+    void aBatchThatWouldHoldTBackIsRefusedUntilTheLinksAreWideAgain() {
+        try (Cluster cluster = narrow()) {
+            assertThatThrownBy(() -> cluster.save("a-1", Cluster.batch("p", 1, 600_000)))
+                    .hasMessageContaining("too narrow");
+            cluster.world.runFor(20_000);
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+
+            cluster.world.heal();
+            assertThat(cluster.save("a-1", Cluster.batch("p", 1, 600_000))).isPositive();
+        }
+    }
+
+    @Test
+    void batchesOfAnySizeLeaveTFresh() {
+        try (Cluster cluster = narrow()) {
+            for (int records = 50_000; records <= 250_000; records += 25_000) {
+                var _ = cluster.send("a-1", Cluster.batch("p", records, records));
+                cluster.world.runFor(20_000);
+            }
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+            assertThat(cluster.readers.get("c-1").batches).containsKeys(50_000L, 75_000L);
+        }
+    }
+
+    private static Cluster narrow() {
+        Cluster cluster = new Cluster(1, Topologies.of(3, 1, new Settings(null, 1, null, null, null)));
+        cluster.world.starveLink(0, 1, 2);
+        cluster.world.starveLink(0, 2, 2);
+        cluster.worstLagMillis = 0;
+        return cluster;
+    }
+}
