@@ -4,6 +4,7 @@
 
 **Cause.** Admission goes by T, which is frozen on purpose while a site is away. So `AdmissionController` guesses a rate from the configuration, and has no limit if none is configured.
 
-**Still open.** Admission should go by the epoch that the tallies have reached, which is where a retirement takes T.
+**Still open.** Admission should go by the epoch that the tallies have reached, which is where a retirement takes T. [A patch](../../experiments/pending/README.md) does so, and makes the test below pass.
+It is held back because `ReturningSiteTest` then fails.
 
 **Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAnOverloadDuringTheOutage` is expected to fail.

@@ -27,6 +27,7 @@ class UnpacedWorkTest {
     private final Cluster cluster = new Cluster(5, Topologies.of(3, 1, Cluster.FEW_SHARDS));
     private final World world = cluster.world;
     private final Random random = new Random(1);
+    private int refusals;
 
     @AfterEach
     void stop() {
@@ -82,6 +83,17 @@ class UnpacedWorkTest {
         assertThat(offer(1, 5)).as("the age of T after the retirement").isLessThan(FRESH_MILLIS);
     }
 
+    @Test
+    void anOutageRefusesNothingThatCanBeCounted() {
+        startWithSlowCounting();
+        offer(1, 20);
+        world.machines(2).forEach(Machine::losePower);
+        offer(1, 60);
+        world.machines(2).forEach(cluster::start);
+        offer(1, 30);
+        assertThat(refusals).isZero();
+    }
+
     private void startWithSlowCounting() {
         for (Machine machine : world.machines()) {
             cluster.start(machine.name(), BusyProcessor.in(machine.boot(), BYTES_PER_MILLI), cluster.topology);
@@ -98,7 +110,13 @@ class UnpacedWorkTest {
             for (int batch = 0; batch < batchesPerS; batch++) {
                 Edges records = Edges.wrap(
                         random.longs(2 * BATCH_RECORDS, FIRST, 2 * FIRST).toArray());
-                var _ = world.machine("a-1").start(() -> ingest.save(new Ingest.Batch(null, 0, records)));
+                // Loops cost nothing, and make the 10,000 records that a lane may always hold a second's work.
+                while (records.size() < 10 * BATCH_RECORDS) {
+                    records.add(1, 1);
+                }
+                world.machine("a-1")
+                        .start(() -> ingest.save(new Ingest.Batch(null, 0, records)))
+                        .whenComplete((_, failure) -> refusals += failure == null ? 0 : 1);
             }
             world.runFor(1_000);
             Status status = cluster.status();
