@@ -103,7 +103,7 @@ replicas must give out the same ones. The obvious moment to free an id is when t
 | Free after a fixed time, and stop while T is frozen for longer | After a long outage, every tally would have hours to catch up. |
 
 So a subscriber leaves after exactly three times `history_s` at zero, whatever T is, and that epoch gets an entry even if nothing else happens in it. If the history still reaches back
-to the subscriber, the replica keeps a *tombstone* of its own until it does not. Tombstones pile up only while T is frozen. The entry also starts a new file of the log and, one history later, a new snapshot, so the
+to the subscriber, the replica keeps a *tombstone* of its own until it does not. Tombstones pile up only while T is frozen, and [spill like the table](bugs/leavers-filled-the-heap.md). The entry also starts a new file of the log and, one history later, a new snapshot, so the
 number is gone from every file about four times `history_s` after its last edge, or 66 minutes by default. `ForgettingTest` decodes the files to show that, and runs a year of churn in which the table and its files stay flat.
 
 ## Memory

@@ -2,13 +2,9 @@ package dev.tercet.tally;
 
 import dev.tercet.model.KeyOrder;
 import java.lang.invoke.VarHandle;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A share of a tally's subscribers.
@@ -17,18 +13,17 @@ import java.util.List;
  * lowest vacant id. Both follow from the credits alone, so all replicas give a subscriber the same id.
  */
 final class Shard {
-    /** The subscribers whose counts fell to zero in one epoch. Some may have changed again since. */
-    private record Emptied(long epoch, Deque<Integer> ids) {}
-
     private final Records records;
     private final Index index;
-    private final Tombstones tombstones = new Tombstones();
+    private final Tombstones tombstones;
     private final BitSet vacant = new BitSet();
-    private final Deque<Emptied> emptied = new ArrayDeque<>();
+    private final Emptied emptied;
 
     Shard(Pool memory, long seed, int slots) {
         records = new Records(memory);
         index = new Index(memory, records, seed, slots);
+        tombstones = new Tombstones(memory, seed);
+        emptied = new Emptied(memory, records);
     }
 
     Records records() {
@@ -90,7 +85,7 @@ final class Shard {
                 vacant.clear(id);
             }
             if (block.contacts(row) <= 0 && block.triangles(row) <= 0 && records.isZero(id)) {
-                noteEmptied(id);
+                emptied.add(id);
             }
         }
         index.add(newcomers);
@@ -127,16 +122,12 @@ final class Shard {
 
     /** Follows the last {@link #replay}. Those whose counts have been zero since the epoch have left. */
     void finishLoading(long leftThrough) {
-        List<Integer> waiting = new ArrayList<>();
         for (int id = 0; id < records.size(); id++) {
             if (records.isZero(id) && records.get(id, Records.CHANGED) <= leftThrough) {
                 vacate(id);
-            } else if (records.isZero(id)) {
-                waiting.add(id);
             }
         }
-        waiting.sort(Comparator.comparingLong(id -> records.get(id, Records.CHANGED)));
-        waiting.forEach(this::noteEmptied);
+        emptied.fill(() -> IntStream.range(0, records.size()).filter(id -> records.isZero(id) && !vacant.get(id)));
         index.rebuild();
     }
 
@@ -146,18 +137,16 @@ final class Shard {
      */
     long removeEmptied(long through) {
         for (; !emptied.isEmpty(); emptied.removeFirst()) {
-            Emptied oldest = emptied.getFirst();
-            for (; !oldest.ids.isEmpty(); oldest.ids.removeFirst()) {
-                int id = oldest.ids.getFirst();
-                if (records.get(id, Records.CHANGED) != oldest.epoch) {
-                    continue;
-                }
-                if (oldest.epoch > through) {
-                    return oldest.epoch;
-                }
-                index.remove(records.get(id, Records.NUMBER));
-                vacate(id);
+            int id = emptied.firstId();
+            long epoch = emptied.firstEpoch();
+            if (records.get(id, Records.CHANGED) != epoch) {
+                continue;
             }
+            if (epoch > through) {
+                return epoch;
+            }
+            index.remove(records.get(id, Records.NUMBER));
+            vacate(id);
         }
         return Long.MAX_VALUE;
     }
@@ -196,14 +185,6 @@ final class Shard {
     private int nextFree(int from) {
         int id = vacant.nextSetBit(from);
         return id >= 0 ? id : Math.max(from, records.size());
-    }
-
-    private void noteEmptied(int id) {
-        long epoch = records.get(id, Records.CHANGED);
-        if (emptied.isEmpty() || emptied.getLast().epoch != epoch) {
-            emptied.add(new Emptied(epoch, new ArrayDeque<>(1)));
-        }
-        emptied.getLast().ids.add(id);
     }
 
     private void vacate(int id) {

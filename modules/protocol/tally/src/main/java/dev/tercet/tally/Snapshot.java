@@ -51,11 +51,15 @@ final class Snapshot {
             long[] fields = store.settled(() -> copy(source.records(), first, count));
             out.accept(scheduler.offload(() -> Frames.encode(fields)));
         }
-        List<Tombstones.Tombstone> tombstones = source.tombstones().all();
+        long tombstones = source.tombstones().added();
         // A commit under way may have made some of those tombstones.
         long ended = store.settled(store::lastEntryEpoch);
-        for (int first = 0; first < tombstones.size(); first += frameRecords) {
-            out.accept(encode(tombstones.subList(first, Math.min(tombstones.size(), first + frameRecords))));
+        for (long first = source.tombstones().firstKept(); first < tombstones; first += frameRecords) {
+            List<Tombstones.Tombstone> some =
+                    source.tombstones().range(first, Math.min(tombstones, first + frameRecords));
+            if (!some.isEmpty()) {
+                out.accept(encode(some));
+            }
         }
         out.accept(Frames.encode(END, start.size, ended));
         return new Section(shard, start.epoch, ended);

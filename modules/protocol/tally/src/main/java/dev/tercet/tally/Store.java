@@ -290,7 +290,11 @@ final class Store implements AutoCloseable {
             addToHistory(span, until, retention);
             log.dropOldest(expired);
         }
-        table.forgetThrough(log.span().floor());
+        long floor = log.span().floor();
+        if (table.oldestTombstone() <= floor) {
+            // Never during a commit, which uses the same pools.
+            logWriter.run(() -> scheduler.offload(() -> table.forgetThrough(floor)));
+        }
     }
 
     /** Copies the log's global counts to the history, before the log is deleted. It works after a failed recovery too. */

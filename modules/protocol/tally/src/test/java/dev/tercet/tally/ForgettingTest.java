@@ -75,6 +75,39 @@ class ForgettingTest {
         assertThat(isStored(ERASED)).isFalse();
     }
 
+    /** What the pools hold spills beyond the tallies' share of the memory, and none of it is on the heap. */
+    @Test
+    void thoseWhoLeaveWhileTIsFrozenAreKeptInThePools() {
+        int leavers = 50_000;
+        long[] numbers = LongStream.range(0, leavers).map(i -> ERASED + i).toArray();
+        machine.run(() -> {
+            store.recover();
+            store.apply(OneTally.ORIGIN + 1, List.of(credits(1, numbers)));
+        });
+        watermark = store.applied();
+        long present = store.table().residentBytes();
+        machine.run(() -> store.apply(OneTally.ORIGIN + 2, List.of(credits(-1, numbers))));
+        assertThat(store.table().residentBytes() - present)
+                .as("waiting to leave")
+                .isGreaterThan(4L * leavers);
+        idle(BOUND_MINUTES, false);
+        assertThat(store.table().residentBytes() - present).as("tombstones").isGreaterThan(20L * leavers);
+
+        machine.run(() -> {
+            store.takeSnapshot();
+            try (Store again = OneTally.store(machine.platform(), IDENTITY)) {
+                again.recover();
+                Lookup lookup = new Lookup(machine.platform(), new ReadBudget(machine.platform()), again);
+                List<Long> some =
+                        LongStream.range(0, 500).mapToObj(i -> ERASED + 100 * i).toList();
+                assertThat(lookup.subscribers(some, List.of(watermark)).getFirst())
+                        .containsOnly(new Counts(1, 1));
+            }
+        });
+        idle(BOUND_MINUTES, true);
+        assertThat(store.table().residentBytes()).isEqualTo(present);
+    }
+
     /** Every hour, forty new subscribers arrive and those of the hour before depart. */
     @Test
     @Tag("slow")
