@@ -1,14 +1,11 @@
 package dev.tercet.http;
 
 import dev.tercet.api.Token;
-import dev.tercet.model.TercetException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Audits the events that are too frequent for a line each: batches, and requests that were denied. The first event of a
@@ -19,7 +16,6 @@ final class AuditCounts {
     static final long FLUSH_MS = 60_000;
     static final int KINDS_PER_TOKEN = 16;
     private static final String OTHERS = "others";
-    private static final Logger LOG = LoggerFactory.getLogger(AuditCounts.class);
 
     private record Kind(String client, String action, String route) {}
 
@@ -88,12 +84,7 @@ final class AuditCounts {
         }
     }
 
-    /** These events have already happened, so a failure to record them can only be reported. */
     private void write(@Nullable Token token, Kind kind, Count count) {
-        try {
-            log.record(token, kind.client, kind.action, count);
-        } catch (TercetException e) {
-            LOG.warn("Cannot write to the audit log: {} {} {}", token == null ? "" : token.name(), kind, count);
-        }
+        log.report(token, kind.client, kind.action, count);
     }
 }

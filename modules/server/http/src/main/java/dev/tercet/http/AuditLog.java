@@ -1,5 +1,7 @@
 package dev.tercet.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
@@ -21,6 +23,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Who did what through this node, as one line of JSON each, in {@code DAY/NAME.log}.
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * be able to revoke a token.
  */
 final class AuditLog {
+    private static final Logger LOG = LoggerFactory.getLogger(AuditLog.class);
     static final int DAYS_KEPT = 90;
     /** No token's name can begin with an underscore. */
     private static final String ANONYMOUS = "_anonymous";
@@ -37,6 +42,9 @@ final class AuditLog {
     private record Entry(
             String time, @Nullable String token, @Nullable String name, String client, String action, Object about) {}
 
+    private record Line(Path file, byte[] bytes) {}
+
+    private final AuditWriter writer = new AuditWriter();
     private final Path folder;
     private final long bytesPerDay;
     private final InstantSource clock;
@@ -51,39 +59,68 @@ final class AuditLog {
 
     /**
      * Records the subscribers before they are shown. Those that this caller was recorded for in the last minutes are
-     * left out, because a console asks for the same ones every few seconds. Fails if the line cannot be written.
+     * left out, because a console asks for the same ones every few seconds. Fails if the line cannot be written in time.
      */
-    synchronized void lookUp(Token token, String client, String action, List<Long> numbers) {
+    void lookUp(Token token, String client, String action, List<Long> numbers) {
         RecentLookUps.Asker asker = RecentLookUps.Asker.of(token.id(), client, action, clock.millis());
-        List<Long> fresh = numbers.stream()
-                .filter(number -> !recent.contains(asker, number))
-                .distinct()
-                .toList();
-        if (fresh.isEmpty()) {
+        if (notRecent(asker, numbers).isEmpty()) {
             return;
         }
-        recordWithinQuota(token, client, action, fresh);
-        fresh.forEach(number -> recent.add(asker, number));
+        writer.require(() -> {
+            // Another request may have recorded them meanwhile.
+            List<Long> fresh = notRecent(asker, numbers);
+            if (!fresh.isEmpty()) {
+                writeWithinQuota(token, line(token, client, action, fresh));
+                synchronized (recent) {
+                    fresh.forEach(number -> recent.add(asker, number));
+                }
+            }
+        });
+    }
+
+    private List<Long> notRecent(RecentLookUps.Asker asker, List<Long> numbers) {
+        synchronized (recent) {
+            return numbers.stream()
+                    .filter(number -> !recent.contains(asker, number))
+                    .distinct()
+                    .toList();
+        }
     }
 
     /** For a change that anybody may ask for. Unlike a look-up, it is recorded each time, since the order matters. */
-    synchronized void recordWithinQuota(Token token, String client, String action, Object about) {
-        if (token.role() != Role.OPERATOR
-                && file(clock.instant(), token).toFile().length() >= bytesPerDay) {
-            throw new TercetException(
-                    ErrorCode.QUOTA_EXCEEDED,
-                    token.name() + " has looked up and changed as much as this node's audit log takes in a day;"
-                            + " the quota starts again at midnight UTC");
-        }
-        record(token, client, action, about);
+    void recordWithinQuota(Token token, String client, String action, Object about) {
+        Line line = line(token, client, action, about);
+        writer.require(() -> writeWithinQuota(token, line));
+    }
+
+    /** Writes a line whatever the quota, so the caller must bound how often. Fails with NOT_READY if it cannot. */
+    void record(Token token, String client, String action, Object about) {
+        Line line = line(token, client, action, about);
+        writer.require(() -> write(line));
     }
 
     /**
-     * Writes a line whatever the quota, so the caller must bound how often. Fails with NOT_READY if it cannot.
+     * Like {@link #record}, for something that has already happened. It hardly waits, and only logs a failure.
      *
      * @param token null for a caller who is not known
      */
-    synchronized void record(@Nullable Token token, String client, String action, Object about) {
+    void report(@Nullable Token token, String client, String action, Object about) {
+        Line line = line(token, client, action, about);
+        Runnable warn = () -> LOG.warn("Cannot write to the audit log: {}", new String(line.bytes, UTF_8).strip());
+        try {
+            writer.report(() -> {
+                try {
+                    write(line);
+                } catch (TercetException e) {
+                    warn.run();
+                }
+            });
+        } catch (TercetException tooManyWait) {
+            warn.run();
+        }
+    }
+
+    private Line line(@Nullable Token token, String client, String action, Object about) {
         Instant now = clock.instant();
         byte[] json = Json.write(new Entry(
                 now.toString(),
@@ -92,12 +129,26 @@ final class AuditLog {
                 client,
                 action,
                 about));
-        byte[] line = Arrays.copyOf(json, json.length + 1);
-        line[json.length] = '\n';
+        byte[] bytes = Arrays.copyOf(json, json.length + 1);
+        bytes[json.length] = '\n';
+        return new Line(file(now, token), bytes);
+    }
+
+    private void writeWithinQuota(Token token, Line line) {
+        if (token.role() != Role.OPERATOR && line.file.toFile().length() >= bytesPerDay) {
+            throw new TercetException(
+                    ErrorCode.QUOTA_EXCEEDED,
+                    token.name() + " has looked up and changed as much as this node's audit log takes in a day;"
+                            + " the quota starts again at midnight UTC");
+        }
+        write(line);
+    }
+
+    private void write(Line line) {
         try {
-            append(file(now, token), line);
+            append(line.file, line.bytes);
         } catch (IOException e) {
-            throw new TercetException(ErrorCode.NOT_READY, "this node cannot write its audit log; ask another");
+            throw AuditWriter.cannotWrite();
         }
     }
 

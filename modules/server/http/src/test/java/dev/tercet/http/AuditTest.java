@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Role;
@@ -10,12 +11,18 @@ import dev.tercet.api.TriangleCursor;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
+import java.io.BufferedReader;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -71,6 +78,26 @@ class AuditTest extends Served {
                 "GET /v1/subscribers/8/triangles",
                 issuer.issue("anna", Role.ANALYST).token());
         assertThat(entries("anna")).map(AuditTest::act).contains("shown triangles[1,2,8,5]");
+    }
+
+    /** Opening a named pipe for writing blocks until somebody reads it. */
+    @Test
+    void aDiskThatHangsRefusesLookUpsAndHoldsNoBatch() throws Exception {
+        AuditLog log = log(1_000);
+        Token token = issuer.issue("anna", Role.ANALYST).claims();
+        Path file = Files.createDirectories(folder.resolve("audit/" + LocalDate.ofInstant(now, ZoneOffset.UTC)))
+                .resolve("anna.log");
+        assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                .isZero();
+        assertTimeoutPreemptively(Duration.ofSeconds(60), () -> {
+            new AuditCounts(log).ingested(token, "here", 3);
+            assertThatThrownBy(() -> log.lookUp(token, "here", "contacts", List.of(5L)))
+                    .hasMessageContaining("cannot write its audit log");
+            try (InputStream diskIsBack = new FileInputStream(file.toFile())) {
+                assertThat(new BufferedReader(new InputStreamReader(diskIsBack, StandardCharsets.UTF_8)).readLine())
+                        .contains("ingest");
+            }
+        });
     }
 
     @Test
