@@ -2,6 +2,7 @@
 <configuration>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
+    <filter class="dev.tercet.node.RepeatedErrors"/>
     <encoder>
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %-16logger{0} %msg%n%ex{20}</pattern>
     </encoder>

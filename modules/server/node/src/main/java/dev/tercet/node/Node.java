@@ -7,6 +7,7 @@ import dev.tercet.engine.Witness;
 import dev.tercet.http.ApiServer;
 import dev.tercet.http.Backend;
 import dev.tercet.http.Limits;
+import dev.tercet.jvm.DirectMemoryWatch;
 import dev.tercet.jvm.GrpcNetwork;
 import dev.tercet.jvm.HostScheduler;
 import dev.tercet.jvm.PageCache;
@@ -105,12 +106,14 @@ public final class Node {
     private void serve(DataFolder data) throws IOException, InterruptedException {
         // Refuses another node's files before anything votes or serves. Storage checks its own folders.
         FolderCheck.ownerOf(data.disk(), self.name());
-        CompletableFuture<Void> warmUp = WarmUp.start(data.scratch(), threads(), Duration.ofSeconds(options.warmUpS()));
+        CompletableFuture<Void> warmUp =
+                WarmUp.start(data.scratch(), threads(), secrets.tls() != null, Duration.ofSeconds(options.warmUpS()));
         Optional<Path> tlsFolder = Optional.ofNullable(options.secrets()).filter(_ -> secrets.tls() != null);
         Counters counters = new Counters();
         try (ApiServer server = serveClients(data);
                 ClockOffset offset = new ClockOffset(options.clockOffsetFile());
                 HostScheduler scheduler = new HostScheduler(offset);
+                DirectMemoryWatch _ = DirectMemoryWatch.start(scheduler::halt);
                 Tunnels tunnels = Tunnels.listen(topology, self.name(), counters);
                 GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
                 Storage storage = Storage.start(

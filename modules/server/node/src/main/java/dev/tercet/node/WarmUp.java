@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,18 +51,24 @@ final class WarmUp implements AutoCloseable {
 
     private final Path folder;
     private final int threads;
+    private final boolean usesTls;
     private final Topology topology = topology();
     private final Registry registry = new ScratchRegistry();
     private final Ledgers ledgers = new ScratchLedgers();
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
-    private WarmUp(Path folder, int threads) throws IOException {
+    private WarmUp(Path folder, int threads, boolean usesTls) throws IOException {
         this.folder = folder;
         this.threads = threads;
+        this.usesTls = usesTls;
     }
 
-    /** The future never fails: a node that could not warm up is only slower at first. */
-    static CompletableFuture<Void> start(Path folder, int threads, Duration length) {
+    /**
+     * The future never fails: a node that could not warm up is only slower at first.
+     *
+     * @param usesTls whether the scratch nodes get certificates, which keep the machine's other users out of their ports
+     */
+    static CompletableFuture<Void> start(Path folder, int threads, boolean usesTls, Duration length) {
         if (!length.isPositive()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -74,7 +79,7 @@ final class WarmUp implements AutoCloseable {
                     try {
                         LOG.info(
                                 "The warm-up is over, after {} made-up records",
-                                run(folder, threads, _ -> Instant.now().isAfter(end)));
+                                run(folder, threads, usesTls, _ -> Instant.now().isAfter(end)));
                     } catch (IOException | RuntimeException e) {
                         LOG.warn("The warm-up was cut short: {}", e.toString());
                     }
@@ -89,9 +94,9 @@ final class WarmUp implements AutoCloseable {
      *
      * @param isOver is given their number so far
      */
-    static long run(Path folder, int threads, LongPredicate isOver) throws IOException {
+    static long run(Path folder, int threads, boolean usesTls, LongPredicate isOver) throws IOException {
         for (int attempt = 1; ; attempt++) {
-            try (WarmUp warmUp = new WarmUp(folder, threads)) {
+            try (WarmUp warmUp = new WarmUp(folder, threads, usesTls)) {
                 return warmUp.play(isOver);
             } catch (IOException portTaken) {
                 if (attempt == ATTEMPTS) {
@@ -106,8 +111,9 @@ final class WarmUp implements AutoCloseable {
         deleteFolder();
         TokenIssuer issuer = TokenIssuer.loadOrCreate(folder);
         Tokens tokens = Tokens.load(folder);
-        // No private key lies in a data folder, not even one for a cluster that lives for seconds.
-        Files.delete(folder.resolve(TokenIssuer.PRIVATE_KEY_FILE));
+        if (usesTls) {
+            Certificates.make(topology, folder, List.of());
+        }
         List<URI> urls = new ArrayList<>();
         for (Topology.Site site : topology.sites()) {
             List<Backend> backends = new ArrayList<>();
@@ -121,12 +127,16 @@ final class WarmUp implements AutoCloseable {
             opened.push(server);
             urls.add(URI.create("http://" + HOST + ":" + server.port()));
         }
+        // No private key stays in a data folder, not even one for a cluster that lives for seconds.
+        FileDisk files = new FileDisk(folder);
+        files.list("").stream().filter(name -> name.endsWith(".key")).forEach(files::delete);
         return new ScratchClients(urls, issuer.issue("warm-up", Role.OPERATOR).token()).runUntil(isOver);
     }
 
     private Backend startEngine(String name) throws IOException {
         HostScheduler scheduler = new HostScheduler(() -> 0);
-        GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, name, Optional.empty(), Addresses.DIRECT);
+        GrpcNetwork network = GrpcNetwork.listen(
+                scheduler, topology, name, Optional.of(folder).filter(_ -> usesTls), Addresses.DIRECT);
         opened.addLast(network);
         opened.push(scheduler);
         Platform platform = new Platform(

@@ -2,10 +2,13 @@ package dev.tercet.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.jvm.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,9 +27,23 @@ class WarmUpTest {
         long records = WarmUp.run(
                 data.resolve("scratch"),
                 2,
+                false,
                 acknowledged -> acknowledged >= RECORDS || Instant.now().isAfter(limit));
 
         assertThat(records).isGreaterThanOrEqualTo(RECORDS);
         assertThat(data).isEmptyDirectory();
+    }
+
+    @Test
+    void underTlsItsNodesHaveCertificatesAndLeaveNoKeyLying(@TempDir Path data) throws IOException {
+        Path scratch = data.resolve("scratch");
+        Instant limit = Instant.now().plusSeconds(120);
+        Set<String> seen = ConcurrentHashMap.newKeySet();
+        long records = WarmUp.run(scratch, 2, true, acknowledged -> {
+            seen.addAll(new FileDisk(scratch).list(""));
+            return acknowledged > 0 || Instant.now().isAfter(limit);
+        });
+        assertThat(records).isPositive();
+        assertThat(seen).contains("scratch0-1.pem").noneMatch(name -> name.endsWith(".key"));
     }
 }
