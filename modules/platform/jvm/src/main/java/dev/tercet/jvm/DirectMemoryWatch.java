@@ -1,6 +1,6 @@
 package dev.tercet.jvm;
 
-import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.util.internal.PlatformDependent;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +31,9 @@ public final class DirectMemoryWatch implements AutoCloseable {
     }
 
     public static DirectMemoryWatch start(Consumer<String> halt) {
+        // Netty's pools get their memory in this way. Its unpooled allocator may draw on another account.
         DirectMemoryWatch watch = new DirectMemoryWatch(
-                () -> UnpooledByteBufAllocator.DEFAULT.directBuffer(PROBE_BYTES).release(), halt);
+                () -> PlatformDependent.allocateDirect(PROBE_BYTES, true).clean(), halt);
         watch.thread.scheduleWithFixedDelay(watch::check, PERIOD_S, PERIOD_S, TimeUnit.SECONDS);
         return watch;
     }
