@@ -10,6 +10,9 @@
 
   <logger name="dev.tercet" level="${TERCET_LOG:-INFO}"/>
 
+  <!-- TERCET_LIBRARY_LOG=INFO shows what the libraries say, including errors that are hidden below; the gain was not
+       measured. It is off because they repeat themselves at every fault, so set it only while you trace a problem in
+       storage or the network. No journal entry covers it; see docs/deployment.md. -->
   <logger name="org.apache.zookeeper" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
 
   <!-- These log a stack trace for every lost connection. Tercet says once what that means for the cluster. -->

@@ -21,6 +21,8 @@ import java.util.function.Consumer;
  * be without io_uring.
  */
 final class DirectFiles implements PageReader, AutoCloseable {
+    // Turn this on only to see what io_uring saves. It is off because it gains nothing: a carrier's record took 70 µs
+    // of CPU with blocking reads, and 12.2 without (journal/shard-files.md).
     private static final boolean BLOCKING = Boolean.getBoolean("blocking");
 
     private final Path folder = Files.createTempDirectory("shard-files");

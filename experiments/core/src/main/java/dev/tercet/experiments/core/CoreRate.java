@@ -48,6 +48,8 @@ public final class CoreRate {
             List.of());
 
     private static final int SHARDS_PER_PART = 16;
+    // A cache of 128 MB took the warm workload from 54 to 42 CPU-seconds (journal/shard-files.md). It is off because it
+    // doubled the memory and Tercet has no such cache, so turn it on only to repeat that comparison.
     private static final long KNOWN_BYTES = Long.getLong("knownMb", 0) << 20;
 
     private final Recording recording;

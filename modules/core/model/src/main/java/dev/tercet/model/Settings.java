@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param delayWeight what 100 ms of round trip adds to the price of a byte, for the planner
  * @param locality what the first plan expects: from 1, a carrier's mostly local traffic, to 0, none at all
  * @param parts of each duty. In a file, 0 leaves it to {@link Topology#parts}; the cluster's record has the result.
- * @param retentionS how long an edge stays after its last record, or 0 for ever. It only founds a cluster.
+ * @param retentionS how long an edge stays after its last record, or 0 for ever; it only founds a cluster. Set it when
+ *     old edges must leave: with 60 s, a graph stayed at about 495,000 edges instead of growing past 1,402,000
+ *     (journal/retention.md). It is off because it deletes edges, and because it took 0.30 to 0.55 µs of CPU a record
+ *     instead of 0.25 to 0.27.
  * @param erasureS how soon after an erasure the number must have left the disks
  */
 public record Settings(
@@ -38,7 +41,12 @@ public record Settings(
 
     public static final Settings DEFAULT = new Settings(null, null, null, null, null);
 
-    /** Broadcast and central routing are baselines, which show how much traffic the plan saves. */
+    /**
+     * Broadcast and central routing are baselines: turn them on to see how much traffic the plan saves. They are off
+     * because a carrier's traffic took 25.2 and 10.7 WAN bytes a record with them, and 8.2 with the plan
+     * (journal/routing.md). Central routing won without locality, by 16.7 bytes to 22.5, but one site must then hold
+     * the whole graph.
+     */
     public enum Routing {
         @JsonProperty("plan")
         PLAN,

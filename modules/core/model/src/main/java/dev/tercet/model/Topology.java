@@ -27,7 +27,13 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
      * @param prefix {@link #NO_REGION} for a site that is no subscriber's home. It has lanes and may hold replicas, but
      *     has no duty of its own and no voter.
      * @param otherPrefixes more prefixes of its region
-     * @param maxShare the largest share of the whole graph that the site can hold, from 0 to 1; null for no limit
+     * @param recordsPerS the expected rate, which guides the planner and caps ingest after an outage; 0 by default,
+     *     since only the operator knows it. Set it in production: after an outage T moved at about 2.9 times the clock
+     *     with a cap of 1.25 times the site's rate, and at 1.3 to 2.4 with twice that cap (journal/catching-up.md). The
+     *     gain over 0 was not measured.
+     * @param maxShare the largest share of the whole graph that the site can hold, from 0 to 1; null for no limit. Set
+     *     it to keep the planner from overfilling a site with small disks (journal/placement.md); the gain was not
+     *     measured. It is unset because too small a share leaves an added site without local answers.
      */
     public record Site(
             String name,

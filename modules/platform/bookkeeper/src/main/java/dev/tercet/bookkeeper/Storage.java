@@ -120,6 +120,9 @@ public final class Storage implements AutoCloseable {
         Credentials credentials = Credentials.find(secrets, self.name());
         ZooKeeperSettings.apply(credentials);
 
+        // This lets a test use an ensemble of its own; no gain was measured. Leave it unset elsewhere, since that
+        // ensemble gets no password and none of the voters' checks for old disks. No journal entry covers it; see
+        // docs/settings.md.
         String external = System.getProperty("tercet.zookeeper");
         Optional<Path> ownVoter = external == null ? Optional.of(voterFolder) : Optional.empty();
         identity = new Identity(self.name(), ownVoter, bookieFolders, fitsRegistry);

@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * the disk may come back old. A start without the property clears both notes.
  */
 final class Vouching {
+    // This lets a voter start when too few others are left to check its disk; the time that it saves was not measured.
+    // It is off because vouching for an old disk can lose acknowledged edges. Set it only if the missing voters are
+    // gone and this disk was neither restored nor replaced (journal/old-disks.md).
     static final String PROPERTY = "tercet.trustVoterDisk";
 
     private static final Logger LOG = LoggerFactory.getLogger(Vouching.class);

@@ -20,6 +20,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Producers send and retry while one fault follows another. Every reply is then held against what the feeds gave. */
 @Tag("slow")
 class LaneFaultsTest {
+    // Set -Dseeds and -DfirstSeed to try more faults after a change here; they are unset to keep the test short. With
+    // 64 seeds this found a bug at seed 27 (journal/bugs/look-up-at-a-fenced-lane.md), but the gain was not otherwise
+    // measured.
     private static final int SEEDS = Integer.getInteger("seeds", 5);
     private static final int FIRST_SEED = Integer.getInteger("firstSeed", 1);
 

@@ -19,6 +19,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @Tag("slow")
 class LogFaultsTest {
+    // Set -Dseeds and -DfirstSeed to try more faults after a change here; they are unset to keep the test short. The
+    // gain was not measured (journal/log.md).
     private static final int SEEDS = Integer.getInteger("seeds", 15);
     private static final int FIRST_SEED = Integer.getInteger("firstSeed", 1);
 

@@ -16,6 +16,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("slow")
 class CombinedFaultsTest {
     static LongStream seeds() {
+        // Set -Dseeds to try more faults after a change to the store; it is unset to keep the test short. The gain was
+        // not measured, and no journal entry or page in docs/ covers the option here.
         return LongStream.range(0, Long.getLong("seeds", 12));
     }
 

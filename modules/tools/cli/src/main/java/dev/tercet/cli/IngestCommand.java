@@ -34,6 +34,8 @@ final class IngestCommand implements Callable<Void> {
             description = "Batches under way at once. Default: ${DEFAULT-VALUE}.")
     private int inFlight = Producer.Options.DEFAULT.batchesInFlight();
 
+    // Turn this on when loading old records, so that their rings do not flood the analysts; the gain was not measured.
+    // It is off because it would hide the rings in live records (journal/alert-store.md).
     @Option(
             names = "--backfill",
             description = "These are old records, so they raise no alerts. Needs the role backfill or operator.")

@@ -33,14 +33,23 @@ final class LocalShape {
             description = "Each node's budget for the graph. Default: a share of the machine.")
     private long memoryMb;
 
+    // TLS protects every port, which the local password does not, so turn it on to test TLS or among users whom you do
+    // not trust. It is off because its extra round trips and work would change what fault tests and benchmarks measure.
+    // Neither its gain nor its cost was measured (journal/local-password.md).
     @Option(names = "--tls", description = "Use HTTPS, and mutual TLS between nodes.")
     private boolean tls;
 
+    // Turn this on for a test that cuts one node off from the rest of its site. It is off because traffic inside a site
+    // must then take a detour through the emulator (journal/local-links.md). Neither its gain nor its cost was
+    // measured.
     @Option(
             names = "--isolatable",
             description = "Emulate the network inside sites too, which 'cluster isolate' needs.")
     private boolean isolatable;
 
+    // With 2M records/s from the first moment, warming up cut the record-to-answer p99 from between 3.2 and 5.5 s to
+    // between 1.2 and 1.9 s (journal/cold-start.md). It is off below 16 cores, where its gain was not measured, and it
+    // adds about 20 s to the start. Turn it on there if full load will come at once.
     @Option(
             names = "--jvm-warm-up",
             paramLabel = "SPAN",
@@ -49,6 +58,9 @@ final class LocalShape {
                     "How long a new cluster's nodes warm up on scratch data. Default: 20 with 16 cores or more, otherwise 0.")
     private int warmUpS = ClusterOptions.defaultWarmUpS();
 
+    // Turn this on when old edges must leave: with 60 s, a graph stayed at about 495,000 edges instead of growing past
+    // 1,402,000 (journal/retention.md). It is off because it deletes edges, and because it took up to twice the CPU and
+    // six times the log.
     @Option(
             names = "--retention",
             paramLabel = "SPAN",

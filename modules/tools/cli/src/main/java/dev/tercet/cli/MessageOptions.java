@@ -53,15 +53,24 @@ final class MessageOptions {
             description = "For Avro messages that begin with the id of their schema. It may hold USER:PASSWORD@.")
     private @Nullable URI schemaRegistry;
 
+    // Turn this on when the records hold numbers as they were dialled, which are otherwise rejected or misread; that
+    // gain was not measured. It is off because only the user knows the country, and because it is slow: 600,000 rows of
+    // a file took 31 s of CPU on an overloaded machine (journal/files-as-they-come.md).
     @Option(
             names = "--region",
             paramLabel = "CC",
             description = "Read numbers as they are dialled in this country, such as NO, and reject invalid ones.")
     private @Nullable String region;
 
+    // This accepts national numbers that are also valid international ones: 1.4% to 8.9% of random numbers in four
+    // countries (journal/files-as-they-come.md). It is off because a wrong guess silently counts the wrong person. Turn
+    // it on only if every foreign number has a + or a prefix such as 00.
     @Option(names = "--national", description = "With --region: every foreign number has a + or a prefix such as 00.")
     private boolean national;
 
+    // This accepts digits without a + that could also be a national number at the site; how many records that saves was
+    // not measured. It is off because such a national number would be saved as somebody else's
+    // (journal/bugs/national-number-saved-as-another.md). Turn it on only if every number has its country code.
     @Option(names = "--international", description = "Every number has its country code, also where it has no +.")
     private boolean international;
 

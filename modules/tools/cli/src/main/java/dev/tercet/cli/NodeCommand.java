@@ -24,9 +24,15 @@ final class NodeCommand implements Callable<Void> {
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Where it keeps its data.")
     private Path data;
 
+    // Secrets give the node tokens and TLS; without them, everybody who can reach it is an operator. There is no
+    // default because the operator must make them first, so give them to every production node. The gain is safety,
+    // which was not measured; journal/security.md has the cost of checking a token, 420 µs the first time.
     @Option(names = "--secrets", paramLabel = "DIR", description = "Holds token.pub, ca.pem, NAME.pem and NAME.key.")
     private @Nullable Path secrets;
 
+    // This lets nodes on several machines run without certificates; no gain was measured. It is off because anybody on
+    // the network could then read or change the data, so use it only for a trial on a network that you trust. No
+    // journal entry covers it; see docs/security.md.
     @Option(names = "--insecure", description = "Listen beyond loopback even without certificates.")
     private boolean insecure;
 
@@ -45,18 +51,26 @@ final class NodeCommand implements Callable<Void> {
     @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
     private int threads;
 
+    // This makes status report the link emulator's byte counts in place of the nodes' own; no gain was measured. It is
+    // off because only a local cluster has an emulator, and that sets it by itself. No journal entry covers the option;
+    // see docs/settings.md, and journal/local-links.md for the emulator.
     @Option(
             names = "--link-counters",
             paramLabel = "FILE",
             description = "For local clusters: the link emulator's byte counts.")
     private @Nullable Path linkCounters;
 
+    // This lets a fault test set one node's clock wrong; there is no gain to measure. It is off because a real node
+    // needs the true time, so use it only in tests. No journal entry covers it; see docs/settings.md.
     @Option(
             names = "--clock-offset-file",
             paramLabel = "FILE",
             description = "For fault tests: milliseconds to add to the clock.")
     private @Nullable Path clockOffsetFile;
 
+    // With 2M records/s from the first moment, warming up cut the record-to-answer p99 from between 3.2 and 5.5 s to
+    // between 1.2 and 1.9 s (journal/cold-start.md). It is off because it delays the start, and a restarted node has
+    // real work to warm up on. Turn it on when a new cluster must take its full load at once, as in a benchmark.
     @Option(
             names = "--jvm-warm-up",
             paramLabel = "SPAN",

@@ -30,6 +30,9 @@ final class StatusCommand implements Callable<Integer> {
             description = "Also list every node, lane and link, and when stored data was last checked.")
     private boolean all;
 
+    // Turn this on in scripts and monitors, which can then tell the cluster's health from the exit code; there is no
+    // gain to measure. It is off so that showing an unhealthy cluster's status does not count as a failure. No journal
+    // entry or page in docs/ covers it.
     @Option(
             names = "--check",
             description = "Exit with 1 unless T is fresh, redundancy is whole and nothing is left to move.")

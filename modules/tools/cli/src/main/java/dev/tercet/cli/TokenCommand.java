@@ -56,6 +56,10 @@ final class TokenCommand {
                 description = "Days until it expires, as 30 or 30d. Default: ${DEFAULT-VALUE}.")
         private int days = DEFAULT_DAYS;
 
+        // A quota bounds what a runaway or stolen token can add: one of 1,000,000 let 993,000 records in
+        // (journal/security.md). An operator's token has none by default, since only the operator knows what it should
+        // send, and a long loss of the quorum stops a token that has one. Set it for any token that feeds records, to
+        // about twice what it really sends.
         @Option(
                 names = "--records-per-day",
                 paramLabel = "N",

@@ -9,6 +9,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "webhook", description = "Show or set the address to which the cluster posts each new alert.")
 final class WebhookCommand implements Runnable {
+    // A webhook brings alerts to people who are not watching the console; in one run it had them 7 to 17 s after a
+    // ring's last edge (journal/alert-ranking.md). It is off because only the operator knows the address. Set it when
+    // you have a receiver that may see alerts and needs no signature, since messages are unsigned.
     @Parameters(arity = "0..1", paramLabel = "URL", description = "Such as a Slack incoming webhook.")
     private @Nullable String url;
 

@@ -47,6 +47,9 @@ class PublishedGraphsTest {
 
     @Test
     void largerGraphsHaveTheirPublishedCounts(@TempDir Path folder) throws IOException {
+        // This checks the counts of larger real graphs, so set it if you have them and have changed the counting; the
+        // gain was not measured. It is unset because they are not ours to distribute. No journal entry or page in docs/
+        // covers it.
         String graphs = System.getenv("TERCET_GRAPHS");
         assumeTrue(graphs != null, "TERCET_GRAPHS is not set");
         countAll(Path.of(graphs), Topology.halvard(), folder);

@@ -31,6 +31,9 @@ import java.util.function.Predicate;
  */
 final class Scenario {
     static final ClusterOptions TWO_NODES_A_SITE = ClusterOptions.OWNED.withNodesPerSite(2);
+    // bin/test --full sets this to run faults at full length and load, so use it before a release; what more it finds
+    // was not measured. It is off because it takes over an hour. Two tests did not pass in its one recorded run, which
+    // was on an earlier version (journal/evidence.md).
     static final boolean FULL_LENGTH = Boolean.getBoolean("tercet.full");
     static final Load USUAL_LOAD =
             new Load(FULL_LENGTH ? 100_000 : Runtime.getRuntime().availableProcessors() < 8 ? 10_000 : 50_000, false);

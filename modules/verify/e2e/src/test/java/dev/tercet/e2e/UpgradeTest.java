@@ -29,6 +29,9 @@ class UpgradeTest {
     private static final Clique CLIQUE = new Clique(60);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
+    // With two real commits this test can find an incompatibility, so set both through bin/upgrade-test before each
+    // release; the gain was not measured. They are unset because a fixed old commit would go stale, and needs the
+    // history, which a source archive lacks (journal/upgrades.md).
     private final String from = System.getProperty("tercet.upgrade.from");
     private String to = System.getProperty("tercet.upgrade.to");
 

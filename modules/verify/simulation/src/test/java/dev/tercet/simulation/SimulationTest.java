@@ -17,6 +17,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
  */
 class SimulationTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
+    // Use the quick set as you work: bin/test --quick took 4 min 21 s on 8 cores, and all tests 35 minutes on 32
+    // (journal/evidence.md). It is off because it runs only a few seeds of each family (journal/simulation.md).
     private static final boolean QUICK = Boolean.getBoolean("tercet.quick");
 
     /** Seeds that pass say nothing about code that they never reach. */
@@ -42,6 +44,8 @@ class SimulationTest {
     @Test
     @DisabledIfSystemProperty(named = "seed", matches = ".+")
     void everyPromiseHoldsUnderEverySeed() {
+        // Set these to search more seeds after a change to the protocol; the gain was not measured. They are unset so
+        // that every machine runs the same seeds (journal/simulation.md).
         long first = Long.getLong("firstSeed", 0);
         Long count = Long.getLong("seeds");
         LongStream seeds = count == null
@@ -75,6 +79,8 @@ class SimulationTest {
     }
 
     @Test
+    // Set -Dseed to debug a failure with every node's log (journal/simulation.md); there is no gain to measure. It is
+    // unset because it runs that seed in place of all the others.
     @EnabledIfSystemProperty(named = "seed", matches = ".+")
     void replay() {
         assertThat(Seeds.replay(Long.getLong("seed")).violations()).isEmpty();
