@@ -21,7 +21,7 @@ The client needs to know nothing of shards, and the cluster keeps no state. Twel
 
 **A wrong guess.** Twelve shares at full speed were thought harmless, since followers serve them. On a busy machine T fell 7 s behind, and batches were refused. The command now pauses while T is late.
 
-**Still bounded by the history:** the subscribers, which are read at the final T. One process also sorts everything, so 100 billion edges would take many hours. Nothing near that size has been tried.
+The subscribers are read at the final T, under [a lease on the history](bugs/jobs-had-to-end-within-the-history.md). One process also sorts everything, so 100 billion edges would take many hours. Nothing near that size has been tried.
 
 ## Restoring
 

@@ -5,13 +5,12 @@
 ## One stream, or pages
 
 A single streamed reply is simplest for curl, but it ties the export to one node and one connection, and a failure after the status line cannot be reported. We chose pages.
-The cursor holds T and a position, so any node serves the next page, a retry repeats nothing, and an abandoned export leaves nothing behind. The storage is reached through the two methods of `ExportSource`.
+The cursor holds T and a position, so any node serves the next page, a retry repeats nothing, and an abandoned export leaves only a lease, which runs out. The storage is reached through the two methods of `ExportSource`.
 
 ## When it outlasts the history
 
-Subscribers' past counts are kept for `history_s`. A pin that each page renews would let an export run for ever. But it must reach every replica and survive their restarts,
-and one slow client could then fill the disks that ingest needs. So an export that takes too long fails, and says so. At the rates below, the default of 16 minutes
-is enough for about 190 million subscribers or 790 million edges. **The edges of a large graph need a much longer history**, and that limit is the price of this choice.
+Past counts and edges are kept for `history_s`. At first an export that took longer failed. At the rates below, the default of 16 minutes
+is enough for only about 190 million subscribers or 790 million edges. Now [each page renews a lease](bugs/jobs-had-to-end-within-the-history.md) on the logs, which a short disk ends.
 
 ## A check for free
 

@@ -24,6 +24,7 @@ public final class ClusterState {
     private final Homes homes;
     private final Signal changed;
     private final long lateMillis;
+    private final ExportHolds exportHolds;
     private ClusterRecord record;
     private Progress progress;
     private long watermarkMovedMillis;
@@ -38,6 +39,7 @@ public final class ClusterState {
         this.homes = new Homes(record.topology(), record.seed());
         this.changed = new Signal(scheduler);
         this.lateMillis = platform.tuning().deadlines().lateMillis;
+        this.exportHolds = new ExportHolds(platform, this);
         this.record = record;
         this.progress = progress;
         this.watermarkMovedMillis = scheduler.monotonicMillis();
@@ -55,6 +57,10 @@ public final class ClusterState {
 
     public Homes homes() {
         return homes;
+    }
+
+    public ExportHolds exportHolds() {
+        return exportHolds;
     }
 
     public ClusterRecord record() {

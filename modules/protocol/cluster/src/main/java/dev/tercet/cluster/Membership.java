@@ -40,6 +40,7 @@ public final class Membership {
         mesh.learn(state.record().topology());
         mesh.start(platform.scope());
         links.start();
+        state.exportHolds().start(mesh, reporter::diskFreeBytes);
         platform.scope().spawn("disk watch", reporter::watchDisk);
         new Gossip(platform, mesh, state, peers, links, reporter, new ClockSync(platform, state, clock)).start();
     }

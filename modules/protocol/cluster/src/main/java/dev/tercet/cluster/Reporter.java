@@ -78,6 +78,10 @@ public final class Reporter {
         return lanes.get();
     }
 
+    long diskFreeBytes() {
+        return diskFreeBytes;
+    }
+
     void watchDisk() {
         while (true) {
             diskFreeBytes = platform.scheduler().offload(() -> platform.disk().freeBytes());

@@ -23,8 +23,9 @@ record Horizon(ClusterState state, LaneTime time, Leaps leaps, long leadMillis) 
         Schedule schedule = hasNewRules(present) ? present.schedule().withNextRules() : present.schedule();
         long now = time.now(present);
         return schedule.reaching(leaps.mayMove(schedule, now) ? now + record.epochs(leadMillis) : 0)
-                .from(present.archived()
-                        - record.epochs(1000L * record.settings().historyS()));
+                .from(Math.min(
+                        present.archived() - record.historyEpochs(),
+                        state.exportHolds().oldest()));
     }
 
     private boolean hasNewRules(Progress present) {

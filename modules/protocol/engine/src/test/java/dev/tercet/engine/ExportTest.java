@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class ExportTest {
     private static final int PAGE = 170;
+    private static final int HISTORY_S = 12;
 
     @Test
     void everyPageIsAtTheFirstWatermarkWhileTheGraphGrowsAndAReplicaDies() {
@@ -53,9 +55,52 @@ class ExportTest {
     }
 
     @Test
-    void anExportThatOutlastsTheHistoryOrHasAForgedCursorIsRefused() {
-        try (Cluster cluster =
-                new Cluster(5, Topologies.of(3, 2, new Settings(null, null, null, 12, null))).startAll()) {
+    void exportsThatKeepAskingOutlastTheHistorySeveralTimesThroughAnErasureAndADeath() {
+        try (Cluster cluster = withShortHistory(86_400)) {
+            cluster.grow(2);
+            Moment start = Moment.asOf(cluster.lastStamp());
+            Map<ExportTable, List<List<Long>>> expected =
+                    Map.of(ExportTable.SUBSCRIBERS, cluster.subscriberRows(), ExportTable.EDGES, cluster.edgeRows());
+            Map<ExportTable, Answers.ExportPage> pages = new TreeMap<>();
+            Map<ExportTable, List<List<Long>>> rows = new TreeMap<>();
+            for (ExportTable table : List.of(ExportTable.SUBSCRIBERS, ExportTable.EDGES)) {
+                pages.put(table, page(cluster, "a-1", table, null, start));
+                rows.put(table, new ArrayList<>(rows(pages.get(table))));
+            }
+            cluster.erase(1);
+            for (int round = 0; !pages.isEmpty(); round++) {
+                if (round < 6) {
+                    cluster.grow(1);
+                    cluster.world.runFor(1_000L * HISTORY_S);
+                } else if (round == 6) {
+                    cluster.world.machine("b-2").kill();
+                }
+                pages.replaceAll((table, last) -> page(cluster, "c-1", table, last.next(), Moment.LATEST));
+                pages.forEach((table, page) -> rows.get(table).addAll(rows(page)));
+                pages.values().removeIf(page -> page.next() == null);
+            }
+            rows.forEach((table, found) -> assertThat(found).containsExactlyInAnyOrderElementsOf(expected.get(table)));
+        }
+    }
+
+    @Test
+    void anExportDoesNotKeepTheLogsOfDisksThatAreShortOfRoom() {
+        try (Cluster cluster = withShortHistory(86_400)) {
+            cluster.grow(2);
+            cluster.world.machines().forEach(machine -> machine.fillDisk(800 << 20));
+            String next = page(cluster, "a-1", ExportTable.SUBSCRIBERS, null, Moment.atLeast(cluster.lastStamp()))
+                    .next();
+            for (int round = 0; round < 4; round++) {
+                cluster.grow(1);
+                cluster.world.runFor(1_000L * HISTORY_S);
+            }
+            assertThat(refusal(cluster, ExportTable.SUBSCRIBERS, next)).isEqualTo(ErrorCode.HISTORY_GONE);
+        }
+    }
+
+    @Test
+    void anExportThatWouldDelayAnErasureOrHasAForgedCursorIsRefused() {
+        try (Cluster cluster = withShortHistory(300)) {
             cluster.grow(2);
             String next = page(cluster, "a-1", ExportTable.EDGES, null, Moment.atLeast(cluster.lastStamp()))
                     .next();
@@ -64,9 +109,14 @@ class ExportTest {
             for (String forged : List.of("", "x y", next + "_1", next.replaceFirst("[^_]+$", "-1"))) {
                 assertThat(refusal(cluster, ExportTable.EDGES, forged)).isEqualTo(ErrorCode.BAD_REQUEST);
             }
-            cluster.world.runFor(15_000);
+            cluster.world.runFor(80_000);
             assertThat(refusal(cluster, ExportTable.EDGES, next)).isEqualTo(ErrorCode.HISTORY_GONE);
         }
+    }
+
+    private static Cluster withShortHistory(long erasureS) {
+        Settings settings = new Settings(null, null, null, HISTORY_S, null).withForgetting(0, erasureS);
+        return new Cluster(5, Topologies.of(3, 2, settings)).startAll();
     }
 
     private static ErrorCode refusal(Cluster cluster, ExportTable table, String cursor) {

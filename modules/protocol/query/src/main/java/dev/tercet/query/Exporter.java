@@ -3,8 +3,11 @@ package dev.tercet.query;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
+import dev.tercet.cluster.ExportHolds;
+import dev.tercet.cluster.Membership;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Network;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pages through a whole table at one watermark. The cursor holds the watermark and the position, so it is good at any
- * node, and an abandoned export costs the cluster nothing.
+ * node, and each page renews the {@link ExportHolds hold} that lets an export outlast the history.
  *
  * <p>The cursor {@code 2/8} begins the third of eight shares, which can be read side by side. An export of edges that is
  * asked for a page at a later stamp moves there, by first listing again those of its edges that have changed.
@@ -45,10 +48,14 @@ final class Exporter {
         }
     }
 
+    private final ExportHolds holds;
+    private final Network network;
     private final Watermarks watermarks;
     private final ExportSource source;
 
-    Exporter(Watermarks watermarks, ExportSource source) {
+    Exporter(Membership membership, Watermarks watermarks, ExportSource source) {
+        this.holds = membership.state().exportHolds();
+        this.network = membership.network();
         this.watermarks = watermarks;
         this.source = source;
     }
@@ -71,7 +78,7 @@ final class Exporter {
             after = cursor.position;
         }
         if (table != ExportTable.AGES) {
-            watermarks.requireHistory(mark.stamp());
+            hold(mark, share.matches());
         }
         ExportSource.Page page = switch (table) {
             case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, limit);
@@ -87,6 +94,19 @@ final class Exporter {
                 table.columns(),
                 rows,
                 next == null ? null : new Cursor(table, mark.stamp(), next).text());
+    }
+
+    /** This node may have missed the earlier pages' holds, so the replicas say whether they can serve a later page. */
+    private void hold(Watermarks.Mark mark, boolean isFirstPage) {
+        if (isFirstPage && mark.epoch() < holds.oldest()) {
+            watermarks.requireHistory(mark.stamp());
+        }
+        if (mark.epoch() < holds.oldestAllowed()) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE,
+                    "an export stays at one T for at most " + holds.longestS() + " seconds, a quarter of erasure_s");
+        }
+        holds.renewEverywhere(network, mark.epoch());
     }
 
     private Cursor movedTo(Moment moment, Cursor cursor) {

@@ -191,9 +191,13 @@ final class Replica {
         return Math.min(state.progress().archived(), state.progress().watermark() - historyEpochs);
     }
 
-    /** The log keeps what any file, any rewind and any question about the recent past may need. */
+    /** The log keeps what any file, any rewind, any export and any question about the recent past may need. */
     private void trim() {
-        long needed = Math.min(files.oldestEpoch(), Math.max(log.start(), unaskedThrough()));
+        long needed = Math.min(
+                files.oldestEpoch(),
+                Math.max(
+                        log.start(),
+                        Math.min(unaskedThrough(), state.exportHolds().oldest())));
         for (LoadedShard loaded : shards.all()) {
             needed = Math.min(needed, loaded.epoch);
         }

@@ -63,6 +63,10 @@ final class OtherTallies {
                 .toList();
     }
 
+    long oldestExported() {
+        return state.exportHolds().oldest();
+    }
+
     Progress progress() {
         return state.progress();
     }

@@ -82,7 +82,7 @@ final class Session {
             store.sync();
             requireIntactTable();
         });
-        repeat("upkeep", new Upkeep(store, this::watermarkForTrimming)::run);
+        repeat("upkeep", new Upkeep(store, this::watermarkForTrimming, others::oldestExported)::run);
         repeat("surges", this::slideWindows);
         return scheduler.await(outcome);
     }

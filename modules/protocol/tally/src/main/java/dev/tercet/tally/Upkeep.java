@@ -14,8 +14,10 @@ final class Upkeep {
     private final Identity identity;
     private final Store store;
     private final LongSupplier watermark;
+    private final LongSupplier oldestExported;
 
-    Upkeep(Store store, LongSupplier watermark) {
+    Upkeep(Store store, LongSupplier watermark, LongSupplier oldestExported) {
+        this.oldestExported = oldestExported;
         this.identity = store.identity();
         this.store = store;
         this.watermark = watermark;
@@ -25,6 +27,7 @@ final class Upkeep {
         long history = identity.historyEpochs();
         long horizon =
                 watermark.getAsLong() - history - Math.min(history, identity.epochs(store.tuning().historySlackMillis));
+        horizon = Math.min(horizon, oldestExported.getAsLong() - 1);
         store.trim(horizon, identity.retention(watermark.getAsLong()));
         if (isSnapshotDue(horizon)) {
             store.takeSnapshot();

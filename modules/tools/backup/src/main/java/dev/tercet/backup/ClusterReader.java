@@ -3,6 +3,9 @@ package dev.tercet.backup;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +17,7 @@ import java.util.stream.IntStream;
 /**
  * Reads a running cluster at one watermark, in several shares at once.
  *
- * <p>A large graph takes longer to read than the cluster keeps its history. So the edges are read in rounds, and each
+ * <p>A large graph takes too long to read at one T, since each page must undo all changes since. So the edges are read in rounds, and each
  * round moves the export to the newest T: the cluster then first sends those of the edges so far that have changed.
  * The subscribers are far fewer, and are read after that. The ages of edges need no history, and come last.
  */
@@ -46,16 +49,7 @@ public final class ClusterReader {
      * @param retentionS the cluster's, or 0 if its edges have no ages
      */
     public long into(BackupWriter writer, Moment start, long retentionS) {
-        Answers.Count whole = clients.getFirst().count(start);
-        progress.begin("reading edges", whole.edges());
-        List<Share> edges = shares(ExportTable.EDGES, row -> {
-            writer.toggleEdge(row[0], row[1]);
-            progress.advance(1);
-        });
-        while (!round(edges, whole.watermark(), PAGES_A_ROUND)) {
-            whole = clients.getFirst().count(Moment.atLeast(whole.watermark()));
-        }
-        edges.forEach(Share::finish);
+        Answers.Count whole = readEdges(clients.getFirst().count(start), writer::toggleEdge);
 
         progress.begin("reading subscribers", 2 * whole.edges());
         List<Share> subscribers = shares(ExportTable.SUBSCRIBERS, row -> {
@@ -69,6 +63,42 @@ public final class ClusterReader {
             readAges(writer, whole, retentionS);
         }
         return whole.watermark();
+    }
+
+    /**
+     * Gives the sink every edge at one watermark, in order, and returns the count there. It is not before {@code start}.
+     *
+     * @param scratch a folder with room for about a full backup
+     */
+    public Answers.Count edgesInto(PairSink sink, Answers.Count start, Path scratch) {
+        try (Sorter sorter = new Sorter(scratch)) {
+            Answers.Count whole = readEdges(start, sorter);
+            progress.begin("writing edges", whole.edges());
+            long edges = 0;
+            for (Pairs sorted = sorter.sorted(); sorted.next(); edges++) {
+                sink.add(sorted.first, sorted.second);
+                progress.advance(1);
+            }
+            if (edges != whole.edges()) {
+                throw new TercetException(ErrorCode.INTERNAL, "the rows do not add up to " + whole.edges() + " edges");
+            }
+            return whole;
+        }
+    }
+
+    /** @param toggle is given an edge again whenever it has arrived or left since it was last given */
+    private Answers.Count readEdges(Answers.Count start, PairSink toggle) {
+        Answers.Count whole = start;
+        progress.begin("reading edges", whole.edges());
+        List<Share> edges = shares(ExportTable.EDGES, row -> {
+            toggle.add(row[0], row[1]);
+            progress.advance(1);
+        });
+        while (!round(edges, whole.watermark(), PAGES_A_ROUND)) {
+            whole = clients.getFirst().count(Moment.atLeast(whole.watermark()));
+        }
+        edges.forEach(Share::finish);
+        return whole;
     }
 
     private void readAges(BackupWriter writer, Answers.Count whole, long retentionS) {

@@ -1,6 +1,6 @@
 package dev.tercet.backup;
 
 /** Takes pairs of numbers, such as the ends of edges. */
-interface PairSink {
+public interface PairSink {
     void add(long first, long second);
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,9 @@ import picocli.CommandLine.TypeConversionException;
 final class EraseCommand implements Callable<Integer> {
     /** Few enough for a URL. */
     private static final int NUMBERS_AT_A_TIME = 400;
+
+    /** A search through all subscribers is long, and must outlast a node's death. */
+    private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(2);
 
     private record Result(int subscribers, long stamp, long done) {}
 
@@ -85,7 +89,7 @@ final class EraseCommand implements Callable<Integer> {
             numbers.addAll(read(new InputFile(file)));
         }
         if (again != null) {
-            numbers.addAll(find(client, new ErasureFile(again.list).read(), again.since));
+            numbers.addAll(find(target.client(SEARCH_TIMEOUT), new ErasureFile(again.list).read(), again.since));
         }
         Result result = erase(client, numbers.stream().distinct().toList());
         output.print(

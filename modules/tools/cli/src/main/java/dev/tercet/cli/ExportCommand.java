@@ -2,12 +2,16 @@ package dev.tercet.cli;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.backup.ClusterReader;
+import dev.tercet.backup.Progress;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,28 +60,60 @@ final class ExportCommand implements Callable<Void> {
         if (!Files.isDirectory(folder)) {
             throw new TercetException(ErrorCode.NOT_FOUND, "there is no folder " + folder);
         }
-        Answers.Count whole = target.ask(client -> client.count(when.moment()));
-        TableCopy copy = new TableCopy(target.client(TIMEOUT), table, whole);
+        Answers.Count start = target.ask(client -> client.count(when.moment()));
         Path partial = Files.createTempFile(folder, out.getFileName() + ".", ".partial");
         // Also runs on Ctrl-C.
         partial.toFile().deleteOnExit();
+        Result result;
         try {
-            try (TableFile file = format.create(partial, table);
-                    JobProgress progress =
-                            new JobProgress(output, copy::shareDone, () -> Words.number(copy.rows()) + " rows")) {
-                if (!quiet) {
-                    progress.start();
-                }
-                copy.into(file);
+            try (TableFile file = format.create(partial, table)) {
+                result = table == ExportTable.EDGES && when.moment().at() == null
+                        ? copyAlongWithT(start, file, folder)
+                        : copyAt(start, file);
             }
             Drafts.publish(partial, out);
         } finally {
             Files.deleteIfExists(partial);
         }
+        target.seen().raiseTo(result.watermark);
         output.print(
-                new Result(whole.watermark(), copy.rows(), out.toString()),
-                () -> Words.number(copy.rows()) + " " + table.id() + " written to " + out + ", at "
-                        + Words.watermark(whole.watermark()));
+                result,
+                () -> Words.number(result.rows) + " " + table.id() + " written to " + out + ", at "
+                        + Words.watermark(result.watermark));
         return null;
+    }
+
+    private Result copyAt(Answers.Count whole, TableFile file) throws IOException {
+        TableCopy copy = new TableCopy(target.client(TIMEOUT), table, whole);
+        try (JobProgress shown = new JobProgress(output, copy::shareDone, () -> Words.number(copy.rows()) + " rows")) {
+            if (!quiet) {
+                shown.start();
+            }
+            copy.into(file);
+        }
+        return new Result(whole.watermark(), copy.rows(), out.toString());
+    }
+
+    /** A large graph's edges take longer to read than an export may stay at one T, so they are read as a backup's are. */
+    private Result copyAlongWithT(Answers.Count start, TableFile file, Path scratch) {
+        Progress progress = new Progress();
+        ClusterReader reader = new ClusterReader(
+                List.of(target.client(TIMEOUT)), Runnable::run, Answers.MAX_EXPORT_ROWS, () -> {}, progress);
+        try (JobProgress shown =
+                new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
+            if (!quiet) {
+                shown.start();
+            }
+            Answers.Count whole = reader.edgesInto((smaller, larger) -> add(file, smaller, larger), start, scratch);
+            return new Result(whole.watermark(), whole.edges(), out.toString());
+        }
+    }
+
+    private static void add(TableFile file, long... row) {
+        try {
+            file.add(row);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

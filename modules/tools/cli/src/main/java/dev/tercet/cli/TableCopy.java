@@ -62,7 +62,7 @@ final class TableCopy {
                     e.code(),
                     "the cluster no longer has this export's T (" + e.getMessage() + "). It was "
                             + (int) (100 * shareDone())
-                            + "% done, and nothing was written. Start it again; it must end within history_s");
+                            + "% done, and nothing was written. Start it again. It can outlast history_s only if it is not paused, and if the nodes have disk to spare");
         }
     }
 

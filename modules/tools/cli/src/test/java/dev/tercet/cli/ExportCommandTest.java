@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +23,7 @@ class ExportCommandTest {
     @TempDir
     Path folder;
 
+    private final AtomicInteger edgePages = new AtomicInteger();
     private HttpServer node;
     private volatile String lastPage = "{'watermark': 7, 'rows': [[3, 1, 2]], 'next': null}";
 
@@ -30,11 +32,15 @@ class ExportCommandTest {
         node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
         node.createContext("/", exchange -> {
             String target = exchange.getRequestURI().toString();
-            String json = target.startsWith("/v1/count")
-                    ? "{'watermark': 7, 'triangles': 1, 'edges': 3}"
-                    : target.contains("cursor=more")
-                            ? lastPage
-                            : "{'watermark': 7, 'rows': [[1, 1, 2], [2, 1, 2]], 'next': 'more'}";
+            String json = target.startsWith("/v1/export/edges")
+                    ? edgePage(target)
+                    : target.startsWith("/v1/count?min_watermark=7")
+                            ? "{'watermark': 8, 'triangles': 0, 'edges': 2}"
+                            : target.startsWith("/v1/count")
+                                    ? "{'watermark': 7, 'triangles': 1, 'edges': 3}"
+                                    : target.contains("cursor=more")
+                                            ? lastPage
+                                            : "{'watermark': 7, 'rows': [[1, 1, 2], [2, 1, 2]], 'next': 'more'}";
             byte[] body = json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
             try (exchange) {
                 exchange.sendResponseHeaders(json.contains("history_gone") ? 410 : 200, body.length);
@@ -97,6 +103,26 @@ class ExportCommandTest {
                 .satisfiesExactly(
                         draft -> assertThat(draft).endsWith(".partial"),
                         parent -> assertThat(parent).isEqualTo(folder.toString()));
+    }
+
+    @Test
+    void anExportOfEdgesMovesAlongWithTAndIsExactAtTheLastT() throws IOException {
+        Path out = folder.resolve("edges.csv");
+        Run run = Run.tercet("export", "edges", "-c", folder, "--out", out, "--json");
+        assertThat(run.err()).doesNotContain("history_gone");
+        assertThat(run.json().get("watermark").asLong()).isEqualTo(8);
+        assertThat(out).hasContent("a,b\n1,3\n2,3\n");
+    }
+
+    /** The edge 1,2 leaves between T = 7 and T = 8, and the cluster has T = 7 only for the first 150 pages. */
+    private String edgePage(String target) {
+        if (target.contains("at=8")) {
+            return "{'watermark': 8, 'rows': [[1, 2], [2, 3]], 'next': null}";
+        }
+        int page = edgePages.incrementAndGet();
+        return page > 150
+                ? "{'status': 410, 'code': 'history_gone', 'detail': 'it is too old'}"
+                : "{'watermark': 7, 'rows': [" + (page == 1 ? "[1, 2], [1, 3]" : "") + "], 'next': 'more'}";
     }
 
     private Run export(Path out) {

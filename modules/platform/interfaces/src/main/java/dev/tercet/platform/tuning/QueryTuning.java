@@ -26,6 +26,12 @@ public final class QueryTuning extends DerivedSection {
     /** A lookup of counts takes milliseconds, so one that takes this long has failed. */
     public final long lookupTimeoutMillis = deadlines.lateMillis;
 
+    /** How long a page of an export keeps the logs at its T. The commands give up on a page after two minutes. */
+    public final long holdMillis = 180_000;
+
+    /** An export's pages renew that at most this often, since it takes a message to every node. */
+    public final long holdRenewalMillis = 1_000;
+
     /** Listing triangles or edges may scan a log. The answer must still arrive while its T is fresh. */
     public final long graphTimeoutMillis = deadlines.freshMillis * 2 / 3;
 
