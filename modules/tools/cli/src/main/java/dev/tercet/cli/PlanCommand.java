@@ -28,9 +28,11 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "plan",
-        description = "Show which site would count what, what that costs on the links, and how many machines it takes.")
+        description =
+                "Show which site would count what, what that costs on the links, and how many machines it takes at least.")
 final class PlanCommand implements Runnable {
     private static final long NEW_EDGES_PER_DAY_OF_A_RECORD_PER_S = 86_400 / 20;
+    private static final long FASTEST_MEASURED_RECORDS_PER_S = 5_000_000;
 
     /** @param alternatives by routing, the one in use included */
     record Result(
@@ -129,7 +131,8 @@ final class PlanCommand implements Runnable {
                         placement(topology, plan, forecast),
                         links(topology, forecast),
                         comparison(alternatives),
-                        sizes(deployment, goal)));
+                        sizes(deployment, goal),
+                        caveat(recordsPerS)));
     }
 
     private static String placement(Topology topology, Plan plan, Forecast forecast) {
@@ -216,12 +219,23 @@ final class PlanCommand implements Runnable {
                 : ", %s days later at %s new edges a day"
                         .formatted(Words.decimal(days, 0), Words.number(goal.newEdgesPerDay()));
         return table
-                + "%d machines of %d cores, %d GiB of memory and %d GiB of disk hold %s edges, replicas included.\n"
+                + "At least %d machines of %d cores, %d GiB of memory and %d GiB of disk are needed for %s edges, replicas included.\n"
                         .formatted(deployment.machines(), machineCores, machineGib, machineDiskGib, Words.number(edges))
-                + "At most half of their cores, disks and reads are then in use. The disks are full at %s edges%s.\n"
+                + "By the estimate, at most half of their cores, disks and reads are then in use. The disks are full at %s edges%s.\n"
                         .formatted(Words.number(deployment.edgesWhenFull()), growth)
                 + "Set \"parts\": %d in the settings before the first start, so that the sites can grow to %d machines each."
                         .formatted(deployment.parts(), deployment.parts());
+    }
+
+    /** The figures are from docs/performance.md. */
+    private static String caveat(long recordsPerS) {
+        return "These are lower bounds. They add up the costs of single threads, and leave out the waiting between parts."
+                + "\nThe fastest run took 5M records/s, for 50 s on a young graph. Graphs beyond memory have taken 1 to 2M/s."
+                + (recordsPerS > FASTEST_MEASURED_RECORDS_PER_S
+                        ? "\nWarning: no run has taken " + Words.number(recordsPerS)
+                                + " records/s, on any number of machines."
+                        : "")
+                + "\nMeasure your own machines with `tercet load` before you rely on this.";
     }
 
     private static String letter(int region) {

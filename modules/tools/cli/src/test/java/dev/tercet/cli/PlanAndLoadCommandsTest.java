@@ -32,6 +32,27 @@ class PlanAndLoadCommandsTest {
     }
 
     @Test
+    void thePartsAreEnoughForTheMachinesThatFullDisksCallFor() throws IOException {
+        JsonNode first = json("plan", "--json").get("deployment");
+        JsonNode full =
+                json("plan", "--json", "--edges", first.get("edges_when_full").asText());
+        assertThat(full.at("/deployment/sites"))
+                .allSatisfy(site -> assertThat(site.get("machines").asInt())
+                        .isLessThanOrEqualTo(first.get("parts").asInt()));
+    }
+
+    @Test
+    void planSaysWhereItGoesBeyondAnythingMeasured(@TempDir Path folder) throws IOException {
+        String faster =
+                Files.readString(Path.of("../../../deploy/five-sites.json")).replace("400000", "2000000");
+        assertThat(run(
+                        "plan",
+                        Files.writeString(folder.resolve("t.json"), faster).toString()))
+                .isZero();
+        assertThat(out.toString()).contains("lower bounds", "no run has taken 10,000,000 records/s");
+    }
+
+    @Test
     void planNamesTheMistakeInAFile(@TempDir Path folder) throws IOException {
         assertThat(run(
                         "plan",
