@@ -28,14 +28,17 @@ record Catalogue(Location location, Operations.Identity cluster) {
                 .ifPresent(this::requireGone);
     }
 
-    /** A restored cluster may take over the place of a lost one. One that was restored for a drill may not. */
+    /**
+     * A restored cluster may take over the place of a lost one. It may not if the original has stored a later backup,
+     * which this cluster's would hide.
+     */
     private void requireGone(Manifest origin) {
         long nowMillis = System.currentTimeMillis();
         long tookOver = finished()
                 .filter(this::isOwn)
                 .mapToLong(Manifest::watermark)
                 .min()
-                .orElse(Long.MAX_VALUE);
+                .orElse(origin.watermark());
         finished()
                 .filter(found -> found.watermark() > tookOver && !found.isFromTheFuture(nowMillis))
                 .filter(found -> Objects.equals(found.cluster(), origin.cluster()))
