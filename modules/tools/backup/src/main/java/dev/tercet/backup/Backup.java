@@ -42,17 +42,28 @@ public final class Backup {
     }
 
     /**
-     * Only backups from the future are passed over, since they would hide every later one. A partial or damaged backup is
-     * chosen and then refused, so that an older one is never taken in its place.
+     * Only backups whose command failed because they were from the future are passed over, since they would hide every
+     * later one. A partial or damaged backup is chosen and then refused, so that an older one is never taken in its place.
      */
     private static long newest(Location location, List<Long> all) {
-        long nowMillis = System.currentTimeMillis();
-        return all.reversed().stream()
+        long newest = all.reversed().stream()
                 .filter(watermark -> Manifest.find(location, watermark)
-                        .filter(found -> found.isFromTheFuture(nowMillis))
+                        .filter(Manifest::wasReportedAsFromTheFuture)
                         .isEmpty())
                 .findFirst()
                 .orElse(all.getLast());
+        if (all.size() > 1
+                && Manifest.find(location, newest)
+                        .filter(found -> found.isFromTheFuture(System.currentTimeMillis()))
+                        .isPresent()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the watermark of " + location.describe(Long.toString(newest))
+                            + " is ahead of this machine's clock,"
+                            + " or was ahead of the clock that took it. Either that clock is slow, or the cluster's had"
+                            + " leapt, so choose a backup with --watermark");
+        }
+        return newest;
     }
 
     /** The newest earlier backup in the place that is of another cluster, such as the one that this was restored from. */

@@ -71,7 +71,12 @@ public record Manifest(
                 .sum();
     }
 
-    /** Whether the cluster's clocks had leapt ahead when it was taken. */
+    /** Whether its command reported that the cluster's clocks were ahead of its own. Older formats did not report it. */
+    public boolean wasReportedAsFromTheFuture() {
+        return format >= 4 && isFromTheFuture(Long.MAX_VALUE - CLOCK_ERROR_MILLIS);
+    }
+
+    /** Either the cluster's clocks had leapt ahead, or the clock that took it or the one that asks is slow. */
     boolean isFromTheFuture(long nowMillis) {
         return watermark > Math.min(nowMillis, Objects.requireNonNullElse(taken, nowMillis)) + CLOCK_ERROR_MILLIS;
     }

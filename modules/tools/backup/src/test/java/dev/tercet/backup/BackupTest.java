@@ -313,6 +313,37 @@ class BackupTest {
     }
 
     @Test
+    void aBackupThatWasReportedAsStoredIsNeverPassedOverOnTheWordOfAClock() {
+        long tomorrow = System.currentTimeMillis() + 86_400_000;
+        graph.grow(100);
+        graph.backUp(location, 100, scratch);
+        Manifest newer = graph.backUp(location, tomorrow, scratch);
+        assertThat(newer.wasReportedAsFromTheFuture()).isTrue();
+
+        // As if this machine's clock were slow, or the one that took the backup with an earlier release.
+        for (Manifest reported : List.of(retaken(newer, Manifest.FORMAT, tomorrow), retaken(newer, 3, 200))) {
+            location.write(Manifest.name(tomorrow), reported.encode());
+            assertThatThrownBy(() -> Backup.open(location, null)).hasMessageContaining("--watermark");
+            Backup.open(location, tomorrow).verify(new Progress());
+        }
+    }
+
+    private static Manifest retaken(Manifest backup, int format, long taken) {
+        return new Manifest(
+                format,
+                backup.watermark(),
+                backup.triangles(),
+                backup.edges(),
+                backup.previous(),
+                0,
+                backup.edgeTable(),
+                backup.countTable(),
+                List.of(),
+                backup.cluster(),
+                taken);
+    }
+
+    @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aManifestThatWasEditedAndSealedAgainMustStillMakeSense() throws IOException {
         graph.grow(1_000);

@@ -96,7 +96,9 @@ final class BackupCommand implements Callable<Void> {
             throw new TercetException(ErrorCode.BAD_REQUEST, "--streams must be at least 1");
         }
         try (Location location = Location.of(to)) {
-            Result result = Result.of(Backup.open(location, take(location)));
+            Backup backup = Backup.open(location, take(location));
+            requireClocksToAgree(backup.manifest());
+            Result result = Result.of(backup);
             output.print(result, () -> "The " + result.text());
         }
         return null;
@@ -113,6 +115,16 @@ final class BackupCommand implements Callable<Void> {
             showing(out, backup::verify);
             Result result = Result.of(backup);
             out.print(result, () -> "Every file is intact. The " + result.text());
+        }
+    }
+
+    static void requireClocksToAgree(Manifest stored) {
+        if (stored.wasReportedAsFromTheFuture()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the cluster's T is over five minutes ahead of this machine's clock, so one of them is wrong. The"
+                            + " backup is stored, but a restore passes over it unless it is given --watermark "
+                            + stored.watermark() + ". Set the clocks right, and take another");
         }
     }
 
