@@ -88,8 +88,9 @@ final class EraseCommand implements Callable<Integer> {
         if (file != null) {
             numbers.addAll(read(new InputFile(file)));
         }
+        Set<Long> inUse = new TreeSet<>();
         if (again != null) {
-            numbers.addAll(find(target.client(SEARCH_TIMEOUT), new ErasureFile(again.list).read(), again.since));
+            numbers.addAll(find(target.client(SEARCH_TIMEOUT), new ErasureFile(again.list).read(), again.since, inUse));
         }
         Result result = erase(client, numbers.stream().distinct().toList());
         output.print(
@@ -100,6 +101,13 @@ final class EraseCommand implements Callable<Integer> {
                                 + ". No count includes them from stamp " + result.done
                                 + ".\n" + ErasuresCommand.WHAT_STAYS
                                 + "\n`tercet erasures` says when the rest has left the disks.");
+        if (!inUse.isEmpty()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "these numbers were erased before the backup, but may have been in use again by then, so they were"
+                            + " left in the graph: " + inUse
+                            + ". Erase those that are not in use with `tercet erase NUMBER`");
+        }
         return 0;
     }
 
@@ -145,8 +153,12 @@ final class EraseCommand implements Callable<Integer> {
         return numbers;
     }
 
-    /** The list has no numbers, so the fingerprint of every subscriber is looked up in it. */
-    private List<Long> find(TercetClient client, Privacy.OrderPage list, long since) {
+    /**
+     * The list has no numbers, so the fingerprint of every subscriber is looked up in it.
+     *
+     * @param inUse is given the numbers that must not be erased again unasked
+     */
+    private Set<Long> find(TercetClient client, Privacy.OrderPage list, long since, Set<Long> inUse) {
         if (!list.complete()) {
             output.note(
                     "This list has lost its oldest erasures. Apply an earlier export too, if the backup is that old.");
@@ -154,7 +166,7 @@ final class EraseCommand implements Callable<Integer> {
         Map<String, Long> done = new HashMap<>();
         list.erasures().forEach(order -> order.fingerprints().forEach(one -> done.merge(one, order.done(), Math::max)));
         LongUnaryOperator erasedAt = number -> done.getOrDefault(Privacy.fingerprint(list.salt(), number), 0L);
-        List<Long> found = new ArrayList<>();
+        Set<Long> found = new TreeSet<>();
         String cursor = null;
         do {
             Answers.ExportPage page =
@@ -175,7 +187,34 @@ final class EraseCommand implements Callable<Integer> {
                                 .add(number)));
         named.tailMap(since, false).values().forEach(found::addAll);
         named.headMap(since, true).forEach((stamp, numbers) -> eraseFromAlerts(client, numbers, stamp));
+        long restoredAt = found.isEmpty() ? 0 : client.identity().firstStamp();
+        for (long number : found) {
+            long stamp = erasedAt.applyAsLong(number);
+            if (stamp <= restoredAt && mayHaveContacts(client, number, restoredAt)) {
+                inUse.add(number);
+                client.eraseFromAlerts(List.of(number), stamp);
+            } else {
+                output.note(number + " was erased at " + stamp + ". Afterwards, send again any later records of it.");
+            }
+        }
+        found.removeAll(inUse);
         return found;
+    }
+
+    /** A number's edges in a backup came after its earlier erasure, and may exist nowhere else. */
+    private static boolean mayHaveContacts(TercetClient client, long number, long stamp) {
+        try {
+            return client.subscriber(number, Moment.asOf(stamp))
+                            .subscribers()
+                            .getFirst()
+                            .contacts()
+                    > 0;
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.HISTORY_GONE) {
+                throw e;
+            }
+            return true;
+        }
     }
 
     /** The alerts can follow an erasure late, so a backup may have one in its graph and not in its alerts. */

@@ -65,6 +65,19 @@ class ForgettingCommandsTest {
     }
 
     @Test
+    void aNumberThatIsInTheBackupAlthoughItWasErasedEarlierIsNotErasedAgainUnasked() throws IOException {
+        Path list = folder.resolve("erasures.json");
+        List<String> both = List.of(Privacy.fingerprint("salt", 47), Privacy.fingerprint("salt", 48));
+        new ErasureFile(list)
+                .add(new Privacy.OrderPage("salt", true, List.of(new Privacy.Order(400, 500, both)), null));
+
+        Run run = tercet("erase", "--again", list, "--since", 0);
+        assertThat(changes).containsExactly("/v1/erasures/alerts?numbers=48&through=500", "/v1/erasures?numbers=47");
+        assertThat(run.exitCode()).isNotZero();
+        assertThat(run.err()).contains("left in the graph: [48]", "47 was erased at 500");
+    }
+
+    @Test
     void anErasureSaysWhatIsLeft() {
         assertThat(tercet("erase", 47).out()).contains("Surges", "audit logs", "backups", "names");
     }
@@ -93,6 +106,9 @@ class ForgettingCommandsTest {
     private static Object reply(URI target) {
         return switch (target.getPath()) {
             case "/v1/export/subscribers" -> Map.of("watermark", 900, "rows", List.of(List.of(48, 0, 1)));
+            case "/v1/cluster" -> Map.of("name", "restored", "first_stamp", 900);
+            case "/v1/subscribers/47" -> Map.of("watermark", 900, "contacts", 0);
+            case "/v1/subscribers/48" -> Map.of("watermark", 900, "contacts", 1);
             case "/livez" -> Map.of("live", true);
             case "/v1/lists/allow", "/v1/lists/watch" -> new Alerts.Numbers(List.of());
             case "/v1/alert-feed" ->
