@@ -12,8 +12,10 @@ That comes before its bookie opens, and before its voter gives up its state for 
 A number that all nodes move on, such as T, would not do: the nodes that start first would wear the evidence away again. The document also lists the node's last starts, each with a random token.
 So a node that has run on the older registry is kept out once the newest disks are back, although its numbers look merely old.
 
-**What is left.** A node whose own disk went back as far, or is empty, cannot know. A rollback of the last second or two is missed as well. To close that, every answer would have to wait for a sync.
+A node that has proof also leaves its name in the older registry (`RollbackAlarm`). That stops the nodes whose own disks went back as far, or are empty.
+
+**What is left.** Until then those nodes cannot know: to them it is an ordinary start after a power loss. A rollback of the last second or two is missed as well. To close that, every answer would have to wait for a sync.
 
 **Test.** `RolledBackRegistryTest`, and `ColdStartFaultsTest.aNodeWhoseOtherFilesAreAheadOfTheRegistryLeavesItsStorageAsItWas`.
 
-**Cost.** Each node makes one write to the registry and replaces one small file every second. Above 100 nodes it does so less often.
+**Cost.** Each node makes one write to the registry and replaces one small file every second, and reads one document every two. Above 100 nodes it does so less often.

@@ -66,7 +66,8 @@ final class Joiner {
 
     private Joined tryToJoin(Optional<Owner> onDisk) {
         Registry registry = platform.registry();
-        var reads = Stream.of(ClusterRecord.KEY, Progress.KEY, Witness.key(name), Registry.CLUSTER_ID)
+        var reads = Stream.of(
+                        ClusterRecord.KEY, Progress.KEY, Witness.key(name), Registry.CLUSTER_ID, RollbackAlarm.KEY)
                 .map(registry::read)
                 .toList();
         Registry.Document document = scheduler.await(reads.get(0));
@@ -79,7 +80,9 @@ final class Joiner {
         checkOwner(record, onDisk);
         Platform labelled = platform.withDisk(new LabelledDisk(platform, Founding.owner(record, name)));
         Registry.Document starts = scheduler.await(reads.get(2));
-        Witness.check(labelled, starts);
+        Witness.check(labelled, name, starts);
+        RollbackAlarm alarm = new RollbackAlarm(platform, name);
+        alarm.requireNone(scheduler.await(reads.get(4)));
         checkMembership(record);
         if (record.format() < Build.FORMAT) {
             new Upgrade(platform).raiseFormat(record);
@@ -103,6 +106,7 @@ final class Joiner {
                 tuning.witnessMillis,
                 tuning.witnessMillisPerNode * record.topology().nodeNames().size());
         platform.scope().spawn("witness", () -> witness.run(everyMillis));
+        platform.scope().spawn("rollback alarm", () -> alarm.watch(2 * everyMillis));
         return new Joined(joined, new Membership(joined, name, witness.boot(), record, progress));
     }
 

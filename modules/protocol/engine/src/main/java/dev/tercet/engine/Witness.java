@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node out of a registry that has forgotten something that the node has seen, as it has when most voters are
@@ -43,17 +42,15 @@ public final class Witness {
      */
     record Start(int boot, long token) {}
 
-    record Seen(Start start, int version) {}
-
     private final Platform platform;
     private final String name;
-    private final byte[] starts;
-    private Seen seen;
+    private final int boot;
+    private Registry.Document seen;
 
-    private Witness(Platform platform, String name, byte[] starts, Seen seen) {
+    private Witness(Platform platform, String name, Registry.Document seen) {
         this.platform = platform;
         this.name = name;
-        this.starts = starts;
+        this.boot = seen.version();
         this.seen = seen;
     }
 
@@ -65,15 +62,19 @@ public final class Witness {
      */
     public static Function<Registry, CompletableFuture<?>> checkFor(String name, Disk unlabelled, Scheduler scheduler) {
         Optional<Owner> owner = FolderCheck.ownerOf(unlabelled, name);
-        Seen stored = owner.map(known -> load(new LabelledDisk(unlabelled, scheduler, new Counters(), known)))
-                .orElse(null);
-        return registry -> stored == null
-                ? CompletableFuture.completedFuture(true)
-                : registry.read(ClusterRecord.KEY).thenAcceptBoth(registry.read(key(name)), (record, own) -> {
-                    if (record.version() != Registry.ABSENT && owner.equals(Optional.of(ownerIn(record, name)))) {
-                        objection(stored, own).ifPresent(Witness::refuse);
-                    }
-                });
+        Optional<Registry.Document> stored =
+                owner.flatMap(known -> load(new LabelledDisk(unlabelled, scheduler, new Counters(), known)));
+        if (stored.isEmpty()) {
+            return _ -> CompletableFuture.completedFuture(true);
+        }
+        return registry -> {
+            CompletableFuture<Registry.Document> own = registry.read(key(name));
+            return registry.read(ClusterRecord.KEY)
+                    .thenCompose(record ->
+                            record.version() != Registry.ABSENT && owner.get().equals(ownerIn(record, name))
+                                    ? own.thenCompose(found -> compare(registry, name, stored.get(), found))
+                                    : CompletableFuture.completedFuture(true));
+        };
     }
 
     private static Owner ownerIn(Registry.Document record, String name) {
@@ -86,11 +87,11 @@ public final class Witness {
     }
 
     /** Fails with CONFLICT if the node's disk is ahead of its document. */
-    static void check(Platform platform, Registry.Document own) {
-        platform.scheduler()
-                .offload(() -> Optional.ofNullable(load(platform.disk())))
-                .flatMap(stored -> objection(stored, own))
-                .ifPresent(Witness::refuse);
+    static void check(Platform platform, String name, Registry.Document own) {
+        Scheduler scheduler = platform.scheduler();
+        scheduler
+                .offload(() -> load(platform.disk()))
+                .ifPresent(stored -> scheduler.await(compare(platform.registry(), name, stored, own)));
     }
 
     /** Adds this start to the node's document. */
@@ -104,12 +105,12 @@ public final class Witness {
         if (!platform.scheduler().await(platform.registry().write(key(name), starts.array(), own.version()))) {
             throw new TercetException(ErrorCode.NOT_READY, "an earlier start of this node was still being recorded");
         }
-        return new Witness(platform, name, starts.array(), new Seen(start, start.boot));
+        return new Witness(platform, name, new Registry.Document(start.boot, starts.array()));
     }
 
     /** Higher than at any earlier start of this node. */
     int boot() {
-        return seen.start.boot;
+        return boot;
     }
 
     /** Halts the node if the registry goes back while it runs. Returns if another process has started under its name. */
@@ -119,13 +120,15 @@ public final class Witness {
             save();
             scheduler.sleep(everyMillis);
             Registry.Document own = advance();
-            objection(seen, own).ifPresent(why -> {
-                throw scheduler.halt(why);
-            });
-            if (!Arrays.equals(own.bytes(), starts)) {
+            try {
+                scheduler.await(compare(platform.registry(), name, seen, own));
+            } catch (TercetException rolledBack) {
+                throw scheduler.halt(String.valueOf(rolledBack.getMessage()));
+            }
+            if (!Arrays.equals(own.bytes(), seen.bytes())) {
                 return;
             }
-            seen = new Seen(seen.start, own.version());
+            seen = own;
         }
     }
 
@@ -134,8 +137,8 @@ public final class Witness {
         Scheduler scheduler = platform.scheduler();
         while (true) {
             try {
-                return scheduler.await(platform.registry().write(key(name), starts, seen.version))
-                        ? new Registry.Document(seen.version + 1, starts)
+                return scheduler.await(platform.registry().write(key(name), seen.bytes(), seen.version()))
+                        ? new Registry.Document(seen.version() + 1, seen.bytes())
                         : scheduler.await(platform.registry().read(key(name)));
             } catch (TercetException noQuorum) {
                 scheduler.sleep(platform.tuning().deadlines().pollMillis);
@@ -143,21 +146,37 @@ public final class Witness {
         }
     }
 
-    private static Optional<String> objection(Seen seen, Registry.Document own) {
-        List<Start> starts = startsIn(own);
-        int index = starts.indexOf(seen.start);
-        boolean isRemembered = index < 0
-                ? starts.size() == STARTS_KEPT && seen.start.boot < starts.getFirst().boot
-                : seen.version <= (index + 1 < starts.size() ? starts.get(index + 1).boot - 1 : own.version());
-        return isRemembered
-                ? Optional.empty()
-                : Optional.of("the registry has been rolled back, and has forgotten what this node has seen. Stop every"
-                        + " node, and put the voters' newest disks back, or else restore a backup. If they are back"
-                        + " already, this node has run on the older registry: start it on an empty folder");
+    /** Fails with CONFLICT unless the registry remembers what the node has seen. */
+    private static CompletableFuture<Boolean> compare(
+            Registry registry, String name, Registry.Document seen, Registry.Document own) {
+        List<Start> mine = startsIn(seen);
+        List<Start> listed = startsIn(own);
+        Start last = mine.getLast();
+        if (listed.contains(last)
+                ? seen.version() <= lastVersionOf(last, own)
+                : listed.size() == STARTS_KEPT && last.boot < listed.getFirst().boot) {
+            return CompletableFuture.completedFuture(true);
+        }
+        // Where two pasts part, the one that was cut short has come from a copy.
+        boolean isRegistrysFault = mine.reversed().stream()
+                .filter(listed::contains)
+                .limit(1)
+                .anyMatch(shared -> lastVersionOf(shared, seen) > lastVersionOf(shared, own));
+        String why =
+                "the registry has been rolled back, and has forgotten what this node has seen. " + RollbackAlarm.REMEDY
+                        + (isRegistrysFault
+                                ? ""
+                                : ". If they are back already, this node has run on the older registry: start it on an empty folder");
+        return (isRegistrysFault ? RollbackAlarm.raise(registry, name) : CompletableFuture.completedFuture(true))
+                .handle((_, _) -> {
+                    throw new TercetException(ErrorCode.CONFLICT, why);
+                });
     }
 
-    private static void refuse(String why) {
-        throw new TercetException(ErrorCode.CONFLICT, why);
+    private static int lastVersionOf(Start start, Registry.Document document) {
+        List<Start> starts = startsIn(document);
+        int next = starts.indexOf(start) + 1;
+        return next < starts.size() ? starts.get(next).boot - 1 : document.version();
     }
 
     private static List<Start> startsIn(Registry.Document own) {
@@ -181,12 +200,12 @@ public final class Witness {
         }
     }
 
-    /** Null if the file is missing or damaged. The other nodes have theirs. */
-    private static @Nullable Seen load(Disk disk) {
+    /** Empty if the file is missing or damaged. The other nodes have theirs. */
+    private static Optional<Registry.Document> load(Disk disk) {
         byte[] bytes = disk.list("").contains(PATH) ? disk.readAll(PATH) : new byte[0];
         byte[] body = Arrays.copyOfRange(bytes, Math.min(Integer.BYTES, bytes.length), bytes.length);
         return body.length > 0 && ByteBuffer.wrap(bytes).getInt() == Crc.of(body)
-                ? Wire.decode(body, Seen.class)
-                : null;
+                ? Optional.of(Wire.decode(body, Registry.Document.class))
+                : Optional.empty();
     }
 }

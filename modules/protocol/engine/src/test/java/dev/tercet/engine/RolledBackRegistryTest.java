@@ -9,6 +9,7 @@ import dev.tercet.fakes.World;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +56,38 @@ class RolledBackRegistryTest {
         putBack(newest);
         world.await(forStorage.apply(platform.registry()));
         cluster.startAll().assertGraphsHoldEveryEdge();
+    }
+
+    @Test
+    void oneNodeWithProofStopsThoseWhoseDisksWentBackToo() {
+        // Its proof is from a later start than any that the copy knows.
+        Machine witness = world.machine("c-2");
+        cluster.start(witness);
+        world.runFor(3_000);
+        world.machines().forEach(Machine::kill);
+        putBack(copy);
+        List<Machine> misled = world.machines().stream()
+                .filter(machine -> !machine.equals(witness))
+                .toList();
+        misled.forEach(Machine::wipe);
+        misled.forEach(cluster::start);
+        world.runFor(5_000);
+
+        assertThat(cluster.refusalOf(witness)).contains(REASON).doesNotContain("empty folder");
+        world.runFor(3_000);
+        // The last of them may have lost the quorum before they could look.
+        assertThat(misled)
+                .filteredOn(machine -> machine.haltReason().orElse("").contains("c-2 has found that " + REASON))
+                .hasSizeGreaterThanOrEqualTo(2);
+        misled.forEach(cluster::start);
+        world.runFor(5_000);
+        assertThat(cluster.statusIfUp()).isEmpty();
+
+        // The last resort.
+        witness.disk().delete(Witness.PATH);
+        cluster.start(witness);
+        world.runFor(5_000);
+        assertThat(cluster.statusIfUp()).isPresent();
     }
 
     @Test
