@@ -13,7 +13,7 @@ So any quorum of the remaining voters may start. `ColdStart` has the argument, a
 
 ZooKeeper's own reconfiguration was not used. It would shrink the quorum, and an old disk would then bring an old list of members back.
 
-**What is left.** A quorum is still a majority of all the sites. With five sites of which two are retired, all three remaining voters must run. A crash within half a second of a retirement finds it unsettled, and the old rule applies.
+**What is left.** A quorum is [still a majority of all the sites](retired-sites-keep-their-seats.md). With five sites of which two are retired, all three remaining voters must run. A crash within half a second of a retirement finds it unsettled, and the old rule applies.
 
 **Test.** `RetiredVoterTest`, with real voters, and `ColdStartTest`.
 

@@ -4,6 +4,7 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static dev.tercet.bookkeeper.Outcomes.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
@@ -11,21 +12,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Of three sites, the last is retired. */
+/** The last site is retired. */
 @Tag("slow")
 class RetiredVoterTest {
     private TestCluster cluster;
-
-    @BeforeEach
-    void start(@TempDir Path root) throws Exception {
-        cluster = new TestCluster(3, root, null);
-        cluster.start(0, 1, 2);
-    }
 
     @AfterEach
     void stop() {
@@ -33,7 +27,9 @@ class RetiredVoterTest {
     }
 
     @Test
-    void theOthersRestartWithoutItEvenOnAnOldOrEmptyDisk() throws Exception {
+    void theOthersRestartWithoutItEvenOnAnOldOrEmptyDisk(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(3, root, null);
+        cluster.start(0, 1, 2);
         awaitCopy(1);
         cluster.stop(1);
         cluster.backUp(1);
@@ -57,7 +53,9 @@ class RetiredVoterTest {
 
     /** Otherwise a write could lie only on it and on a disk that then comes back old. */
     @Test
-    void itsVoteCountsForNothingUntilItIsRestored() throws Exception {
+    void itsVoteCountsForNothingUntilItIsRestored(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(3, root, null);
+        cluster.start(0, 1, 2);
         awaitCopy(2);
         retire(List.of(2));
         cluster.stop(1);
@@ -68,6 +66,22 @@ class RetiredVoterTest {
         awaitCopy(2);
         cluster.stop(1);
         put("key", new byte[] {7});
+    }
+
+    @Test
+    @KnownBug(page = "retired-sites-keep-their-seats", failsWith = "two of the three remaining voters")
+    void aMajorityOfTheRemainingVotersIsAQuorum(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(4, root, null);
+        cluster.start(0, 1, 2, 3);
+        awaitCopy(0);
+        awaitCopy(1);
+        awaitCopy(2);
+        cluster.stop(3);
+        retire(List.of(3));
+        cluster.stop(2);
+        assertThat(failure(cluster.node(0).registry().read("key")))
+                .as("the failure of a read with two of the three remaining voters")
+                .isNull();
     }
 
     private void retire(List<Integer> sites) throws Exception {

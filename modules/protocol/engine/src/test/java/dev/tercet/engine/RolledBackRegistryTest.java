@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -13,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Most voters are put back from copies that are a few seconds old. */
+@Tag("slow")
 class RolledBackRegistryTest {
     private static final String REASON = "the registry has been rolled back";
 
@@ -88,6 +91,28 @@ class RolledBackRegistryTest {
         cluster.start(witness);
         world.runFor(5_000);
         assertThat(cluster.statusIfUp()).isPresent();
+    }
+
+    @Test
+    @KnownBug(page = "rollback-that-no-running-node-has-seen", failsWith = "the watermark after the rollback")
+    void noOlderWatermarkIsShownBeforeANodeWithProofHasStarted() {
+        Map<String, Registry.Document> old = world.documents();
+        List<Machine> voters =
+                cluster.topology.voters().stream().map(world::machine).toList();
+        List<Machine.Backup> disks = voters.stream().map(Machine::backUp).toList();
+        world.runFor(10_000);
+        long seen = cluster.status().watermark();
+        world.machines().forEach(Machine::kill);
+        putBack(old);
+        for (int voter = 0; voter < voters.size(); voter++) {
+            voters.get(voter).rollBack(disks.get(voter));
+            cluster.start(voters.get(voter));
+        }
+        world.runUntil(() -> cluster.statusIfUp().isPresent(), 10_000);
+        cluster.statusIfUp()
+                .ifPresent(status -> assertThat(status.watermark())
+                        .as("the watermark after the rollback")
+                        .isGreaterThanOrEqualTo(seen));
     }
 
     @Test
