@@ -39,6 +39,8 @@ final class LocalBookie implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBookie.class);
     static final String JOURNAL = "journal/current";
     private static final String LAST_MARK = "ledgers/current/lastMark";
+    private static final List<String> FOLDERS =
+            List.of(JOURNAL, "ledgers/current/ledgers", "ledgers/current/locations");
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_COLLECTION = 20;
     private static final long ROOM_TO_OPEN_BYTES = 8 << 20;
@@ -98,6 +100,7 @@ final class LocalBookie implements AutoCloseable {
         NativeLibraryLoader.getInstance()
                 .loadLibrary(folders.root().resolveSibling(".").toString());
         JournalLengths.check(folder.resolve(JOURNAL), folder.resolve(LAST_MARK));
+        OpenFolders open = new OpenFolders(FOLDERS.stream().map(folder::resolve).toList());
         Doubt doubt = new Doubt();
         FailStopStorage storage = new FailStopStorage(folder);
         RollbackCheck rollback = new RollbackCheck(ids, storage);
@@ -108,6 +111,7 @@ final class LocalBookie implements AutoCloseable {
             writable.complete(null);
             for (long poll = 1; server.isRunning(); poll++) {
                 Thread.sleep(POLL_MILLIS);
+                open.requireUnchanged();
                 rollback.requireNothingFound();
                 boolean room = Folders.freeBytes(folder) >= Folders.ROOM_BYTES;
                 if (storage.hasFailed() && room) {
@@ -142,7 +146,7 @@ final class LocalBookie implements AutoCloseable {
                 spare.register(FileChannel.open(folder));
             }
         }
-        for (String part : List.of(JOURNAL, "ledgers/current/ledgers", "ledgers/current/locations")) {
+        for (String part : FOLDERS) {
             Folders.requireReadable(Files.createDirectories(folder.resolve(part)));
         }
         var _ = InetAddress.getByName(self.host());

@@ -19,6 +19,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,6 +115,25 @@ class LedgersTest {
         assertThat(answer(() -> ledgers.fence("host-1", writer.id()))).isEqualTo(-1);
         assertThat(presence(writer, 0)).isEqualTo(Presence.UNSURE);
         assertThat(presence(written(1), 0)).isEqualTo(Presence.FOUND);
+    }
+
+    /** The bookie's open files would go on taking entries, which no later start could find. */
+    @Test
+    void aNodeStopsWhenItsJournalIsReplacedWhileItRuns() throws Exception {
+        Writer writer = written(1);
+        Path journal = bookie().resolve(LocalBookie.JOURNAL);
+        Folders.delete(journal);
+        Files.createDirectories(journal);
+        try {
+            assertThat(cluster.node(1).failure().get(20, TimeUnit.SECONDS)).contains("deleted or replaced");
+            assertThat(failure(writer.append(payload(1)))).isNotNull();
+        } catch (TimeoutException unnoticed) {
+            throw new AssertionError(
+                    "it runs on, and an append gives " + failure(writer.append(payload(1))), unnoticed);
+        } finally {
+            cluster.stop(1);
+            cluster.start(1);
+        }
     }
 
     @Test
