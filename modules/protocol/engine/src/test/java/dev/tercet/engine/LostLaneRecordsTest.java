@@ -66,7 +66,6 @@ class LostLaneRecordsTest {
             holders.getFirst().rollBack(old.getFirst());
             holders.getLast().rollBack(old.getLast());
             holders.forEach(cluster::start);
-            cluster.world.heal();
             awaitLoss(cluster, "a");
         }
     }
