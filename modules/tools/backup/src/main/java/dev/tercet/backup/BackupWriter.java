@@ -34,6 +34,9 @@ public final class BackupWriter implements AutoCloseable {
     private final Sorter counts;
     private final Sorter ages;
     private final List<byte[]> alerts = new ArrayList<>();
+    /** False if the alerts were left out, which is not the same as there being none. */
+    private boolean hasAlerts;
+
     private AgeCode ageCode = new AgeCode(0, 0);
     private long subscribers;
     private long corners;
@@ -82,9 +85,10 @@ public final class BackupWriter implements AutoCloseable {
         endHashes += contacts * hash(number);
     }
 
-    /** They are held in memory, and take about 2 kB each. */
-    public void addAlerts(AlertArchive piece) {
-        alerts.add(Json.write(piece));
+    /** Takes all the pieces that the source gives, which may be none. They are held in memory, at about 2 kB an alert. */
+    public void addAlerts(Consumer<Consumer<AlertArchive>> source) {
+        hasAlerts = true;
+        source.accept(piece -> alerts.add(Json.write(piece)));
     }
 
     void requireTotals(long triangles, long edgeCount) {
@@ -185,7 +189,7 @@ public final class BackupWriter implements AutoCloseable {
                 replaced.retentionS(),
                 joinsChain ? storeWhole(stored, "edges", Manifest::edgeTable) : replaced.edgeTable(),
                 joinsChain ? storeWhole(stored, "counts", Manifest::countTable) : replaced.countTable(),
-                alerts.isEmpty() ? replaced.alertFiles() : storeAlerts(watermark));
+                hasAlerts ? storeAlerts(watermark) : replaced.alertFiles());
     }
 
     private Manifest.Table storeWhole(Backup stored, String name, Function<Manifest, Manifest.Table> table) {

@@ -244,6 +244,16 @@ class BackupTest {
     }
 
     @Test
+    void whileTStandsStillABackupDropsTheLastEntryThatWasRemoved() {
+        graph.grow(100);
+        graph.alerts.add(watching(7));
+        graph.backUp(location, 100, scratch);
+        graph.alerts.clear();
+        graph.backUp(location, 100, scratch);
+        assertThat(storedAlerts()).isEmpty();
+    }
+
+    @Test
     void aReplacementThatIsInterruptedLeavesTheBackupAsItWas() throws IOException {
         graph.grow(1_000);
         graph.backUp(location, 100, scratch);

@@ -84,7 +84,7 @@ final class Model {
                 writer.keepAges(watermark, retentionS);
                 edges().forEach(edge -> writer.addAge(edge.getFirst(), edge.getLast(), Math.min(lastSeen, watermark)));
             }
-            alerts.forEach(writer::addAlerts);
+            writer.addAlerts(alerts::forEach);
             return writer.finish(watermark, full, warnings::add);
         }
     }

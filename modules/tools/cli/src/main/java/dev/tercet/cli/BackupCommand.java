@@ -186,7 +186,7 @@ final class BackupCommand implements Callable<Void> {
                     .into(writer, start, watcher.retention().retentionS());
             if (!withoutAlerts) {
                 // Any earlier, and they could name somebody who was erased before the watermark.
-                new AlertCopy(watcher).into(writer::addAlerts);
+                writer.addAlerts(new AlertCopy(watcher)::into);
             }
             return writer.finish(watermark, full, output::note).watermark();
         }
