@@ -16,7 +16,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +71,10 @@ final class SchemaRegistry implements MappedFields.Decoder {
             throw unavailable(reply.toString());
         }
         try {
-            return new AvroDecoder(new Schema.Parser().parse(reply.get("schema").asText()));
-        } catch (AvroRuntimeException e) {
+            // The schema has already written the message, so its names and defaults need no checks.
+            Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+            return new AvroDecoder(parser.parse(reply.get("schema").asText()));
+        } catch (RuntimeException | StackOverflowError e) {
             throw new Rejected("the message's schema is not Avro, or refers to other schemas");
         }
     }

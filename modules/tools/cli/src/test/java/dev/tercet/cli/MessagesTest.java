@@ -127,6 +127,27 @@ class MessagesTest {
     }
 
     @Test
+    void noSchemaEndsTheSourceAndAnOddFieldDoesNotSpoilOne() throws IOException {
+        String odd = CALL.toString().replace("\"name\":\"cell\"", "\"name\":\"cell-id\",\"default\":null");
+        HttpServer registry = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            try (exchange) {
+                boolean isOdd = exchange.getRequestURI().getPath().endsWith("/7");
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(Json.write(Map.of("schema", isOdd ? odd : "\"com.example.Call\"")));
+            }
+        });
+        registry.start();
+        try {
+            String url = "http://127.0.0.1:" + registry.getAddress().getPort();
+            MessageFormat avro = format("--format=avro", "--fields=caller,to.msisdn", "--schema-registry=" + url);
+            assertThat(read(avro, framed(8))).contains("refers to other schemas");
+            assertThat(read(avro, framed(7))).isEqualTo("4791234567,4791234568");
+        } finally {
+            registry.stop(0);
+        }
+    }
+
+    @Test
     void optionsThatDoNotFitAreRefused() {
         for (String words : List.of(
                 "--fields a,b",
