@@ -186,7 +186,7 @@ final class Receipts {
                 epoch -= Math.min(pause.to, end) - pause.from;
             }
         }
-        forgetBelow(epoch);
+        forgetBelow(Math.max(epoch, end - tuning.maxReceiptAgeMillis / settings.epochMs()));
     }
 
     private void advanceTo(long mark) {

@@ -98,6 +98,9 @@ public final class IngestTuning extends DerivedSection {
     /** Resends keep their stamp for at least an hour. Receipts are kept until T has passed them by twice that. */
     public final long keepReceiptsMillis = 2 * 3_600_000;
 
+    /** No stop or outage keeps a receipt for longer, so that nothing stays for ever in a cluster that seldom runs. */
+    public final long maxReceiptAgeMillis = 90 * 86_400_000L;
+
     /** A longer time between two records of receipts does not count towards their age. A failover is much shorter. */
     public final long receiptsPauseMillis = 12 * idleReceiptsMillis;
 
