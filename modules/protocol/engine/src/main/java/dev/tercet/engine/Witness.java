@@ -100,7 +100,9 @@ public final class Witness {
         List<Start> all = startsIn(own);
         all.add(start);
         List<Start> kept = all.subList(Math.max(0, all.size() - STARTS_KEPT), all.size());
-        ByteBuffer starts = ByteBuffer.allocate(kept.size() * (Integer.BYTES + Long.BYTES));
+        // The document has its full size from the first start on. A free place has a negative number.
+        ByteBuffer starts = ByteBuffer.allocate(STARTS_KEPT * (Integer.BYTES + Long.BYTES));
+        Arrays.fill(starts.array(), (byte) -1);
         kept.forEach(each -> starts.putInt(each.boot).putLong(each.token));
         if (!platform.scheduler().await(platform.registry().write(key(name), starts.array(), own.version()))) {
             throw new TercetException(ErrorCode.NOT_READY, "an earlier start of this node was still being recorded");
@@ -184,6 +186,7 @@ public final class Witness {
         for (ByteBuffer bytes = ByteBuffer.wrap(own.bytes()); bytes.hasRemaining(); ) {
             starts.add(new Start(bytes.getInt(), bytes.getLong()));
         }
+        starts.removeIf(start -> start.boot < 0);
         return starts;
     }
 

@@ -134,7 +134,9 @@ class RolledBackRegistryTest {
         Machine misled = world.machine("c-2");
         misled.disk().delete(Witness.PATH);
         cluster.start(misled);
-        world.runFor(1_000);
+        assertThat(world.runUntil(() -> misled.disk().files().contains(Witness.PATH), 10_000))
+                .as("it has joined")
+                .isTrue();
         misled.kill();
 
         putBack(newest);
