@@ -10,6 +10,9 @@ And once an analyst had filled the notes of 32 alerts with "1 2 3 ...", any eras
 **Fix.** It knows how long each country code is, and leaves digits that are the end of a number which begins with `+`, 00 or 011. It goes through the runs without keeping them.
 A node holds at most 4,000 characters of a page's digits in memory. A page with more is read at each erasure, one page at a time.
 
+**A bug in the first fix.** A tester, on real processes, found that an erased number stayed in a note after `UTC+1` or `Case 0042 -`, which passed for the beginning of a foreign number.
+Such a beginning must now start a word, and a number that has its own country code goes unless exactly another country code stands before it. `SpellingsTest.findsANumberAfterWhatOnlyLooksLikeACountryCode` shows it.
+
 **Test.** `SpellingsTest`, and `AlertsTest.aForgottenNumberLeavesAPageWithTooManyDigitsToBeHeldInMemory` in `engine`.
 
 **What cannot be told apart.** Digits without a country code that are the whole national number are taken out, even where they were a sum or a date. The pages that do name the number are still rewritten in one change, and so are in memory together.

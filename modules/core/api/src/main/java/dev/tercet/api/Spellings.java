@@ -32,9 +32,12 @@ public final class Spellings {
     private static final Pattern SEPARATOR = Pattern.compile("\\P{L}{1,5}");
     private static final Pattern GAP = Pattern.compile("\\P{Nd}+");
 
-    /** The beginning of an international number, up to the end of the text. A comma or a new line would have ended it. */
-    private static final Pattern BEGUN = Pattern.compile(
-            "(?:(?<!\\p{Nd})\\+|(?<![\\p{Nd}:.,])(?:0011|00|011)[ ]?)((?:\\p{Nd}[\\h\\p{Pd}()./]{0,3}){0,14})\\z");
+    /**
+     * The beginning of an international number, up to the end of the text. It starts a word, and an exit code does not
+     * follow other digits. A comma, a new line, or a dash or slash between spaces would have ended it.
+     */
+    private static final Pattern BEGUN = Pattern.compile("(?<![^\\s\\h(])(?:\\+|(?<!\\p{Nd}\\h)(?:0011|00|011)[ ]?)"
+            + "((?:\\p{Nd}(?!\\h[\\p{Pd}/]\\h)[\\h\\p{Pd}()./]{0,3}){0,14})\\z");
 
     private static final int LONGEST_BEGINNING = 64;
 
@@ -115,6 +118,9 @@ public final class Spellings {
         String before = plain(GAP.matcher(begun.group(1)).replaceAll(""));
         if (before.isEmpty()) {
             return international.contains(run.digits) || !begun.group().equals("+");
+        }
+        if (international.contains(run.digits) && !COUNTRY_CODE.matcher(before).matches()) {
+            return true;
         }
         return before.startsWith("0") || before.length() + run.digits.length() > LONGEST_NUMBER;
     }

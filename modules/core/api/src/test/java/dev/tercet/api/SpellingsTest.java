@@ -65,6 +65,23 @@ class SpellingsTest {
         assertThat(SPELLINGS.redact(before + "91234567")).isEqualTo(before + "[erased]");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Called 90 00 12 34 / 91 23 45 67",
+                "Called 90 00 12 34 91 23 45 67",
+                "Called +45 123 / 91 23 45 67",
+                "Case 0042 - 4791234567",
+                "14:05 UTC+1 4791234567",
+                "Score +12 (4791234567)",
+                "Seen at 0015 4791234567",
+                "Ref 2027-0031 91234567",
+                "Ticket INC-00123 (4791234567)"
+            })
+    void findsANumberAfterWhatOnlyLooksLikeACountryCode(String note) {
+        assertThat(SPELLINGS.redact(note)).contains("[erased]").doesNotContain("67");
+    }
+
     /** A list of all their runs took 400 MB. */
     @Test
     void searchesTheMostDigitsThatAPageOfNotesCanHoldInLittleMemory() {
