@@ -48,6 +48,9 @@ public final class AgreedClock {
 
     private long toldUntilMillis = Long.MIN_VALUE;
 
+    /** The furthest ahead that this node's time has been, as such an offset. The way back there is no leap. */
+    private long reachedOffsetMillis = Long.MIN_VALUE;
+
     AgreedClock(Platform platform) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().cluster();
@@ -111,6 +114,11 @@ public final class AgreedClock {
         }
     }
 
+    /** Notes a time that the cluster has seen pass, even if this node started later, and with a clock that is behind. */
+    void reached(long millis) {
+        reachedOffsetMillis = Math.max(reachedOffsetMillis, millis - scheduler.monotonicMillis());
+    }
+
     /** Only once the time is known. */
     void keepWithin(Bounds bounds) {
         long now = nowMillis();
@@ -119,7 +127,9 @@ public final class AgreedClock {
         if (Math.abs(corrected - now) > tuning.clockErrorMillis) {
             steppingSinceMillis = isStepping() ? steppingSinceMillis : monotonic;
             steppingUntilMillis = monotonic + tuning.clockReadingLifeMillis;
-            long seen = monotonic < toldUntilMillis ? Math.max(now, monotonic + toldOffsetMillis) : now;
+            reached(now);
+            long told = monotonic < toldUntilMillis ? monotonic + toldOffsetMillis : now;
+            long seen = Math.max(told, monotonic + reachedOffsetMillis);
             stepDelayMillis = corrected - seen > tuning.largestClockStepMillis
                     ? Long.MAX_VALUE
                     : Math.max(tuning.clockStepDelayMillis, (corrected - seen) / tuning.clockStepPerWait);

@@ -60,6 +60,7 @@ final class ClockSync {
         if (time.agreedMillis != null) {
             clock.told(time.agreedMillis, roundTripMillis);
         }
+        clock.reached(state.watermarkMillis());
         if (time.bounds != null && clock.isKnown()) {
             clock.keepWithin(time.bounds.after(roundTripMillis));
         }

@@ -92,6 +92,23 @@ class ClockFaultTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchesAreTakenSoonAfterClocksThatWereHoursBehindAreRightAgain(boolean atAColdStart) {
+        try (Cluster cluster = new Cluster().startAll()) {
+            setClocks(cluster.world.machines(), -YEAR_MILLIS / 365);
+            if (atAColdStart) {
+                cluster.world.machines().forEach(Machine::losePower);
+                cluster.startAll();
+            }
+            cluster.world.runFor(20_000);
+
+            setClocks(cluster.world.machines(), 0);
+            cluster.world.runFor(20_000);
+            List.of("a-1", "b-2").forEach(node -> assertStampsTrueTime(cluster, node));
+        }
+    }
+
     @Test
     void aTrueLeapOfADayWaitsUntilAllNodesAreRestarted() {
         try (Cluster cluster = new Cluster().startAll()) {
