@@ -3,9 +3,11 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -32,6 +34,23 @@ class LanePromisesTest {
                 assertThat(cluster.<Long>call("a-1", engine -> engine.ingest().stampOf("a", "p", 1)))
                         .isEqualTo(stamp);
             }
+        }
+    }
+
+    /** A long stop is the quick way to make a site forget. Two hours of running do the same. */
+    @Test
+    @KnownBug(page = "forgotten-batch-is-denied", failsWith = "has not saved batch 1")
+    void aLookUpDoesNotDenyABatchThatItsSiteHasForgotten() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            save(cluster, 1);
+            cluster.world.machines().forEach(Machine::losePower);
+            cluster.world.runFor(100 * 86_400_000L);
+            cluster.startAll().awaitWhole();
+            cluster.world.runFor(10_000);
+            Throwable reply = catchThrowable(
+                    () -> cluster.call("a-1", engine -> engine.ingest().stampOf("a", "p", 1)));
+            assertThat(String.valueOf(reply)).doesNotContain("has not saved");
         }
     }
 
