@@ -2,6 +2,7 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.ingest.AdmissionController.State;
@@ -84,6 +85,17 @@ class AdmissionControllerTest {
         assertThat(controller.allowancePerS(100_000, 400_000, false)).isEqualTo(500_000);
         assertThat(after(60, 121_000, Stall.ROLE)).isEqualTo(State.OUTAGE);
         assertThat(controller.allowancePerS(100_000, 400_000, false)).isEqualTo(500_000);
+    }
+
+    @Test
+    @KnownBug(page = "restarted-node-starves-its-lanes", failsWith = "the allowance")
+    void aNodeThatRestartsWhileAStuckLaneHoldsTSoonTakesItsUsualTraffic() {
+        controller.noteAbsence();
+        assertThat(after(1, 20_000, Stall.ROLE)).isEqualTo(State.OUTAGE);
+        assertThat(after(20, 40_000, Stall.ROLE)).isEqualTo(State.OUTAGE);
+        assertThat(controller.allowancePerS(100_000, 400_000, false))
+                .as("the allowance")
+                .isGreaterThanOrEqualTo(100_000);
     }
 
     @Test

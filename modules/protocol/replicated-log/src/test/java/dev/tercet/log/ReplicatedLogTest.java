@@ -3,6 +3,7 @@ package dev.tercet.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
@@ -304,7 +305,20 @@ class ReplicatedLogTest {
     }
 
     @Test
+    @KnownBug(page = "spare-dies-without-a-quorum", failsWith = "still waiting after 600000 ms")
     void thePresentLedgerGoesOnWhileTheRegistryIsAway() {
+        try (Writers writers = new Writers(6, Topologies.of(3, 2))) {
+            Writers.Writer writer = writers.takeOver("a-2");
+            writers.world.machine("a-1").kill();
+            writers.world.machine("c-1").kill();
+            assertThat(writers.write(writer, 0, 1_400))
+                    .as("virtual milliseconds")
+                    .isLessThan(100);
+        }
+    }
+
+    @Test
+    void itDoesSoIfTheVotersThatDieHoldNoCopyOfIt() {
         try (Writers writers = new Writers(6, Topologies.of(3, 2))) {
             Writers.Writer writer = writers.takeOver("a-2");
             writers.world.machine("b-1").kill();

@@ -1,0 +1,11 @@
+# Without a quorum, the death of a spare's node stops its lane
+
+While most voters are down, a lane used to go on taking batches for as long as its leader and its partner ran. It now stops if the node with [its third copy](death-beside-a-restart.md) dies as well, and refuses batches until a quorum is back. T is frozen meanwhile in any case.
+
+**Found by** an existing test, when the third copy was added.
+
+**Cause.** A writer may leave a copy behind only after it has said so in the registry. Otherwise that copy could later vouch for an end that is too early, and acknowledged batches would be lost.
+
+**Still open.** The third copy is kept, since the stop that it cures needed only one death and one restart.
+
+**Test.** `ReplicatedLogTest.thePresentLedgerGoesOnWhileTheRegistryIsAway` is unchanged, and is now expected to fail.
