@@ -9,5 +9,6 @@ The Python client's batch took 30 s.
 
 **Fix.** Every request of both clients probes `/livez` while its reply is overdue, and is abandoned when that goes unanswered. A change is not sent to a node that is paused already.
 One that was sent and got no reply is `in_doubt`, whatever later attempts are told.
+The first version of this fix repeated such an erasure at the next node and reported success. The paused node then erased again, and took later records. So an erasure, or a new retention or webhook, is not repeated once it is in doubt.
 
-**Test.** `TercetClientTest.aQuestionAWatchAndAChangeAllLeaveAPausedNodeInTime` and `aChangeIsInDoubtIfAndOnlyIfItWasSentAndGotNoAnswer`, and one in `clients/python/test_tercet.py`.
+**Test.** `TercetClientTest.aQuestionAWatchAndAChangeAllLeaveAPausedNodeInTime` and `aChangeIsInDoubtIfAndOnlyIfItWasSentAndGotNoAnswer`, `anErasureThatMayStillBeCarriedOutIsNotSentAgain`, and one in `clients/python/test_tercet.py`.

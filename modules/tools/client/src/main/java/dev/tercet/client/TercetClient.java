@@ -12,8 +12,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -167,21 +168,28 @@ public final class TercetClient extends Requests {
     /** Fails with IN_DOUBT if any attempt may have been carried out. */
     @Override
     byte[] change(String method, String target, byte[] json) {
-        AtomicBoolean mayHaveLanded = new AtomicBoolean();
-        Function<NodeClient, byte[]> attempt = node -> {
+        // An abandoned attempt may be carried out later, and would then take later records or undo a later setting.
+        boolean isHarmfulTwice = method.equals("PUT") || target.startsWith("/v1/erasures?");
+        AtomicReference<TercetException> doubt = new AtomicReference<>();
+        Function<NodeClient, Optional<byte[]>> attempt = node -> {
             node.requireLive();
             try {
-                return node.sendChange(method, target, json);
+                return Optional.of(node.sendChange(method, target, json));
             } catch (TercetException e) {
-                mayHaveLanded.compareAndSet(false, e.code().mayHaveLanded());
+                if (e.code().mayHaveLanded()) {
+                    doubt.set(e);
+                    if (isHarmfulTwice) {
+                        return Optional.empty();
+                    }
+                }
                 throw e;
             }
         };
         try {
-            return failingOver(attempt, null);
+            return failingOver(attempt, null).orElseThrow(() -> Objects.requireNonNull(doubt.get()));
         } catch (TercetException e) {
             // A later refusal says nothing about an earlier attempt that got no reply.
-            throw mayHaveLanded.get()
+            throw doubt.get() != null
                     ? new TercetException(
                             ErrorCode.IN_DOUBT, "the change may have been made, or may still be: " + e.getMessage())
                     : e;

@@ -301,6 +301,14 @@ class TercetClientTest {
         }
     }
 
+    @Test
+    void anErasureThatMayStillBeCarriedOutIsNotSentAgain() throws IOException {
+        ScriptedNode healthy = node(SAVED);
+        TercetClient client = client(node(new Reply(504, "no reply")).at("oslo"), healthy.at("oslo"));
+        assertFails(() -> client.erase(List.of(1L)), ErrorCode.IN_DOUBT);
+        assertThat(healthy.requests).isEmpty();
+    }
+
     private static Stream<Long> firstNumbers(byte[] packed) {
         ByteBuffer in = ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN);
         return IntStream.range(0, packed.length / 16).mapToObj(record -> in.getLong(16 * record));
