@@ -135,6 +135,7 @@ public final class ClusterReader {
         private final Answers client;
         private final Consumer<long[]> sink;
         private String cursor;
+        private long fewestFields = Long.MAX_VALUE;
         /** Held back, since it has no cursor with which to move it to a later T. Such a round reads it again. */
         private long[][] lastPage = {};
 
@@ -146,7 +147,7 @@ public final class ClusterReader {
         }
 
         boolean read(long watermark, int pages) {
-            for (int read = 0; read < pages && !hasFailed; read++) {
+            for (int read = 0; read < pages && !hasFailed; read += isMoving() ? 0 : 1) {
                 if (table != ExportTable.SUBSCRIBERS) {
                     giveWay.run();
                 }
@@ -158,8 +159,21 @@ public final class ClusterReader {
                 }
                 deliver(page.rows());
                 cursor = next;
+                fewestFields = Math.min(fewestFields, fields());
             }
             return false;
+        }
+
+        /**
+         * A cursor has more fields while a move is under way. A move takes a page for each part so far, so rounds that
+         * counted those pages could consist of nothing else.
+         */
+        private boolean isMoving() {
+            return fields() > fewestFields;
+        }
+
+        private long fields() {
+            return cursor.chars().filter(separator -> separator == '_').count();
         }
 
         void finish() {
