@@ -7,7 +7,7 @@ Its backups then alternated with the real cluster's, and a restore silently took
 
 **Cause.** Nothing told a drill from a replacement.
 
-**Fix.** A restored cluster is refused there once the original has a later backup than the one that was restored, since it would hide that.
+**Fix.** A restored cluster is refused there once the original, or any other cluster, has a later backup than the one that was restored, since it would hide that.
 Until then nothing in the place can tell the two cases apart. So a restore or a verification that picks the newest backup names both clusters, and the watermark that chooses the other.
 
 **Test.** `BackupTest.aDrillMayNotGoOnHidingTheBackupsOfAClusterThatIsAlive` and `aClusterThatWasRestoredFromAnOlderBackupMayNotHideALaterOne`.

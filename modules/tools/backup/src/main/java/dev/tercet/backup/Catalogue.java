@@ -3,7 +3,6 @@ package dev.tercet.backup;
 import dev.tercet.api.Operations;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -29,7 +28,7 @@ record Catalogue(Location location, Operations.Identity cluster) {
     }
 
     /**
-     * A restored cluster may take over the place of a lost one. It may not if the original has stored a later backup,
+     * A restored cluster may take over the place of a lost one. It may not if another cluster has stored a later backup,
      * which this cluster's would hide.
      */
     private void requireGone(Manifest origin) {
@@ -41,7 +40,7 @@ record Catalogue(Location location, Operations.Identity cluster) {
                 .orElse(origin.watermark());
         finished()
                 .filter(found -> found.watermark() > tookOver && !found.isFromTheFuture(nowMillis))
-                .filter(found -> Objects.equals(found.cluster(), origin.cluster()))
+                .filter(found -> found.cluster() != null && !isOwn(found))
                 .findFirst()
                 .ifPresent(found -> {
                     throw foreign(found);

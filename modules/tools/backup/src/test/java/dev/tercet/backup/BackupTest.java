@@ -310,6 +310,16 @@ class BackupTest {
     }
 
     @Test
+    void aDrillMayNotHideTheBackupsOfAClusterThatWasRestoredFromTheSameOne() {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        graph.cluster = new Operations.Identity("successor", 100);
+        graph.backUp(location, 2_000, scratch);
+        graph.cluster = new Operations.Identity("drill", 100);
+        assertThatThrownBy(() -> graph.backUp(location, 3_000, scratch)).hasMessageContaining("a place of its own");
+    }
+
+    @Test
     void aBackupFromTheFutureHidesNoOtherAlsoOnceItsTimeHasCome() {
         long tomorrow = System.currentTimeMillis() + 86_400_000;
         graph.grow(100);
