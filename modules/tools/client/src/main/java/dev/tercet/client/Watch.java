@@ -122,8 +122,21 @@ public final class Watch implements AutoCloseable {
             if (e.code() != ErrorCode.NO_QUORUM) {
                 throw e;
             }
-            return node.events(numbers, last, client.watermark(), true);
         }
+        // It may be only this node that has lost the others.
+        for (NodeClient other : nodes.fromCurrent()) {
+            try {
+                if (!other.equals(node)) {
+                    InputStream stream = other.events(numbers, last, client.watermark(), false);
+                    node = other;
+                    nodes.moveTo(other);
+                    return stream;
+                }
+            } catch (IOException | TercetException noBetter) {
+                // A local watch is still exact.
+            }
+        }
+        return node.events(numbers, last, client.watermark(), true);
     }
 
     /** It may be only this node that has lost the others. */

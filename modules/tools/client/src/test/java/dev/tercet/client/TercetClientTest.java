@@ -309,6 +309,15 @@ class TercetClientTest {
         assertThat(healthy.requests).isEmpty();
     }
 
+    @Test
+    void aWatchBeginsAtANodeWithAQuorumIfThereIsOne() throws IOException {
+        ScriptedNode isolated = node(problem(ErrorCode.NO_QUORUM, null), ok(advance(100)));
+        try (Watch watch =
+                client(isolated.at("oslo"), node(ok(advance(900))).at("oslo")).watch(List.of(), 0)) {
+            assertThat(watch.next().watermark()).isEqualTo(900);
+        }
+    }
+
     private static Stream<Long> firstNumbers(byte[] packed) {
         ByteBuffer in = ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN);
         return IntStream.range(0, packed.length / 16).mapToObj(record -> in.getLong(16 * record));
