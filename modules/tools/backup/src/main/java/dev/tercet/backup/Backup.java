@@ -54,7 +54,8 @@ public final class Backup {
                 .orElse(all.getLast());
         if (all.size() > 1
                 && Manifest.find(location, newest)
-                        .filter(found -> found.isFromTheFuture(System.currentTimeMillis()))
+                        .filter(found -> !found.wasReportedAsFromTheFuture()
+                                && found.isFromTheFuture(System.currentTimeMillis()))
                         .isPresent()) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
