@@ -11,6 +11,8 @@ With five sites, the same took a retired site, one dead voter and a restart.
 Once one more write has been committed, all writes are on a quorum of the remaining voters, and the leader notes that as *settled*. Any two such quorums share two voters, one of which has a good disk.
 So any quorum of the remaining voters may start. `ColdStart` has the argument, also for a disk from before the retirement, and for one from before a restoration.
 
+At first the retired voter still counted in elections. An attack on the fix showed that it then helped to elect leaders that could commit nothing, beside which a restarted voter waited for up to 98 s. It now counts in neither.
+
 ZooKeeper's own reconfiguration was not used. It would shrink the quorum, and an old disk would then bring an old list of members back.
 
 **What is left.** A quorum is [still a majority of all the sites](retired-sites-keep-their-seats.md). With five sites of which two are retired, all three remaining voters must run. A crash within half a second of a retirement finds it unsettled, and the old rule applies.

@@ -108,14 +108,15 @@ public final class ColdStart {
     }
 
     private static boolean mayStartWithoutTheRetired(int voters, Report self, List<Report> all, Report newest) {
-        if (newest.retired().contains(self.voter()) || all.stream().anyMatch(report -> report.state() == State.LED)) {
-            return false;
-        }
         int quorum = voters / 2 + 1;
         List<Report> remaining = all.stream()
                 .filter(report -> !newest.retired().contains(report.voter()))
                 .filter(report -> !ClusterId.differ(report.cluster(), newest.cluster()))
                 .toList();
+        if (newest.retired().contains(self.voter())
+                || remaining.stream().anyMatch(report -> report.state() == State.LED)) {
+            return false;
+        }
         long intact = remaining.stream()
                 .filter(report -> report.holdsStateOf(newest.cluster()))
                 .count();

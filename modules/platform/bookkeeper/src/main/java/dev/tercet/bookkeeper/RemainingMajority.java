@@ -43,8 +43,8 @@ final class RemainingMajority extends QuorumMaj {
     public boolean containsQuorum(Set<Long> acknowledged) {
         Set<Long> counted = new HashSet<>(acknowledged);
         ignoredUntilCaughtUp.forEach(counted::remove);
-        // Only a leader's copy is sure to be the newest.
-        if (peer.leader != null) {
+        // A voter's copy may be out of date, so it follows any leader that the others have chosen without it.
+        if (peer.leader != null || acknowledged.contains(peer.getMyId())) {
             RetiredVoters.in(database.getDataTree()).ignored().forEach(counted::remove);
         }
         return super.containsQuorum(counted);

@@ -165,6 +165,8 @@ class ColdStartTest {
         assertThat(ColdStart.mayStart(3, intact, List.of(foreign))).isFalse();
         assertThat(ColdStart.mayStart(3, intact, List.of(empty))).isTrue();
         assertThat(ColdStart.mayStart(3, empty, List.of(intact))).isTrue();
+        assertThat(ColdStart.mayStart(3, empty, List.of(intact, retired.in(State.LED))))
+                .isTrue();
         assertThat(ColdStart.mayStart(5, intact, List.of(empty, report(3, false, 5), retired)))
                 .isFalse();
     }

@@ -60,6 +60,12 @@ class RetiredVoterTest {
         retire(List.of(2));
         cluster.stop(1);
         assertThat(failure(cluster.node(0).registry().read("key"))).isEqualTo(ErrorCode.NO_QUORUM);
+        // A leader that it had helped to elect could commit nothing, and would keep a starting voter waiting.
+        Outcomes.await("the leader has given up", () -> cluster.stateOf(0) == ColdStart.State.LEADERLESS);
+        for (int look = 0; look < 40; look++) {
+            Thread.sleep(50);
+            assertThat(cluster.stateOf(0)).isEqualTo(ColdStart.State.LEADERLESS);
+        }
 
         cluster.start(1);
         retire(List.of());

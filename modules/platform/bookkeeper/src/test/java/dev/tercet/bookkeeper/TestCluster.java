@@ -158,6 +158,14 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    ColdStart.State stateOf(int node) {
+        return new Calls("test")
+                .call(name(node), Voter.REPORT, new Voter.Question("test", 0, 0), 0)
+                .join()
+                .report()
+                .state();
+    }
+
     boolean hasStarted(int node) {
         return nodes.get(node).isDone();
     }
