@@ -4,6 +4,7 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -250,6 +251,35 @@ class ColdStartFaultsTest {
     }
 
     @Test
+    @KnownBug(page = "old-copy-that-has-run", failsWith = "document 0 at node")
+    void twoNewestDisksOutvoteAnOldCopyThatHasRun() throws Exception {
+        cluster.start(0, 1, 2);
+        assertNothingIsLost("the start");
+        cluster.stop(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            cluster.backUp(node);
+        }
+        cluster.start(0, 1, 2);
+        save();
+        assertNothingIsLost("a restart");
+        cluster.stop(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            Files.move(cluster.data(node), root.resolve("newest" + node));
+            cluster.rollBack(node);
+        }
+        while (epochIn(cluster.data(2))
+                <= Math.max(epochIn(root.resolve("newest0")), epochIn(root.resolve("newest1")))) {
+            cluster.start(0, 1, 2);
+            Outcomes.await("the copy has run", () -> cluster.hasCopy(0) && cluster.hasCopy(1) && cluster.hasCopy(2));
+            cluster.stop(0, 1, 2);
+        }
+        Disks.replace(cluster.data(0).resolve("voter"), root.resolve("newest0/voter"));
+        Disks.replace(cluster.data(1).resolve("voter"), root.resolve("newest1/voter"));
+        cluster.launch(0, 1, 2);
+        assertNothingIsLost("two of the newest disks were put back");
+    }
+
+    @Test
     void aScrubDropsWhatIsToBeReadFromThePageCache() throws Exception {
         cluster.start(0, 1, 2);
         save();
@@ -286,6 +316,11 @@ class ColdStartFaultsTest {
         });
 
         coldStart("an empty disk after a repair", () -> Folders.delete(cluster.data(0)));
+    }
+
+    private static long epochIn(Path data) throws IOException {
+        return VoterCheck.readManifest(VoterFiles.stateIn(data.resolve("voter")))
+                .currentEpoch();
     }
 
     /** Null if the scrub finds nothing wrong. */

@@ -15,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
  */
 record RollbackAlarm(Platform platform, String name) {
     static final String KEY = "rolled-back";
-    static final String REMEDY = "Stop every node, and put the voters' newest disks back, or else restore a backup";
+    static final String REMEDY = "Stop every node, and put copies of the voters' newest disks back. Empty storage/voter"
+            + " wherever the newest is gone. If most are gone, restore a backup";
 
     static CompletableFuture<Boolean> raise(Registry registry, String witness) {
         return registry.read(KEY)

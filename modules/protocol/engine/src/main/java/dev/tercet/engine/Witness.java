@@ -168,7 +168,7 @@ public final class Witness {
                 "the registry has been rolled back, and has forgotten what this node has seen. " + RollbackAlarm.REMEDY
                         + (isRegistrysFault
                                 ? ""
-                                : ". If they are back already, this node has run on the older registry: start it on an empty folder");
+                                : ". Only if the other nodes do start has this one run on the older registry: start it on an empty folder");
         return (isRegistrysFault ? RollbackAlarm.raise(registry, name) : CompletableFuture.completedFuture(true))
                 .handle((_, _) -> {
                     throw new TercetException(ErrorCode.CONFLICT, why);
