@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Operations;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -317,6 +318,18 @@ class BackupTest {
         graph.backUp(location, 2_000, scratch);
         graph.cluster = new Operations.Identity("drill", 100);
         assertThatThrownBy(() -> graph.backUp(location, 3_000, scratch)).hasMessageContaining("a place of its own");
+    }
+
+    @Test
+    @KnownBug(page = "drill-backup-is-newest-for-a-while", failsWith = "the cluster that a plain restore takes")
+    void aDrillsFirstBackupIsNotTakenForTheNewest() {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        graph.cluster = new Operations.Identity("drill", 100);
+        graph.backUp(location, 2_000, scratch);
+        assertThat(Backup.open(location, null).manifest().cluster())
+                .as("the cluster that a plain restore takes")
+                .isEqualTo("first");
     }
 
     @Test
