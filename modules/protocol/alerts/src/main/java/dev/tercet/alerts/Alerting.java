@@ -73,10 +73,12 @@ public final class Alerting {
         platform.scope().spawn("alert upkeep", this::keepTidy);
     }
 
-    /** The first live node scans and delivers, or its stand-in. It holds no lock, and two for a moment do no harm. */
+    /** The first live node scans and delivers, or its stand-in while that lives. It holds no lock, and two do no harm. */
     private boolean isInCharge() {
         String standIn = scanner.standIn();
-        return standIn == null ? isFirst() : standIn.equals(membership.state().self());
+        return standIn == null || !membership.peers().isAlive(standIn)
+                ? isFirst()
+                : standIn.equals(membership.state().self());
     }
 
     private boolean isFirst() {

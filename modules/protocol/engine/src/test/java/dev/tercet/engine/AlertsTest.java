@@ -223,6 +223,27 @@ class AlertsTest {
     }
 
     @Test
+    void theWebhookGoesOnWhileTheSiteThatHadTakenOverTheScansIsDown() {
+        start(24);
+        Machine lonely = world.machine("a-1");
+        world.machines().stream().filter(other -> other.site() != 0).forEach(other -> {
+            lonely.lose(other);
+            other.lose(lonely);
+        });
+        world.runFor(45_000);
+        world.machines().forEach(Machine::reconnect);
+        world.runFor(SCANNED_MILLIS);
+        ask("b-1", alerts -> alerts.setWebhook(new Alerts.Webhook("https://hooks.example/secret", null)));
+        isReceiverUp = false;
+        raise(0);
+        world.machines(1).forEach(Machine::kill);
+        world.runFor(15_000);
+        isReceiverUp = true;
+        world.runFor(90_000);
+        assertThat(delivered).containsExactly("1");
+    }
+
+    @Test
     void anEditSurvivesTheLossOfItsSiteAtTheMomentOfTheReply() {
         start(4);
         raise(0);
