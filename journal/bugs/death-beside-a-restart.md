@@ -10,7 +10,7 @@ A lane's leader died within a second or two of its partner's restart, as can hap
 The writer learns which bookie is lagging. If it is the spare, the writer goes on without it and blames no link, and takes a spare again when one is up.
 A closed segment that loses one copy of three is not sent across a link again, as long as it is still at two sites.
 
-If all three have restarted, the takeover waits for all three. After 3 s it does without one that is down, if both sites have answered and one of the answers came from a disk that has the ledger. The two copies of one site never settle the end after a restart, since a whole site's disks may be old.
+If none of the three has kept running, the takeover waits for the leader and its partner, as it always did. It [does without the spare](log-ended-without-its-intact-copy.md) if that is down for 3 s.
 
 The spare also outlives the loss of the two other disks, and lets a lane fail over while the link to its partner is dead.
 

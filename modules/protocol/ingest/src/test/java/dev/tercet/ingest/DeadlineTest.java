@@ -37,10 +37,8 @@ class DeadlineTest {
         try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
             Ingest.Batch saved = Cluster.batch("p", 2, 10);
             long stamp = cluster.save("a-1", saved);
-            String other = otherThan(cluster.world.machine(cluster.leaderOf(0, "p")));
-            // Its own site's two copies cannot stand in for it, since both may be old.
-            Machine absent = cluster.world.machine(
-                    cluster.lanes().get(BatchId.laneOf("p", 0, 2)).partner());
+            Machine absent = cluster.world.machine(cluster.leaderOf(0, "p"));
+            String other = otherThan(absent);
             cluster.world.machines().forEach(Machine::losePower);
             cluster.world.machines().stream()
                     .filter(machine -> machine != absent)

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>a fenced bookie never had it, and now never will; or
  *   <li>every bookie has restarted and lacks it, or is gone for good, so there is nobody left to ask; or
- *   <li>two at different sites have restarted and lack it, only one site may have lost data, and the third is down.
+ *   <li>the spare is down, and the other two have restarted and lack it, and only one of their sites may have lost data.
  * </ul>
  *
  * <p>If none of them has anything of the ledger, it has {@linkplain #hasVanished vanished}, and its end is unknown.
@@ -163,14 +163,20 @@ final class Tail {
 
     private boolean hasEnded() {
         List<String> silent = silentNodes();
+        return gap > hint
+                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || lacksOnlyTheSpare(silent));
+    }
+
+    /** The writer's node and its partner settle the end as they would if there were no spare, unless both lack the ledger. */
+    private boolean lacksOnlyTheSpare(List<String> silent) {
         List<String> unsure = lacking(Ledgers.Presence.UNSURE);
-        boolean isOneIntact = bookies.areAtTwoSites(unsure)
-                && !unsure.stream().allMatch(node -> missingAt(node).containsKey(0L));
-        boolean isThirdDown = silent.stream().allMatch(bookies::isDown)
+        return segment.nodes().size() == 3
+                && silent.equals(segment.nodes().subList(1, 2))
+                && bookies.isDown(silent.getFirst())
+                && bookies.areAtTwoSites(unsure)
+                && !unsure.stream().allMatch(node -> missingAt(node).containsKey(0L))
                 && scheduler.monotonicMillis() - beganMillis
                         >= platform.tuning().deadlines().lateMillis;
-        return gap > hint
-                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || (isOneIntact && isThirdDown));
     }
 
     /** No bookie has the last entry that is known to have been confirmed, or any after it. */

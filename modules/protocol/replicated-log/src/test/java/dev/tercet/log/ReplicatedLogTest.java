@@ -159,6 +159,74 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void twoBadDisksAtTwoSitesCannotEndTheLogWhileTheWriterIsAway() {
+        for (boolean isEmpty : new boolean[] {true, false}) {
+            try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+                Writers.Writer old = writers.takeOver("a-2");
+                writers.write(old, 0, 100);
+                List<Machine> others = List.of(
+                        writers.world.machine("a-1"),
+                        writers.world.machine(old.log().partner()));
+                List<Machine.Backup> backups =
+                        others.stream().map(Machine::backUp).toList();
+                writers.write(old, 100, 200);
+                old.machine().losePower();
+                others.getFirst().rollBack(backups.getFirst());
+                others.getLast().rollBack(backups.getLast());
+                if (isEmpty) {
+                    others.getLast().wipe();
+                }
+                others.forEach(writers::boot);
+                writers.world.runFor(3_000);
+
+                CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-1");
+                writers.world.runFor(20_000);
+                assertThat(successor).isNotDone();
+                writers.boot(old.machine());
+                assertThat(writers.marks(writers.world.await(successor), 0)).isEqualTo(Writers.range(0, 200));
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(page = "two-old-disks-beside-an-absent-spare", failsWith = "the takeover")
+    void norCanAnOldAndAnEmptyDiskWhileTheSpareIsAway() {
+        assertTheSpareIsWaitedFor(true);
+    }
+
+    @Test
+    @KnownBug(page = "two-old-disks-beside-an-absent-spare", failsWith = "the takeover")
+    void norCanTwoOldDisks() {
+        assertTheSpareIsWaitedFor(false);
+    }
+
+    private static void assertTheSpareIsWaitedFor(boolean isPartnerEmpty) {
+        try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+            Writers.Writer old = writers.takeOver("a-2");
+            writers.write(old, 0, 100);
+            Machine partner = writers.world.machine(old.log().partner());
+            Machine.Backup ours = old.machine().backUp();
+            Machine.Backup theirs = partner.backUp();
+            writers.write(old, 100, 200);
+            Machine spare = writers.world.machine("a-1");
+            spare.losePower();
+            old.machine().rollBack(ours);
+            partner.rollBack(theirs);
+            if (isPartnerEmpty) {
+                partner.wipe();
+            }
+            List.of(old.machine(), partner).forEach(writers::boot);
+            writers.world.runFor(3_000);
+
+            CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-2");
+            writers.world.runFor(20_000);
+            assertThat(successor).as("the takeover").isNotDone();
+            writers.boot(spare);
+            assertThat(writers.marks(writers.world.await(successor), 0)).isEqualTo(Writers.range(0, 200));
+        }
+    }
+
+    @Test
     void aTakeoverGoesOnWhenTheWriterDiesWhileItsPartnerRestarts() {
         try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
             Writers.Writer old = writers.takeOver("a-2");
