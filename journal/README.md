@@ -72,119 +72,5 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 ## Bugs
 
-- [A node with a full disk told analysts that they were asking too much](bugs/audit-log-on-a-full-disk.md)
-- [An analyst could erase the audit log in seconds](bugs/audit-log-pushed-out.md)
-- [A loader that restarted hid other producers' rings](bugs/backfill-hid-rings.md)
-- [Batches hung at a stuck lane and at a paused node](bugs/batches-that-hung.md)
-- [A bookie took passing I/O errors for damage](bugs/bookie-took-io-errors-for-damage.md)
-- [A node halted when it called one that had just been removed](bugs/call-to-a-removed-node.md)
-- [A node with a new host kept its old certificate](bugs/certificate-for-the-old-host.md)
-- [New machines made the quorum of clocks too small](bugs/clock-quorum-after-growth.md)
-- [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)
-- [One bad bit cost a whole tally, with all its history](bugs/damage-cost-a-whole-tally.md)
-- [A node that started under load could hang for good](bugs/deadlock-while-starting.md)
-- [Ten seconds without file descriptors stopped a TLS cluster for good](bugs/descriptors-stopped-a-tls-cluster.md)
-- [A move took away a site's ability to count](bugs/duty-left-part-by-part.md)
-- [ZooKeeper's election did not settle behind a proxy](bugs/election-behind-a-proxy.md)
-- [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)
-- [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
-- [An empty voter was taken as a witness at a cold start](bugs/empty-voter-as-a-witness.md)
-- [Large batches that came together ran a duty out of heap](bugs/epoch-without-a-limit.md)
-- [An erased number waited for a scan that never came](bugs/erased-number-waited-for-a-scan.md)
-- [One small batch ran a duty out of heap, at every replay](bugs/every-round-was-kept.md)
-- [Two damaged replicas could not mend each other](bugs/files-that-could-not-mend-each-other.md)
-- [A replica never caught up after its log was trimmed under a rewind](bugs/trimmed-under-a-rewind.md)
-- [The overload test failed on a machine that was too fast to be overloaded](bugs/flood-that-was-absorbed.md)
-- [A follower stopped copying credits, and never caught up](bugs/follower-without-credits.md)
-- [One wrong data folder destroyed the registry](bugs/foreign-voter-won-the-election.md)
-- [A full disk made a bookie drop acknowledged entries](bugs/full-disk-flush.md)
-- [While catching up, gateways fetched the same feeds again and again](bugs/gateway-fetched-again.md)
-- [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
-- [A change of `history_s` made subscribers read as zero](bugs/history-changed-answers.md)
-- [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
-- [T waited for a home that its shadow had long passed](bugs/home-behind-narrow-links.md)
-- [A change of plan ran out of heap on one quiet hub](bugs/hub-copied-in-one-step.md)
-- [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
-- [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
-- [A site's return made every site refuse batches](bugs/return-flooded-the-links.md)
-- [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
-- [A node took a lane whose receipts it could not reach](bugs/lane-taken-from-a-relayed-leader.md)
-- [A lane waited for ever for a node of a retired site](bugs/lane-waited-for-a-retired-node.md)
-- [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
-- [The checker held the last count against a later recount](bugs/last-count-judged-too-late.md)
-- [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
-- [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
-- [A listing could show a triangle that closed after its watermark](bugs/listing-across-twins.md)
-- [A hub's listing crawled while T was frozen](bugs/listing-at-a-frozen-t.md)
-- [A look-up waited at a lane that had just moved](bugs/look-up-at-a-fenced-lane.md)
-- [Fifty look-ups of the past froze T](bugs/look-ups-froze-t.md)
-- [A lane that had lost both copies of its end went on as if nothing had happened](bugs/lost-end-of-a-lane.md)
-- [A lane asked twice for the same loss to be accepted](bugs/loss-accepted-twice.md)
-- [Three ways in which a first-seen log was misjudged](bugs/lost-end-of-a-log.md)
-- [The next leader forgot that receipts had been lost](bugs/lost-receipts-were-forgotten.md)
-- [No test noticed when the fsync was removed](bugs/missing-fsync-unnoticed.md)
-- [A lane that moved during an overload was taken for idle](bugs/moved-lane-taken-for-idle.md)
-- [After a retirement under load, moves showed nothing left and did not end](bugs/moves-with-nothing-left.md)
-- [An order for other triples always came second](bugs/order-that-always-came-second.md)
-- [Status said redundant before a new voter knew that it was one](bugs/voter-that-did-not-know.md)
-- [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
-- [A new site's lane seemed to have lost the end of its log](bugs/new-site-seems-to-have-lost-its-log.md)
-- [An added site gave no local answers while it was cut off](bugs/new-site-without-answers.md)
-- [A node deleted every folder that the registry did not name](bugs/old-generation-deleted-on-sight.md)
-- [One bad record cost a whole log, and nobody looked for it](bugs/one-bad-record-cost-a-whole-log.md)
-- [`cluster up` sometimes took its own new process for a stranger](bugs/one-byte-command-line.md)
-- [One full disk kept T frozen after a retirement](bugs/one-twin-holds-up-a-recount.md)
-- [A node died under overload, and its lane's next leader took everything](bugs/overload-and-a-death.md)
-- [An overload after an outage kept T stale](bugs/overload-kept-t-stale.md)
-- [One analyst's searches looked like a lost site to everybody](bugs/overload-reported-as-a-lost-site.md)
-- [A node that loses only some of its peers](bugs/partial-partitions.md)
-- [A log kept going back to the partner that had just failed](bugs/partner-that-just-failed.md)
-- [Readers went on waiting for a node that everybody knew was gone](bugs/patience-with-the-dead.md)
-- [A killed node could not start again: its port was taken](bugs/port-taken-while-down.md)
-- [A link that stayed starved made T late again and again](bugs/probing-with-real-traffic.md)
-- [Receipts could block all of a lane's producers](bugs/receipts-that-blocked-a-lane.md)
-- [A recount or a backlog ran past the memory budget](bugs/recount-past-the-budget.md)
-- [A recount starved the generation that answers](bugs/recount-starves-the-answers.md)
-- [A shard that was loaded again during its rewrite was never rewritten again](bugs/reloaded-during-a-rewrite.md)
-- [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md)
-- [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
-- [A node's restart made a healthy node at another site give up its lane](bugs/restart-taken-for-a-broken-path.md)
-- [A restore could undo erasures in two ways](bugs/restore-undid-erasures.md)
-- [A restart with clocks that were minutes ahead deleted edges](bugs/restart-with-wrong-clocks.md)
-- [Restoring a site stopped T until its nodes had started](bugs/restored-before-it-ran.md)
-- [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
-- [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
-- [A rewind left no memory for the caches, and T stood for minutes](bugs/rewind-starved-the-caches.md)
-- [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
-- [Leaders that had rewound waited for ever, and T with them](bugs/rewound-behind-the-archive.md)
-- [A rewrite began without room to finish](bugs/rewrite-filled-the-disk.md)
-- [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
-- [A change of plan never got to its next stage](bugs/sample-outlasted-the-history.md)
-- [One flipped bit in a scratch file gave a wrong answer](bugs/scratch-files-unchecked.md)
-- [Scrubs read new shard files from the page cache](bugs/scrub-by-the-old-name.md)
-- [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
-- [The end of a log lay in a file that was set aside, and nobody looked](bugs/set-aside-end-not-sought.md)
-- [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
-- [Slow readings pushed the time ahead, and T into the future](bugs/slow-readings-pushed-the-time-ahead.md)
-- [Readers stayed with a stalled replica that was less than a second behind](bugs/stalled-twin-just-behind.md)
-- [T fell 35 s behind when no link was wide enough](bugs/starved-links.md)
-- [The scrubs of voters and bookies read the page cache](bugs/storage-scrub-read-the-cache.md)
-- [T stood still when one replica was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
-- [A swapped disk gave wrong answers, and the alarm did not stop them](bugs/swapped-disk.md)
-- [A tally's copy started again and again, and kept every attempt](bugs/tally-copy-outlasted-the-log.md)
-- [Two limits that a tally would have reached with age](bugs/tally-limits.md)
-- [A tally that had lost its oldest file halted its node](bugs/tally-lost-its-oldest-file.md)
-- ["Token nils is revoked", and it still worked](bugs/tokens-that-could-not-be-revoked.md)
-- [Success that was reported, and not done](bugs/success-reported-too-early.md)
-- [A crash during its very first write kept a new node out for good](bugs/torn-identity.md)
-- [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
-- [Local clusters that started together could choose the same ports](bugs/two-clusters-one-block.md)
-- [Files and Kafka counted the wrong person](bugs/two-parsers.md)
-- [A backup copied over a data folder mixed two snapshots](bugs/two-snapshots-mixed.md)
-- [Status was redundant while a replica synced nothing](bugs/unsynced-shadow-passed.md)
-- [Settings that passed validation stopped every node](bugs/valid-settings-could-not-be-founded.md)
-- [T would have stopped for good after some years](bugs/version-wraps.md)
-- [One flipped bit on one voter lost an acknowledged edge](bugs/voter-fell-back-to-an-old-snapshot.md)
-- [Status did not say what it was waiting for](bugs/waits-without-a-name.md)
-- [T went on for seconds after a site was lost](bugs/watermark-passed-a-lost-site.md)
-- [A minority of wrong clocks stopped ingest for a year](bugs/wrong-clocks-in-a-split.md)
+- [bugs](bugs/README.md): a page for each bug, by mechanism.
+- [cost-of-fixes](cost-of-fixes.md): what the fixes of January 2027 cost in speed, availability, disk and formats.

@@ -1,0 +1,254 @@
+# Bugs, by mechanism
+
+Each page says how a bug showed, what caused it, how it was fixed and which test shows it. [Known issues](../../docs/known-issues.md) lists the open ones, worst first.
+
+## Lanes, their logs and receipts
+
+- [Accepting a lane's loss halted the nodes, or did nothing](accepted-loss-halted-nodes.md)
+- [Batches hung at a stuck lane and at a paused node](batches-that-hung.md)
+- [A bookie took passing I/O errors for damage](bookie-took-io-errors-for-damage.md)
+- [A dead link, and later a dead leader, stopped a site's named batches](copy-behind-a-dead-link.md)
+- [One node's death beside another's restart stopped a lane](death-beside-a-restart.md)
+- [A bookie went on confirming entries into a folder that had been deleted](folder-replaced-under-a-bookie.md)
+- [A look-up says 404 for a batch that its site has forgotten](forgotten-batch-is-denied.md) (**open**)
+- [A full disk made a bookie drop acknowledged entries](full-disk-flush.md)
+- [A node took a lane whose receipts it could not reach](lane-taken-from-a-relayed-leader.md)
+- [A lane waited for ever for a node of a retired site](lane-waited-for-a-retired-node.md)
+- [One node's death can close every lane while T is fresh](lanes-filled-behind-a-dead-shadow.md) (**open**)
+- [A lane's log was ended without its one intact copy](log-ended-without-its-intact-copy.md)
+- [A look-up waited at a lane that had just moved](look-up-at-a-fenced-lane.md)
+- [A lane asked twice for the same loss to be accepted](loss-accepted-twice.md)
+- [A lane that had lost both copies of its end went on as if nothing had happened](lost-end-of-a-lane.md)
+- [Three ways in which a first-seen log was misjudged](lost-end-of-a-log.md)
+- [The next leader forgot that receipts had been lost](lost-receipts-were-forgotten.md)
+- [No test noticed when the fsync was removed](missing-fsync-unnoticed.md)
+- [A new site's lane seemed to have lost the end of its log](new-site-seems-to-have-lost-its-log.md)
+- [A log kept going back to the partner that had just failed](partner-that-just-failed.md)
+- [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
+- [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md)
+- [A repair made a reader believe that receipts were lost](repair-under-a-reader.md)
+- [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
+- [Without a quorum, the death of a spare's node stops its lane](spare-dies-without-a-quorum.md) (**open**)
+- [At a site that was cut off, a batch's reply took 10 s](three-deadlines-for-one-batch.md)
+- [Two bad disks can end a lane's log while its spare is down](two-old-disks-beside-an-absent-spare.md) (**open**)
+- [Acknowledged edges vanished while status said fresh and redundant](vanished-ledger.md)
+
+## Voters and the registry
+
+- [ZooKeeper's election did not settle behind a proxy](election-behind-a-proxy.md)
+- [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
+- [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
+- [A node that was left over from an old cluster froze the new one](leftover-node.md)
+- [An old copy of a voter that has run beats the newest disks](old-copy-that-has-run.md) (**open**)
+- [After a retirement, one voter's restart stopped the cluster](restart-after-a-retirement.md)
+- [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
+- [With retired sites, one voter's death can stop the cluster](retired-sites-keep-their-seats.md) (**open**)
+- [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
+- [Bookies trusted a registry that had been rolled back](rolled-back-registry.md)
+- [A corrected round trip kept a voter out for good](round-trip-unseated-a-voter.md)
+- [T and the count went back with the voters](t-went-back-with-the-voters.md)
+- [A crash during its very first write kept a new node out for good](torn-identity.md)
+- [`trustVoterDisk` stayed on after the start for which it was given](trust-that-outlasted-its-start.md)
+- [T would have stopped for good after some years](version-wraps.md)
+- [One flipped bit on one voter lost an acknowledged edge](voter-fell-back-to-an-old-snapshot.md)
+- [Status said redundant before a new voter knew that it was one](voter-that-did-not-know.md)
+
+## The graph, the tallies and their files
+
+- [One bad bit cost a whole tally, with all its history](damage-cost-a-whole-tally.md)
+- [An empty replica passed for a verified copy](empty-replica-verified.md)
+- [One small batch ran a duty out of heap, at every replay](every-round-was-kept.md)
+- [Two damaged replicas could not mend each other](files-that-could-not-mend-each-other.md)
+- [A follower stopped copying credits, and never caught up](follower-without-credits.md)
+- [Two good replicas gave themselves up to copy a damaged one](good-copies-given-up.md)
+- [Replicas gave up history that a peer still had](history-given-up-too-soon.md)
+- [Four seconds without a file descriptor deleted the graph](io-error-taken-for-damage.md)
+- [With retention on, a site that stayed away filled the other sites' heaps](leavers-filled-the-heap.md)
+- [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
+- [Reading the edges of more than 100 parts in one stream never ended](reading-of-many-parts-never-ended.md)
+- [A rewind took a node past its memory budget](rewind-past-the-budget.md)
+- [A rewind left no memory for the caches, and T stood for minutes](rewind-starved-the-caches.md)
+- [A rewind counted its way back to 1970](rewind-to-1970.md)
+- [Leaders that had rewound waited for ever, and T with them](rewound-behind-the-archive.md)
+- [A rewrite began without room to finish](rewrite-filled-the-disk.md)
+- [One flipped bit in a scratch file gave a wrong answer](scratch-files-unchecked.md)
+- [Scrubs read new shard files from the page cache](scrub-by-the-old-name.md)
+- [The scrubber vouched for shard files that a restart would not find](scrub-through-an-open-handle.md)
+- [The end of a log lay in a file that was set aside, and nobody looked](set-aside-end-not-sought.md)
+- [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
+- [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
+- [A tally's copy started again and again, and kept every attempt](tally-copy-outlasted-the-log.md)
+- [Two limits that a tally would have reached with age](tally-limits.md)
+- [A tally that had lost its oldest file halted its node](tally-lost-its-oldest-file.md)
+- [A replica never caught up after its log was trimmed under a rewind](trimmed-under-a-rewind.md)
+- [With an unlucky seed, blocks of consecutive numbers were counted many times more slowly](unlucky-seed.md)
+
+## Admission, overload and expiry
+
+- [A new cluster on few cores lets in more than it can count](cold-lanes-let-in-too-much.md) (**open**)
+- [Large batches that came together ran a duty out of heap](epoch-without-a-limit.md)
+- [Turning retention on makes T stale, and crowds out ingest](expiry-held-t-back.md) (**open**)
+- [The overload test failed on a machine that was too fast to be overloaded](flood-that-was-absorbed.md)
+- [One retention command can stop T, and run nodes out of heap](hub-expires-in-one-epoch.md) (**open**)
+- [Ingest stopped while T was catching up](ingest-stopped-while-catching-up.md)
+- [One large batch on a narrow uplink stalled T at every site](large-batch-on-a-narrow-uplink.md)
+- [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
+- [A lane that moved during an overload was taken for idle](moved-lane-taken-for-idle.md)
+- [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
+- [An overload after an outage kept T stale](overload-kept-t-stale.md)
+- [A node that restarts while a stuck lane holds T refuses most batches for a minute](restarted-node-starves-its-lanes.md) (**open**)
+- [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
+- [Twenty batches of 1,000 records can make T 27 to 46 s old](small-batches-among-hubs.md) (**open**)
+
+## Moves, plans and shadows
+
+- [A node halted when it called one that had just been removed](call-to-a-removed-node.md)
+- [A dead node was never replaced if its neighbour stood still now and then](dead-node-beside-a-pausing-neighbour.md)
+- [One node's death soon after an outage stops T](death-at-a-lone-shadow.md) (**open**)
+- [A move took away a site's ability to count](duty-left-part-by-part.md)
+- [A change of plan ran out of heap on one quiet hub](hub-copied-in-one-step.md)
+- [A node halted when another site lost a node](index-into-a-shrunk-site.md)
+- [A node removed itself and told nobody](leaver-told-nobody.md)
+- [After a retirement under load, moves showed nothing left and did not end](moves-with-nothing-left.md)
+- [A node deleted every folder that the registry did not name](old-generation-deleted-on-sight.md)
+- [One full disk kept T frozen after a retirement](one-twin-holds-up-a-recount.md)
+- [An order for other triples always came second](order-that-always-came-second.md)
+- [A change of plan never ended while reads of the graph were slow](plan-waited-for-a-slow-sample.md)
+- [A recount or a backlog ran past the memory budget](recount-past-the-budget.md)
+- [A recount starved the generation that answers](recount-starves-the-answers.md)
+- [A replan froze T on idle machines](replan-waits-for-a-dead-generation.md)
+- [Restoring a site stopped T until its nodes had started](restored-before-it-ran.md)
+- [A change of plan never got to its next stage](sample-outlasted-the-history.md)
+- [A shadow site that stood by did not help a home site that was losing ground](shadow-watched-a-slow-home.md)
+- [A site that holds no edges never caught up](site-that-holds-nothing.md)
+- [The nodes of a local cluster ran out of a small heap for no good reason](small-heap-without-old-generation.md)
+- [Readers stayed with a stalled replica that was less than a second behind](stalled-twin-just-behind.md)
+- [T stood still when one replica was down and the other had lost its totals](stuck-beside-a-dead-twin.md)
+- [Status was redundant while a replica synced nothing](unsynced-shadow-passed.md)
+
+## Links and gossip
+
+- [While catching up, gateways fetched the same feeds again and again](gateway-fetched-again.md)
+- [T waited for a home that its shadow had long passed](home-behind-narrow-links.md)
+- [One large epoch looked like a dead link](large-epoch-looks-like-silence.md)
+- [With no wide path, T fell more than 15 s behind](narrow-everywhere.md)
+- [A node that loses only some of its peers](partial-partitions.md)
+- [Readers went on waiting for a node that everybody knew was gone](patience-with-the-dead.md)
+- [A link that stayed starved made T late again and again](probing-with-real-traffic.md)
+- [A node's restart made a healthy node at another site give up its lane](restart-taken-for-a-broken-path.md)
+- [A site's return made every site refuse batches](return-flooded-the-links.md)
+- [T fell 35 s behind when no link was wide enough](starved-links.md)
+- [T went on for seconds after a site was lost](watermark-passed-a-lost-site.md)
+
+## Clocks
+
+- [Twenty seconds of wrong clocks stopped all ingest for a day](clock-leap-stopped-ingest.md)
+- [New machines made the quorum of clocks too small](clock-quorum-after-growth.md)
+- [A cold start with most clocks ahead stops ingest for as long as the error was large](cold-start-with-clocks-ahead.md) (**open**)
+- [A restart with clocks that were minutes ahead deleted edges](restart-with-wrong-clocks.md)
+- [Slow readings pushed the time ahead, and T into the future](slow-readings-pushed-the-time-ahead.md)
+- [After a cold start, two sites believed the wrong one of their two clocks](two-clocks-after-a-cold-start.md)
+- [Wrong clocks deleted every alert, verdict and note](wrong-clocks-deleted-alerts.md)
+- [A minority of wrong clocks stopped ingest for a year](wrong-clocks-in-a-split.md)
+
+## Alerts and questions
+
+- [Evidence gave the arrival of a record as the time of the call](arrival-shown-as-first-call.md)
+- [A loader that restarted hid other producers' rings](backfill-hid-rings.md)
+- [A note was confirmed and not saved](confirmed-note-dropped.md)
+- [Two numbers that called the same 2,000 people hid the rings of that moment](decoy-hid-rings.md)
+- [One small batch ran two nodes out of heap after a hub was erased](erased-hub-was-dated.md)
+- [An erased number waited for a scan that never came](erased-number-waited-for-a-scan.md)
+- [An erasure damaged notes about other people, and could stop every node](erasure-damaged-notes.md)
+- [A full store dropped every new alert, and kept old ones that nobody had touched](full-store-dropped-new-alerts.md)
+- [A change of `history_s` made subscribers read as zero](history-changed-answers.md)
+- [The console said "No triangle closed" while 2,021 did](hubs-hid-all-surges.md)
+- [One listing of the past filled a disk, and T froze](index-filled-the-disk.md)
+- [A listing could show a triangle that closed after its watermark](listing-across-twins.md)
+- [A hub's listing crawled while T was frozen](listing-at-a-frozen-t.md)
+- [One node that had lost the other sites stopped all alerts](lonely-node-stopped-alerts.md)
+- [Fifty look-ups of the past froze T](look-ups-froze-t.md)
+- [An added site gave no local answers while it was cut off](new-site-without-answers.md)
+- [After an overload during an outage, a retirement leaves T stale for minutes](overload-during-an-outage.md) (**open**)
+- [One analyst's searches looked like a lost site to everybody](overload-reported-as-a-lost-site.md)
+- [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
+- [A shard that was loaded again during its rewrite was never rewritten again](reloaded-during-a-rewrite.md)
+- [A site could be retired while it had the last copy of a part](retiring-the-last-copy.md)
+- [Nothing bounded the heap that a question about rings took](ring-question-unbounded.md)
+- [A search for rings stopped all listings, surges and alerts](ring-search-blocked-reads.md)
+- [After a site was cut off for 150 s, no ring raised an alert any more](scans-never-caught-up.md)
+- [Surges name an erased number for up to 15 minutes](surges-name-an-erased-number.md) (**open**)
+- [T went backward in the list of alerts, and in a new watch](t-went-back-in-alerts.md)
+- [Questions got `site_unreachable` while all sites were up](unreachable-while-all-were-up.md)
+- [A verdict spread to numbers that no analyst had seen](verdict-spread-to-others.md)
+
+## Clients, files and Kafka
+
+- [Any server that said 200 acknowledged a batch](any-200-was-an-acknowledgement.md)
+- [Clients stayed at an isolated node, and showed its old counts](clients-stayed-at-an-isolated-node.md)
+- [Clients waited for a paused node, and a failed erasure was carried out later](clients-waited-for-a-paused-node.md)
+- [A damaged gzip file put edges that nobody had sent into the graph](damaged-gzip-invented-edges.md)
+- [A job that rejected every line exited with 0](every-line-rejected-and-exit-0.md)
+- [A damaged gzip file was read in part, and the command succeeded](gzip-file-read-in-part.md)
+- [A replay from Kafka can bring an erased number back](kafka-replay-undoes-an-erasure.md) (**open**)
+- [The Kafka source's abandoned attempt brought an erased number back](kafka-retry-undid-an-erasure.md)
+- [The Kafka source skipped what the topic had dropped, without a word](kafka-skipped-dropped-messages.md)
+- [The Kafka source stopped for good at a costly batch](kafka-stopped-at-a-costly-batch.md)
+- [One large malformed message stopped the Kafka source for good](kafka-stopped-at-a-dead-letter.md)
+- [One Avro schema stopped the Kafka source for good](kafka-stopped-at-a-schema.md)
+- [A national number was saved as somebody else's](national-number-saved-as-another.md)
+- [A new cluster's alerts were skipped in an old Kafka topic](new-clusters-alerts-were-skipped.md)
+- [The Java client's flush succeeded although a batch was never sent](producer-dropped-a-batch.md)
+- [Success that was reported, and not done](success-reported-too-early.md)
+- [Two clusters each got half of a Kafka topic](two-clusters-split-a-topic.md)
+- [Files and Kafka counted the wrong person](two-parsers.md)
+- [A resumed watch named a watermark that T had not reached](watch-invented-a-watermark.md)
+
+## Backups, restores and upgrades
+
+- [A drill's backup is the newest until the real cluster takes its next](drill-backup-is-newest-for-a-while.md) (**open**)
+- [A drill's backups could hide the real cluster's](drill-backup-passed-for-the-newest.md)
+- [Applying the erasures after a restore took later records too](erase-again-took-later-records.md)
+- [A loss of power could leave a short export under its final name](export-renamed-without-a-sync.md)
+- [While T was frozen, a backup kept a list entry that had been removed](frozen-backup-kept-old-alerts.md)
+- [A large graph could be neither backed up nor exported](jobs-had-to-end-within-the-history.md)
+- [A restore could undo erasures in two ways](restore-undid-erasures.md)
+- [A restore with two configurations gave wrong counts](restored-with-two-configurations.md)
+- [A slow clock made every restore pass over the newest backup](slow-clock-hid-the-newest-backup.md)
+- [Two backups at once both succeeded, and the result could not be restored](two-backups-at-once.md)
+- [A backup copied over a data folder mixed two snapshots](two-snapshots-mixed.md)
+
+## Security and the audit log
+
+- [A node with a full disk told analysts that they were asking too much](audit-log-on-a-full-disk.md)
+- [A disk that hung held replies up for as long as it did](audit-log-on-a-hung-disk.md)
+- [An analyst could erase the audit log in seconds](audit-log-pushed-out.md)
+- [A stranger could flood a node's log](bad-connections-flooded-the-log.md)
+- [A body in a broken encoding got no reply](broken-encoding-got-no-reply.md)
+- [A node with a new host kept its old certificate](certificate-for-the-old-host.md)
+- [One producer's empty batches froze T at the next failover](chosen-sequences.md)
+- [Idle connections could lock a node's clients out for ten minutes](crowd-that-never-left.md)
+- [A cursor showed a contact that the audit log did not have](cursor-showed-a-contact.md)
+- [Ten seconds without file descriptors stopped a TLS cluster for good](descriptors-stopped-a-tls-cluster.md)
+- [A stranger ended a node with unfinished heads of requests](heads-of-many-pieces.md)
+- [A relay overwrote a saved ledger entry in spite of TLS](plain-bytes-under-tls.md)
+- [One token could block a lane's named batches for two hours](receipts-under-many-names.md)
+- [A revoked token still saved the batches that it had begun](revoked-in-mid-request.md)
+- [A stranger used up a bookie's memory, and T froze](stranger-at-the-bookie.md)
+- [A stranger at the tunnel port ended a node](stranger-at-the-tunnel-port.md)
+- ["Token nils is revoked", and it still worked](tokens-that-could-not-be-revoked.md)
+- [Replies that nobody read could fill the heap](unread-replies.md)
+- [The warm-up's ports took anybody on the machine](warm-up-took-anybody.md)
+
+## Status, local clusters and the tests
+
+- [A node that started under load could hang for good](deadlock-while-starting.md)
+- [An empty replica hid what T was waiting for](empty-replica-hid-a-wait.md)
+- [The checker held the last count against a later recount](last-count-judged-too-late.md)
+- [`cluster up` sometimes took its own new process for a stranger](one-byte-command-line.md)
+- [`tercet plan` promised rates that no run had given](plan-promised-too-much.md)
+- [A killed node could not start again: its port was taken](port-taken-while-down.md)
+- [Status said redundant just after a heal](redundant-just-after-a-heal.md)
+- [Local clusters that started together could choose the same ports](two-clusters-one-block.md)
+- [Settings that passed validation stopped every node](valid-settings-could-not-be-founded.md)
+- [Status did not say what it was waiting for](waits-without-a-name.md)
