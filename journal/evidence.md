@@ -272,7 +272,7 @@ by itself, and the simulation has 1,024 more seeds. What remains is to run fewer
 ## Earlier versions
 
 None of these runs lost an acknowledged edge, gave a wrong answer or moved T backward.
-The bugs that could do so were found later, by combining faults; they are in [bugs/](README.md#bugs).
+The bugs that could do so were found later, by combining faults; they are in [bugs/](bugs/README.md).
 
 | Commit | Run | Result |
 |---|---|---|

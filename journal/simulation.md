@@ -56,7 +56,7 @@ a different run. So a bug that a seed finds also gets a test of its own.
 **Drawn tunings.** Every value of `Tuning` that has a range is drawn from that range, and all promises must still hold. Half of the
 drawn tunings are also *cramped*: buffers, files and horizons shrink to a few hundred bytes or a few seconds, because a simulated
 site takes under two batches a second and would never fill the real ones. Tiny buffers limit throughput, so cramped seeds are not held
-to the 15 s of freshness. Their listings get 20 s for all pages together, as in every other seed. Drawing the tunings replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
+to the 15 s of freshness. Their listings get 20 s for all pages together, and up to one round trip more for each full page, as in every other seed. Drawing the tunings replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
 
 **Orders during faults.** An order needs a quorum, so it must be accepted within a minute only while faults are being healed. `FAULTS_IN_MID_WRITE` gives its order during the ambush, beside the loop that starts nodes again.
 A storm gives orders too, but may end without a quorum. Such an order may be lost, and must be accepted once the storm has been healed.

@@ -25,6 +25,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A new site's lane seemed to have lost the end of its log](new-site-seems-to-have-lost-its-log.md)
 - [A log kept going back to the partner that had just failed](partner-that-just-failed.md)
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
+- [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
 - [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md)
 - [A repair made a reader believe that receipts were lost](repair-under-a-reader.md)
 - [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
@@ -65,7 +66,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Four seconds without a file descriptor deleted the graph](io-error-taken-for-damage.md)
 - [With retention on, a site that stayed away filled the other sites' heaps](leavers-filled-the-heap.md)
 - [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
-- [Reading the edges of more than 100 parts in one stream never ended](reading-of-many-parts-never-ended.md)
+- [A shard that was loaded again during its rewrite was never rewritten again](reloaded-during-a-rewrite.md)
 - [A rewind took a node past its memory budget](rewind-past-the-budget.md)
 - [A rewind left no memory for the caches, and T stood for minutes](rewind-starved-the-caches.md)
 - [A rewind counted its way back to 1970](rewind-to-1970.md)
@@ -95,6 +96,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
 - [A lane that moved during an overload was taken for idle](moved-lane-taken-for-idle.md)
 - [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
+- [After an overload during an outage, a retirement leaves T stale for minutes](overload-during-an-outage.md) (**open**)
 - [An overload after an outage kept T stale](overload-kept-t-stale.md)
 - [A node that restarts while a stuck lane holds T refuses most batches for a minute](restarted-node-starves-its-lanes.md) (**open**)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
@@ -118,10 +120,10 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A recount starved the generation that answers](recount-starves-the-answers.md)
 - [A replan froze T on idle machines](replan-waits-for-a-dead-generation.md)
 - [Restoring a site stopped T until its nodes had started](restored-before-it-ran.md)
+- [A site could be retired while it had the last copy of a part](retiring-the-last-copy.md)
 - [A change of plan never got to its next stage](sample-outlasted-the-history.md)
 - [A shadow site that stood by did not help a home site that was losing ground](shadow-watched-a-slow-home.md)
 - [A site that holds no edges never caught up](site-that-holds-nothing.md)
-- [The nodes of a local cluster ran out of a small heap for no good reason](small-heap-without-old-generation.md)
 - [Readers stayed with a stalled replica that was less than a second behind](stalled-twin-just-behind.md)
 - [T stood still when one replica was down and the other had lost its totals](stuck-beside-a-dead-twin.md)
 - [Status was redundant while a replica synced nothing](unsynced-shadow-passed.md)
@@ -169,11 +171,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One node that had lost the other sites stopped all alerts](lonely-node-stopped-alerts.md)
 - [Fifty look-ups of the past froze T](look-ups-froze-t.md)
 - [An added site gave no local answers while it was cut off](new-site-without-answers.md)
-- [After an overload during an outage, a retirement leaves T stale for minutes](overload-during-an-outage.md) (**open**)
 - [One analyst's searches looked like a lost site to everybody](overload-reported-as-a-lost-site.md)
-- [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
-- [A shard that was loaded again during its rewrite was never rewritten again](reloaded-during-a-rewrite.md)
-- [A site could be retired while it had the last copy of a part](retiring-the-last-copy.md)
 - [Nothing bounded the heap that a question about rings took](ring-question-unbounded.md)
 - [A search for rings stopped all listings, surges and alerts](ring-search-blocked-reads.md)
 - [After a site was cut off for 150 s, no ring raised an alert any more](scans-never-caught-up.md)
@@ -212,6 +210,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A loss of power could leave a short export under its final name](export-renamed-without-a-sync.md)
 - [While T was frozen, a backup kept a list entry that had been removed](frozen-backup-kept-old-alerts.md)
 - [A large graph could be neither backed up nor exported](jobs-had-to-end-within-the-history.md)
+- [Reading the edges of more than 100 parts in one stream never ended](reading-of-many-parts-never-ended.md)
 - [A restore could undo erasures in two ways](restore-undid-erasures.md)
 - [A restore with two configurations gave wrong counts](restored-with-two-configurations.md)
 - [A slow clock made every restore pass over the newest backup](slow-clock-hid-the-newest-backup.md)
@@ -249,6 +248,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`tercet plan` promised rates that no run had given](plan-promised-too-much.md)
 - [A killed node could not start again: its port was taken](port-taken-while-down.md)
 - [Status said redundant just after a heal](redundant-just-after-a-heal.md)
+- [The nodes of a local cluster ran out of a small heap for no good reason](small-heap-without-old-generation.md)
 - [Local clusters that started together could choose the same ports](two-clusters-one-block.md)
 - [Settings that passed validation stopped every node](valid-settings-could-not-be-founded.md)
 - [Status did not say what it was waiting for](waits-without-a-name.md)
