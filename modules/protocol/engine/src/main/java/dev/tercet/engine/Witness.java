@@ -72,7 +72,7 @@ public final class Witness {
             return registry.read(ClusterRecord.KEY)
                     .thenCompose(record ->
                             record.version() != Registry.ABSENT && owner.get().equals(ownerIn(record, name))
-                                    ? own.thenCompose(found -> compare(registry, name, stored.get(), found))
+                                    ? own.thenCompose(found -> compare(registry, name, stored.get(), found, true))
                                     : CompletableFuture.completedFuture(true));
         };
     }
@@ -91,7 +91,7 @@ public final class Witness {
         Scheduler scheduler = platform.scheduler();
         scheduler
                 .offload(() -> load(platform.disk()))
-                .ifPresent(stored -> scheduler.await(compare(platform.registry(), name, stored, own)));
+                .ifPresent(stored -> scheduler.await(compare(platform.registry(), name, stored, own, true)));
     }
 
     /** Adds this start to the node's document. */
@@ -123,7 +123,7 @@ public final class Witness {
             scheduler.sleep(everyMillis);
             Registry.Document own = advance();
             try {
-                scheduler.await(compare(platform.registry(), name, seen, own));
+                scheduler.await(compare(platform.registry(), name, seen, own, false));
             } catch (TercetException rolledBack) {
                 throw scheduler.halt(String.valueOf(rolledBack.getMessage()));
             }
@@ -148,9 +148,13 @@ public final class Witness {
         }
     }
 
-    /** Fails with CONFLICT unless the registry remembers what the node has seen. */
+    /**
+     * Fails with CONFLICT unless the registry remembers what the node has seen.
+     *
+     * @param isSameCluster whether the registry has just been found to be that of this node's cluster
+     */
     private static CompletableFuture<Boolean> compare(
-            Registry registry, String name, Registry.Document seen, Registry.Document own) {
+            Registry registry, String name, Registry.Document seen, Registry.Document own, boolean isSameCluster) {
         List<Start> mine = startsIn(seen);
         List<Start> listed = startsIn(own);
         Start last = mine.getLast();
@@ -159,11 +163,7 @@ public final class Witness {
                 : listed.size() == STARTS_KEPT && last.boot < listed.getFirst().boot) {
             return CompletableFuture.completedFuture(true);
         }
-        // Where two pasts part, the one that was cut short has come from a copy.
-        boolean isRegistrysFault = mine.reversed().stream()
-                .filter(listed::contains)
-                .limit(1)
-                .anyMatch(shared -> lastVersionOf(shared, seen) > lastVersionOf(shared, own));
+        boolean isRegistrysFault = isCutShort(own, seen, isSameCluster);
         String why =
                 "the registry has been rolled back, and has forgotten what this node has seen. " + RollbackAlarm.REMEDY
                         + (isRegistrysFault
@@ -173,6 +173,19 @@ public final class Witness {
                 .handle((_, _) -> {
                     throw new TercetException(ErrorCode.CONFLICT, why);
                 });
+    }
+
+    /** Where two pasts part, the one that was cut short has come from a copy. */
+    private static boolean isCutShort(Registry.Document own, Registry.Document seen, boolean isSameCluster) {
+        List<Start> mine = startsIn(seen);
+        for (Start shared : startsIn(own).reversed()) {
+            if (mine.contains(shared)) {
+                // The second case is a copy that was taken while the node was down.
+                return lastVersionOf(shared, seen) > lastVersionOf(shared, own)
+                        || lastVersionOf(shared, seen) == own.version();
+            }
+        }
+        return isSameCluster && own.version() < mine.getFirst().boot;
     }
 
     private static int lastVersionOf(Start start, Registry.Document document) {

@@ -10,6 +10,8 @@ import dev.tercet.fakes.World;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -91,6 +93,64 @@ class RolledBackRegistryTest {
         cluster.start(witness);
         world.runFor(5_000);
         assertThat(cluster.statusIfUp()).isPresent();
+    }
+
+    @Test
+    void soDoesOneThatWasDownWhenTheCopyWasTaken() {
+        Machine witness = world.machine("c-2");
+        witness.kill();
+        world.runFor(1_000);
+        assertThatItStopsTheOthers(witness, world.documents());
+    }
+
+    /** Such is a copy from before the node was added, or from before the upgrade to format 6. */
+    @Test
+    void soDoesOneOfWhichTheCopyKnowsNoStart() {
+        Map<String, Registry.Document> old = new HashMap<>(copy);
+        old.remove(Witness.key("c-2"));
+        assertThatItStopsTheOthers(world.machine("c-2"), old);
+    }
+
+    private void assertThatItStopsTheOthers(Machine witness, Map<String, Registry.Document> old) {
+        cluster.start(witness);
+        world.runFor(3_000);
+        world.machines().forEach(Machine::kill);
+        putBack(old);
+        for (Machine machine : world.machines()) {
+            if (!machine.equals(witness)) {
+                machine.disk().delete(Witness.PATH);
+                cluster.start(machine);
+            }
+        }
+        world.runFor(5_000);
+
+        String refusal = cluster.refusalOf(witness);
+        world.runFor(3_000);
+        assertThat(cluster.statusIfUp()).isEmpty();
+        assertThat(refusal).contains(REASON).doesNotContain("empty folder");
+    }
+
+    @Test
+    void theAlarmOfANodeThatHasRunOnlyOnTheOlderRegistryEndsWhenItIsEmptied() {
+        Machine misled = world.machine("c-2");
+        misled.kill();
+        world.runFor(1_000);
+        Map<String, Registry.Document> old = world.documents();
+        cluster.grow(3);
+        world.machines().forEach(Machine::kill);
+        Map<String, Registry.Document> newest = world.documents();
+        putBack(old);
+        world.bootAll();
+        byte[] note = misled.disk().read(Witness.PATH);
+        cluster.start(misled);
+        world.runUntil(() -> !Arrays.equals(misled.disk().read(Witness.PATH), note), 10_000);
+        misled.kill();
+
+        putBack(newest);
+        assertThat(cluster.refusalOf(misled)).contains(REASON);
+        misled.wipe();
+        cluster.startAll().awaitWhole();
+        cluster.assertGraphsHoldEveryEdge();
     }
 
     @Test
