@@ -58,6 +58,18 @@ class GoldenBytesTest {
         assertThat(List.of(LANE.logKey(), LANE.receiptsKey())).containsExactly("lane-2-1", "receipts-2-1");
     }
 
+    /** Look-ups and resends seek a batch where the build that saved it has put it. */
+    @Test
+    void theLanesOfManyBatches() {
+        StringBuilder chosen = new StringBuilder();
+        for (int lanes : List.of(2, 3, 8)) {
+            for (long batch = 0; batch < 16; batch++) {
+                chosen.append(BatchId.laneOf("p" + batch / 4, batch * batch, lanes));
+            }
+        }
+        assertThat(chosen).hasToString("101010101010101001101101020001103474347456167030");
+    }
+
     @Test
     void messages() {
         message(
