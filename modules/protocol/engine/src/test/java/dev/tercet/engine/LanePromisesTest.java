@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
@@ -128,6 +129,29 @@ class LanePromisesTest {
             cluster.world.runFor(40_000);
             Status status = cluster.status();
             assertThat(status.now() - status.sites().getFirst().counted()).isLessThan(15_000);
+        }
+    }
+
+    /** The lane's only other copy is at its partner, which has restarted and so cannot vouch for the end. */
+    @Test
+    @KnownBug(page = "restart-without-a-one-node-site", failsWith = "an answer without site e")
+    void answersComeAfterARestartThatASiteOfOneNodeMisses() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(5, 1, Settings.DEFAULT.withParts(1, 1))).startAll()) {
+            cluster.awaitWhole();
+            cluster.grow(1);
+            cluster.call("a-1", engine -> engine.answers().count(Moment.atLeast(cluster.lastStamp())));
+            cluster.world.runFor(15_000);
+            cluster.world.machines().forEach(Machine::kill);
+            for (int site = 0; site < 4; site++) {
+                cluster.world.machines(site).forEach(cluster::start);
+            }
+            cluster.world.runFor(30_000);
+            boolean hasAnswered = cluster.answersExactlyIfAtAll("a-1", Moment.LATEST);
+
+            cluster.world.machines(4).forEach(cluster::start);
+            cluster.awaitWhole();
+            cluster.assertExact();
+            assertThat(hasAnswered).as("an answer without site e").isTrue();
         }
     }
 
