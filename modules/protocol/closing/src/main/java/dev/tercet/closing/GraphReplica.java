@@ -193,7 +193,10 @@ final class GraphReplica implements HostedParts.Replica {
             return State.LOADING;
         }
         long applied = Math.min(store.logged(), credits.through());
-        boolean isNear = readiness.isReady(election.behindMillis(applied), !election.hasOtherReadyReplicaHere());
+        boolean isNear = readiness.isReady(
+                election.behindMillis(applied),
+                election.behindMillis(store.logged()),
+                !election.hasOtherReadyReplicaHere());
         boolean canCompute = applied >= state.progress().archived() && !isResting && !creditFiles.isDamaged();
         // A node that has just started has not heard yet how far the others are. One that was ready stays so.
         boolean knowsOthers = reported == State.READY || node.peers().isSettled();

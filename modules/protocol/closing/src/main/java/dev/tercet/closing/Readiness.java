@@ -10,6 +10,9 @@ import dev.tercet.platform.tuning.ClosingTuning;
  *
  * <p>Copying can fail to help, because the link is narrow or the other log is damaged. A replica that gains no ground
  * therefore computes for a while after all, if its site has no other replica that could.
+ *
+ * <p>It would compute from the end of its credits, and hold in memory whatever it has to undo of its change log. So while
+ * that log gains ground ahead of the credits, they get time to follow.
  */
 final class Readiness {
     private final Scheduler scheduler;
@@ -18,6 +21,7 @@ final class Readiness {
     private boolean isNear;
     private long markedMillis;
     private long markedBehindMillis = Long.MAX_VALUE;
+    private long leastLogBehindMillis = Long.MAX_VALUE;
 
     Readiness(Scheduler scheduler, ClosingTuning tuning) {
         this.scheduler = scheduler;
@@ -28,15 +32,18 @@ final class Readiness {
 
     /**
      * @param behindMillis how far this replica trails the most advanced one that is ready
+     * @param logBehindMillis how far its change log does, which is less if it is ahead of the credits
      * @param isNeeded whether no other replica at this site is ready
      */
-    boolean isReady(long behindMillis, boolean isNeeded) {
+    boolean isReady(long behindMillis, long logBehindMillis, boolean isNeeded) {
         isNear = behindMillis <= (isNear ? tuning.fallenBehindMillis : tuning.caughtUpMillis);
         long now = scheduler.monotonicMillis();
-        if (isNear) {
+        boolean logGains = logBehindMillis < Math.min(behindMillis, leastLogBehindMillis) - tuning.fallenBehindMillis;
+        if (isNear || logGains) {
             computingAnyway.reset();
+            leastLogBehindMillis = isNear ? Long.MAX_VALUE : logBehindMillis;
         }
-        if (isNear || computingAnyway.isWaiting()) {
+        if (isNear || logGains || computingAnyway.isWaiting()) {
             markedMillis = now;
             markedBehindMillis = behindMillis;
         } else if (now - markedMillis >= tuning.gainMillis) {
