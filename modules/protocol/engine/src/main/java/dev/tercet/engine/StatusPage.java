@@ -114,7 +114,7 @@ final class StatusPage {
         return Stream.concat(
                         ingestShortages.get().stream(),
                         diagnosis.stuckLanes().stream()
-                                .map(cause -> cause.name() + " is " + cause.detail() + "; " + cause.remedy()))
+                                .map(cause -> cause.name() + ": " + cause.detail() + "; " + cause.remedy()))
                 .toList();
     }
 

@@ -164,7 +164,7 @@ record LossAcceptance(
             throw refusal("some of the lost batches of lane " + name(id) + " have been counted elsewhere, but duty "
                     + state.record().topology().siteName(duty) + " has not counted them, so the sites would"
                     + " disagree for ever. If it is still catching up, try again. Otherwise put a disk back, or restore"
-                    + " a backup with `tercet restore`; take a new one first if questions are still answered");
+                    + " a backup with `tercet restore`");
         });
     }
 

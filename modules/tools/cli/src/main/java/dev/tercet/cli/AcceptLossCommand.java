@@ -33,6 +33,7 @@ final class AcceptLossCommand implements Runnable {
                 lost,
                 () -> "Lane " + lane + " goes on. Its batches and erasures with stamps after " + lost.after()
                         + ", through " + lost.through() + ", are lost: send them again."
-                        + " Then see tercet status, since more of the lane may be lost.");
+                        + " The list of erasures still shows the lost ones as done."
+                        + " See tercet status too, since more of the lane may be lost.");
     }
 }
