@@ -1,12 +1,15 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -20,6 +23,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class LostLaneRecordsTest {
     private static final Settings ONE_LANE = Settings.DEFAULT.withParts(1, 1).withEpochs(500, 1);
+    private static final long SUBSCRIBER = 1_900_000;
 
     @Test
     void theSpareOutlivesTheDisksOfTheLeaderAndItsPartnerInAPowerCut() {
@@ -67,6 +71,93 @@ class LostLaneRecordsTest {
             holders.getLast().rollBack(old.getLast());
             holders.forEach(cluster::start);
             awaitLoss(cluster, "a");
+        }
+    }
+
+    @Test
+    @KnownBug(page = "every-copy-of-a-lane-is-old", failsWith = "the edges of a cluster that calls itself fresh")
+    void twoOldDisksAreNoticedAfterEveryNodeHasRestarted() {
+        try (Cluster cluster = started(5, 1)) {
+            cluster.world.cutSite(4);
+            cluster.world.runFor(2_000);
+            List<Machine> holders = holders(cluster);
+            List<Machine.Backup> old = holders.stream().map(Machine::backUp).toList();
+            cluster.saveOneBatch();
+            cluster.world.machines().forEach(Machine::kill);
+            holders.getFirst().rollBack(old.getFirst());
+            holders.getLast().rollBack(old.getLast());
+            cluster.world.heal();
+            cluster.startAll().world.runFor(20_000);
+
+            if (cluster.status().state() == Status.State.FRESH) {
+                assertThat(edges(cluster))
+                        .as("the edges of a cluster that calls itself fresh")
+                        .isEqualTo(cluster.edges());
+            } else {
+                awaitLoss(cluster, "a");
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(page = "lost-erasure-stays-listed", failsWith = "the listed erasures of a subscriber who is still there")
+    void anErasureThatIsGivenUpIsNotListedAsDone() {
+        try (Cluster cluster = started(5, 1)) {
+            save(cluster, 1);
+            cluster.fill(3);
+            changePartner(cluster, 0);
+            cluster.world.cutSite(4);
+            cluster.world.runFor(1_000);
+            cluster.call("a-1", engine -> engine.privacy().erase(List.of(SUBSCRIBER)));
+            List<Machine> holders = holders(cluster);
+            cluster.world.machines().forEach(Machine::kill);
+            holders.forEach(holder -> holder.disk().damageLedgers(_ -> true));
+            cluster.world.heal();
+            cluster.startAll();
+            awaitAndAcceptLoss(cluster);
+            cluster.awaitWhole();
+
+            long contacts = cluster.call(
+                            "a-1", engine -> engine.answers().subscribers(List.of(SUBSCRIBER), Moment.LATEST))
+                    .subscribers()
+                    .getFirst()
+                    .contacts();
+            assertThat(cluster.call("a-1", engine -> engine.privacy().erasures(0, null))
+                            .erasures())
+                    .as("the listed erasures of a subscriber who is %s", contacts > 0 ? "still there" : "gone")
+                    .hasSize(contacts > 0 ? 0 : 1);
+        }
+    }
+
+    @Test
+    @KnownBug(page = "no-backup-after-a-refused-loss", failsWith = "reading the edges for a backup")
+    void theEdgesCanBeBackedUpWhenALossCannotBeAccepted() {
+        try (Cluster cluster = started(3, 1)) {
+            cluster.fill(3);
+            List<Machine> holders = holders(cluster);
+            List<Machine.Backup> old = holders.stream().map(Machine::backUp).toList();
+            cluster.grow(3);
+            cluster.awaitWhole();
+            // The lane's two nodes hold both replicas of a duty, which thus forgets epochs that T has passed.
+            holders.getFirst().rollBack(old.getFirst());
+            holders.getLast().rollBack(old.getLast());
+            holders.forEach(cluster::start);
+            assertThatThrownBy(() -> awaitAndAcceptLoss(cluster)).hasMessageContaining("restore a backup");
+            assertThat(edges(cluster)).isPositive();
+
+            assertThatCode(() -> {
+                        String cursor = null;
+                        do {
+                            String from = cursor;
+                            cursor = cluster.call(
+                                            "a-1",
+                                            engine -> engine.answers()
+                                                    .export(ExportTable.EDGES, 100_000, from, Moment.LATEST))
+                                    .next();
+                        } while (cursor != null);
+                    })
+                    .as("reading the edges for a backup")
+                    .doesNotThrowAnyException();
         }
     }
 
@@ -196,7 +287,7 @@ class LostLaneRecordsTest {
     }
 
     private static long save(Cluster cluster, long sequence) {
-        Ingest.Batch batch = new Ingest.Batch("p", sequence, Edges.wrap(1_900_000, 1_800_000 + sequence));
+        Ingest.Batch batch = new Ingest.Batch("p", sequence, Edges.wrap(SUBSCRIBER, 1_800_000 + sequence));
         return cluster.call("a-1", engine -> engine.ingest().save(batch)).stamp();
     }
 

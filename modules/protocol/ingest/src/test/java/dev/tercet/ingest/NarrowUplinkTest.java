@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Settings;
 import org.junit.jupiter.api.Tag;
@@ -36,8 +37,30 @@ class NarrowUplinkTest {
         }
     }
 
+    @Test
+    @KnownBug(page = "uplink-that-has-just-narrowed", failsWith = "the worst lag after the links have narrowed")
+    void aLinkThatHasJustNarrowedLeavesTFresh() {
+        try (Cluster cluster = wide()) {
+            assertThat(cluster.save("a-1", Cluster.batch("p", 1, 600_000))).isPositive();
+            cluster.world.runFor(2_000);
+            narrow(cluster);
+            var _ = cluster.send("a-1", Cluster.batch("p", 2, 600_000));
+            cluster.world.runFor(20_000);
+            assertThat(cluster.worstLagMillis)
+                    .as("the worst lag after the links have narrowed")
+                    .isLessThan(15_000);
+        }
+    }
+
+    private static Cluster wide() {
+        return new Cluster(1, Topologies.of(3, 1, new Settings(null, 1, null, null, null)));
+    }
+
     private static Cluster narrow() {
-        Cluster cluster = new Cluster(1, Topologies.of(3, 1, new Settings(null, 1, null, null, null)));
+        return narrow(wide());
+    }
+
+    private static Cluster narrow(Cluster cluster) {
         cluster.world.starveLink(0, 1, 2);
         cluster.world.starveLink(0, 2, 2);
         cluster.worstLagMillis = 0;
