@@ -66,9 +66,25 @@ final class MoveActs {
                 bury(cluster.isLeaving(old) && cluster.oneIn(2) ? old : either);
             }
             case 2 -> changes.orderAny();
-            default -> retirement.run();
+            default -> {
+                retirement.run();
+                // A storm in its place can leave most voters stopped. Recovery demands the change once they are back.
+                if (!areMostVotersRunning()) {
+                    return;
+                }
+            }
         }
         cluster.orderChanges();
+    }
+
+    private boolean areMostVotersRunning() {
+        List<String> voters = cluster.record().topology().voters();
+        return 2
+                        * voters.stream()
+                                .map(cluster.world::machine)
+                                .filter(Machine::isRunning)
+                                .count()
+                > voters.size();
     }
 
     /** Nothing is destroyed, so these faults may strike at every site. */

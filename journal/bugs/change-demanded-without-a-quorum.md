@@ -1,0 +1,9 @@
+# The simulation demanded a change of nodes while most voters had no power
+
+**Found by** seed 3000201, once other fixes had given it a new course. A storm cut the power of the site that had two of the three voters. The act then demanded that a change of nodes be accepted, before anything was switched on again.
+
+**Cause.** The test was wrong, since nothing may be accepted without a quorum. The storm leaves such an order for the recovery to give again, but `MoveActs.secondChange` gave it first.
+
+**Fix.** The act still demands the change at once if most voters are running. Otherwise the recovery demands it, with the same time limit, as soon as they are started.
+
+**Test.** That seed.
