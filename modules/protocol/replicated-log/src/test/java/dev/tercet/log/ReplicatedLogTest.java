@@ -105,7 +105,6 @@ class ReplicatedLogTest {
                 writers.world.machine(old.log().partner()).disk().damageLedgers(id -> id == damaged);
                 writers.world.machines(0).forEach(Machine::wipe);
                 writers.world.machines(0).forEach(writers::boot);
-                writers.world.runFor(3_000);
 
                 CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-1");
                 writers.world.runFor(20_000);
