@@ -77,7 +77,11 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
         admitted.add(socket);
     }
 
-    /** For a connection that this voter has made. */
+    /**
+     * For a connection that this voter has made.
+     *
+     * @param host the name that the view has for the voter that was dialled. The view's IP address may be out of date.
+     */
     @Override
     public void authenticate(Socket socket, String host) throws IOException {
         if (password.isPresent()) {
@@ -85,7 +89,8 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
         }
         socket.getOutputStream().write(ClusterId.badge(cluster.getAsLong()));
         List<Long> dialled = peer.getView().values().stream()
-                .filter(voter -> voter.electionAddr.getAllAddresses().contains(socket.getRemoteSocketAddress()))
+                .filter(voter -> host.equals(voter.hostname)
+                        && voter.electionAddr.getAllPorts().contains(socket.getPort()))
                 .map(voter -> voter.id)
                 .toList();
         if (usesTls && !dialled.isEmpty()) {

@@ -134,7 +134,7 @@ final class VoterServer implements AutoCloseable {
         peer.initConfigInZKDatabase();
     }
 
-    private static Map<Long, QuorumPeer.QuorumServer> members(List<Topology.Node> nodes) {
+    static Map<Long, QuorumPeer.QuorumServer> members(List<Topology.Node> nodes) {
         Map<Long, QuorumPeer.QuorumServer> members = new HashMap<>();
         for (Topology.Node voter : nodes) {
             long id = members.size() + 1L;
@@ -144,6 +144,8 @@ final class VoterServer implements AutoCloseable {
                             id,
                             new InetSocketAddress(voter.host(), voter.quorumPort()),
                             new InetSocketAddress(voter.host(), voter.electionPort())));
+            // ZooKeeper leaves this empty, but hands it to the PeerGate when it dials.
+            members.get(id).hostname = voter.host();
         }
         return members;
     }

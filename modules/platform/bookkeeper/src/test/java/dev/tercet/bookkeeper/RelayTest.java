@@ -10,12 +10,15 @@ import com.google.common.primitives.Longs;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Topology;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -28,6 +31,8 @@ import org.apache.bookkeeper.proto.ProtocolVersion;
 import org.apache.bookkeeper.proto.Request;
 import org.apache.bookkeeper.proto.Response;
 import org.apache.bookkeeper.proto.StatusCode;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -101,6 +106,37 @@ class RelayTest {
         Voters voters = new Voters(cluster.topology);
         assertThat(voterAnswersACallTo(voters.id("host-0"))).isTrue();
         assertThat(voterAnswersACallTo(voters.id("host-1"))).isFalse();
+    }
+
+    /** ZooKeeper calls a voter back at a freshly resolved address, while its view still has the old one. */
+    @Test
+    void aVoterAtANewAddressIsStillAskedForByItsId() throws IOException {
+        Voters voters = new Voters(cluster.topology);
+        Topology.Node moved = cluster.topology.node("host-1").orElseThrow();
+        QuorumPeer peer = new QuorumPeer();
+        peer.setQuorumVerifier(new QuorumMaj(VoterServer.members(voters.all())), false);
+        ByteArrayOutputStream sent = new ByteArrayOutputStream();
+        try (Socket socket = new Socket() {
+            @Override
+            public SocketAddress getRemoteSocketAddress() {
+                return new InetSocketAddress("192.0.2.1", getPort());
+            }
+
+            @Override
+            public int getPort() {
+                return moved.electionPort();
+            }
+
+            @Override
+            public OutputStream getOutputStream() {
+                return sent;
+            }
+        }) {
+            long id = voters.id(moved.name());
+            new PeerGate(peer, Credentials.find(secrets, "host-0"), () -> ClusterId.NONE)
+                    .authenticate(socket, peer.getView().get(id).hostname);
+            assertThat(sent.toByteArray()).endsWith(Longs.toByteArray(id));
+        }
     }
 
     private static boolean bookieAnswers(byte[] bytes) throws IOException {
