@@ -34,17 +34,22 @@ final class Exchange {
     private final Response response;
     private final Body body;
     private final Quota replies;
+    private final Quota repliesToStrangers;
     private Runnable stillAllowed = () -> {};
     private Parameters parameters = new Parameters(Map.of(), new Fields(true));
     private @Nullable Token token;
     private boolean mayBeSaved;
 
-    /** @param replies the heap for the answers that clients have yet to read */
-    Exchange(Request request, Response response, Body body, Quota replies) {
+    /**
+     * @param replies the heap for the answers that clients have yet to read
+     * @param repliesToStrangers divides by address the one share of that heap which callers without a token have
+     */
+    Exchange(Request request, Response response, Body body, Quota replies, Quota repliesToStrangers) {
         this.request = request;
         this.response = response;
         this.body = body;
         this.replies = replies;
+        this.repliesToStrangers = repliesToStrangers;
     }
 
     void identify(Token caller) {
@@ -152,8 +157,10 @@ final class Exchange {
             send(mediaType, bytes);
             return;
         }
-        long heapBytes = Math.min(replies.mostForOne(), (long) HEAP_PER_REPLY_BYTE * bytes.length);
-        try (Quota.Share _ = replies.take(token == null ? "anonymous" : token.id(), heapBytes)) {
+        long most = (token == null ? repliesToStrangers : replies).mostForOne();
+        long heapBytes = Math.min(most, (long) HEAP_PER_REPLY_BYTE * bytes.length);
+        try (Quota.Share _ = repliesToStrangers.take(client(), token == null ? heapBytes : 0);
+                Quota.Share _ = replies.take(token == null ? "anonymous" : token.id(), heapBytes)) {
             send(mediaType, bytes);
         }
     }

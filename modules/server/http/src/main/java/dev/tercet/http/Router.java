@@ -29,6 +29,7 @@ final class Router extends Handler.Abstract {
     private final Connections connections;
     private final Limits limits;
     private final Quota replies;
+    private final Quota repliesToStrangers;
 
     Router(List<Route> routes, Gate gate, AuditCounts audit, Metrics metrics, Connections connections, Limits limits) {
         this.routes = routes;
@@ -38,6 +39,7 @@ final class Router extends Handler.Abstract {
         this.connections = connections;
         this.limits = limits;
         this.replies = metrics.quota("replies", limits.replyBytes());
+        this.repliesToStrangers = new Quota("replies", replies.mostForOne());
     }
 
     @Override
@@ -47,7 +49,7 @@ final class Router extends Handler.Abstract {
         request.addIdleTimeoutListener(_ -> false);
         response.getHeaders().add(SAFE_HEADERS);
         Body body = new Body(request, limits.timeoutMs());
-        Exchange exchange = new Exchange(request, response, body, replies);
+        Exchange exchange = new Exchange(request, response, body, replies, repliesToStrangers);
         String[] segments = exchange.path().split("/", -1);
         Route route = routes.stream()
                 .filter(candidate -> candidate.matches(segments))

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Role;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -66,6 +69,24 @@ class LimitsOnStrangersTest extends Served {
                     .isEqualTo(200);
         }
         awaitQuota("replies", 0, 0);
+    }
+
+    @Test
+    void aStrangersUnreadRepliesLeaveRoomForScrapesFromElsewhere() throws Exception {
+        restartWith(PATIENT);
+        // A scrape now has 12 MB, which is more than the kernel takes.
+        server.exposeExpiry("n".repeat(12 << 20), Instant.EPOCH);
+        String scrape = Wiretap.head("GET /metrics", null);
+        InetAddress here = InetAddress.getLoopbackAddress();
+        try (Wiretap slow = connect();
+                Socket monitor = new Socket(here, server.port(), InetAddress.getByName("127.0.0.77"), 0)) {
+            assertThat(slow.send(scrape).replyHead().status()).isEqualTo(200);
+            assertThat(statusOf(scrape)).isEqualTo(429);
+            monitor.getOutputStream().write(scrape.getBytes(StandardCharsets.US_ASCII));
+            assertThat(monitor.getInputStream().readNBytes(12))
+                    .asString(StandardCharsets.US_ASCII)
+                    .isEqualTo("HTTP/1.1 200");
+        }
     }
 
     @Test
