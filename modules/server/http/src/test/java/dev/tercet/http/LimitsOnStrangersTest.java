@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Role;
+import dev.tercet.fakes.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -87,6 +89,34 @@ class LimitsOnStrangersTest extends Served {
                     .asString(StandardCharsets.US_ASCII)
                     .isEqualTo("HTTP/1.1 200");
         }
+    }
+
+    @Test
+    @KnownBug(page = "strangers-block-scrapes-together", failsWith = "the monitor's scrape")
+    void soDoThoseOfStrangersAtSeveralAddresses() throws Exception {
+        restartWith(PATIENT);
+        server.exposeExpiry("n".repeat(12 << 20), Instant.EPOCH);
+        List<Socket> callers = new ArrayList<>();
+        try {
+            for (int stranger = 1; stranger <= 4; stranger++) {
+                scrapeFrom("127.0.0.7" + stranger, callers);
+            }
+            assertThat(scrapeFrom("127.0.0.77", callers))
+                    .as("the monitor's scrape")
+                    .isEqualTo("HTTP/1.1 200");
+        } finally {
+            for (Socket caller : callers) {
+                caller.close();
+            }
+        }
+    }
+
+    /** Reads only the beginning of the reply, and leaves the connection open. */
+    private String scrapeFrom(String address, List<Socket> open) throws IOException {
+        Socket caller = new Socket(InetAddress.getLoopbackAddress(), server.port(), InetAddress.getByName(address), 0);
+        open.add(caller);
+        caller.getOutputStream().write(Wiretap.head("GET /metrics", null).getBytes(StandardCharsets.US_ASCII));
+        return new String(caller.getInputStream().readNBytes(12), StandardCharsets.US_ASCII);
     }
 
     @Test
