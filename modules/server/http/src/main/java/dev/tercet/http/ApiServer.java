@@ -56,6 +56,7 @@ public final class ApiServer implements AutoCloseable {
     private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("sweeper").factory());
     private final List<Route> routes = new ArrayList<>();
+    private final AuditLog audit;
     private final AuditCounts auditCounts;
     private final Metrics metrics;
     private final Ticker ticker;
@@ -64,7 +65,7 @@ public final class ApiServer implements AutoCloseable {
 
     private ApiServer(Options options, Backend backend) throws IOException {
         Limits limits = options.limits();
-        AuditLog audit = new AuditLog(options.auditFolder(), limits.auditBytesPerDay(), InstantSource.system());
+        audit = new AuditLog(options.auditFolder(), limits.auditBytesPerDay(), InstantSource.system());
         auditCounts = new AuditCounts(audit);
         ticker = new Ticker(backend.answers());
         Connections connections = new Connections(limits.connections(), limits.timeoutMs());
@@ -142,6 +143,7 @@ public final class ApiServer implements AutoCloseable {
             sweeper.shutdownNow();
             requests.shutdownNow();
             auditCounts.flush();
+            audit.close();
         }
     }
 

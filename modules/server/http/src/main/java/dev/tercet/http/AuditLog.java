@@ -120,6 +120,10 @@ final class AuditLog {
         }
     }
 
+    void close() {
+        writer.close();
+    }
+
     private Line line(@Nullable Token token, String client, String action, Object about) {
         Instant now = clock.instant();
         byte[] json = Json.write(new Entry(

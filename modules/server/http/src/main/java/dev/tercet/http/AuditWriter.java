@@ -44,6 +44,16 @@ final class AuditWriter {
         var _ = isDoneWithin(submit(write), REPORT_MS);
     }
 
+    /** Refuses further lines, and gives those that wait a last chance to be written. */
+    void close() {
+        thread.shutdown();
+        try {
+            var _ = thread.awaitTermination(REQUIRED_MS, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     static TercetException cannotWrite() {
         return new TercetException(ErrorCode.NOT_READY, "this node cannot write its audit log; ask another");
     }
