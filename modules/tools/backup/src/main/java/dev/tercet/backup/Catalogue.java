@@ -3,7 +3,11 @@ package dev.tercet.backup;
 import dev.tercet.api.Operations;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The backups in one location, as one cluster that is about to add to them sees them. */
@@ -28,19 +32,23 @@ record Catalogue(Location location, Operations.Identity cluster) {
     }
 
     /**
-     * A restored cluster may take over the place of a lost one. It may not if another cluster has stored a later backup,
-     * which this cluster's would hide.
+     * A restored cluster may take over the place of a lost one. It may not if that one, or another that took the place
+     * over first, has stored a later backup, which this cluster's would hide.
      */
     private void requireGone(Manifest origin) {
         long nowMillis = System.currentTimeMillis();
-        long tookOver = finished()
-                .filter(this::isOwn)
-                .mapToLong(Manifest::watermark)
-                .min()
-                .orElse(origin.watermark());
+        OptionalLong firstOwn =
+                finished().filter(this::isOwn).mapToLong(Manifest::watermark).min();
+        long tookOver = firstOwn.orElse(origin.watermark());
+        Set<String> predecessors = finished()
+                .filter(found -> found.cluster() != null && found.watermark() > origin.watermark())
+                .filter(found -> found.watermark() < firstOwn.orElse(Long.MAX_VALUE))
+                .map(Manifest::cluster)
+                .collect(Collectors.toCollection(HashSet::new));
+        predecessors.add(origin.cluster());
         finished()
                 .filter(found -> found.watermark() > tookOver && !found.isFromTheFuture(nowMillis))
-                .filter(found -> found.cluster() != null && !isOwn(found))
+                .filter(found -> predecessors.contains(found.cluster()))
                 .findFirst()
                 .ifPresent(found -> {
                     throw foreign(found);

@@ -333,6 +333,24 @@ class BackupTest {
     }
 
     @Test
+    void aDrillDoesNotLockOutAClusterThatWasItselfRestored() {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        Operations.Identity successor = new Operations.Identity("successor", 100);
+        graph.cluster = successor;
+        graph.backUp(location, 2_000, scratch);
+        Operations.Identity drill = new Operations.Identity("drill", 2_000);
+        graph.cluster = drill;
+        graph.backUp(location, 4_000, scratch);
+
+        graph.cluster = successor;
+        graph.backUp(location, 5_000, scratch);
+        graph.cluster = drill;
+        assertThatThrownBy(() -> graph.backUp(location, 6_000, scratch)).hasMessageContaining("a place of its own");
+        assertThat(Backup.open(location, null).manifest().cluster()).isEqualTo(successor.name());
+    }
+
+    @Test
     void aBackupFromTheFutureHidesNoOtherAlsoOnceItsTimeHasCome() {
         long tomorrow = System.currentTimeMillis() + 86_400_000;
         graph.grow(100);
