@@ -13,6 +13,10 @@ A node holds at most 4,000 characters of a page's digits in memory. A page with 
 **A bug in the first fix.** A tester, on real processes, found that an erased number stayed in a note after `UTC+1` or `Case 0042 -`, which passed for the beginning of a foreign number.
 Such a beginning must now start a word, and a number that has its own country code goes unless exactly another country code stands before it. `SpellingsTest.findsANumberAfterWhatOnlyLooksLikeACountryCode` shows it.
 
+**A bug in the second fix.** A tester, on real processes, found that `Tel:+46 91556677` lost its number again, because a word began only after a space or a bracket, and that `+47 4791556677` stayed.
+A `+` now begins a number after anything but a letter or a digit, and the number's own country code is not another one. `SpellingsTest.leavesAForeignNumberThatFollowsPunctuation` and `findsANumberWhoseOwnCountryCodeIsWrittenTwice` show it.
+The stricter rule remains for 00 and 011, so `Tel:0046 91556677` still loses its number, as does `Tel+46 91556677`.
+
 **Test.** `SpellingsTest`, and `AlertsTest.aForgottenNumberLeavesAPageWithTooManyDigitsToBeHeldInMemory` in `engine`.
 
 **What cannot be told apart.** Digits without a country code that are the whole national number are taken out, even where they were a sum or a date. The pages that do name the number are still rewritten in one change, and so are in memory together.

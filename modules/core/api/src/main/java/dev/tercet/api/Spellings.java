@@ -33,10 +33,12 @@ public final class Spellings {
     private static final Pattern GAP = Pattern.compile("\\P{Nd}+");
 
     /**
-     * The beginning of an international number, up to the end of the text. It starts a word, and an exit code does not
-     * follow other digits. A comma, a new line, or a dash or slash between spaces would have ended it.
+     * The beginning of an international number, up to the end of the text. A plus sign does not follow a letter or a
+     * digit. An exit code starts a word, and does not follow other digits.
+     * A comma, a new line, or a dash or slash between spaces would have ended it.
      */
-    private static final Pattern BEGUN = Pattern.compile("(?<![^\\s\\h(])(?:\\+|(?<!\\p{Nd}\\h)(?:0011|00|011)[ ]?)"
+    private static final Pattern BEGUN = Pattern.compile("(?:(?<![\\p{L}\\p{Nd}])\\+"
+            + "|(?<![^\\s\\h(])(?<!\\p{Nd}\\h)(?:0011|00|011)[ ]?)"
             + "((?:\\p{Nd}(?!\\h[\\p{Pd}/]\\h)[\\h\\p{Pd}()./]{0,3}){0,14})\\z");
 
     private static final int LONGEST_BEGINNING = 64;
@@ -119,7 +121,8 @@ public final class Spellings {
         if (before.isEmpty()) {
             return international.contains(run.digits) || !begun.group().equals("+");
         }
-        if (international.contains(run.digits) && !COUNTRY_CODE.matcher(before).matches()) {
+        boolean isAnotherCountry = COUNTRY_CODE.matcher(before).matches() && !run.digits.startsWith(before);
+        if (international.contains(run.digits) && !isAnotherCountry) {
             return true;
         }
         return before.startsWith("0") || before.length() + run.digits.length() > LONGEST_NUMBER;

@@ -82,6 +82,17 @@ class SpellingsTest {
         assertThat(SPELLINGS.redact(note)).contains("[erased]").doesNotContain("67");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Tel:", "Tel.", "Caller ID \"", "phone=", "Rang +4790001234,", "["})
+    void leavesAForeignNumberThatFollowsPunctuation(String before) {
+        assertThat(SPELLINGS.redact(before + "+46 91234567")).isEqualTo(before + "+46 91234567");
+    }
+
+    @Test
+    void findsANumberWhoseOwnCountryCodeIsWrittenTwice() {
+        assertThat(SPELLINGS.redact("+47 4791234567")).isEqualTo("+47 [erased]");
+    }
+
     /** A list of all their runs took 400 MB. */
     @Test
     void searchesTheMostDigitsThatAPageOfNotesCanHoldInLittleMemory() {
