@@ -44,6 +44,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [After a retirement, one voter's restart stopped the cluster](restart-after-a-retirement.md)
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
 - [With retired sites, one voter's death can stop the cluster](retired-sites-keep-their-seats.md) (**open**)
+- [A voter that missed a site's restore keeps a bare majority without a quorum](voter-that-missed-a-restore.md) (**open**)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
 - [Bookies trusted a registry that had been rolled back](rolled-back-registry.md)
 - [A corrected round trip kept a voter out for good](round-trip-unseated-a-voter.md)
