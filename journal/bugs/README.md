@@ -9,6 +9,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A bookie took passing I/O errors for damage](bookie-took-io-errors-for-damage.md)
 - [A dead link, and later a dead leader, stopped a site's named batches](copy-behind-a-dead-link.md)
 - [One node's death beside another's restart stopped a lane](death-beside-a-restart.md)
+- [A lane's last batches vanish unnoticed if every copy of its log is put back](every-copy-of-a-lane-is-old.md) (**open**)
 - [A bookie went on confirming entries into a folder that had been deleted](folder-replaced-under-a-bookie.md)
 - [A look-up says 404 for a batch that its site has forgotten](forgotten-batch-is-denied.md) (**open**)
 - [A full disk made a bookie drop acknowledged entries](full-disk-flush.md)
@@ -36,6 +37,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Voters and the registry
 
+- [A rollback to copies of a stopped cluster raised no alarm](cold-copy-raised-no-alarm.md)
 - [ZooKeeper's election did not settle behind a proxy](election-behind-a-proxy.md)
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
@@ -44,7 +46,6 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [After a retirement, one voter's restart stopped the cluster](restart-after-a-retirement.md)
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
 - [With retired sites, one voter's death can stop the cluster](retired-sites-keep-their-seats.md) (**open**)
-- [A voter that missed a site's restore keeps a bare majority without a quorum](voter-that-missed-a-restore.md) (**open**)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
 - [Bookies trusted a registry that had been rolled back](rolled-back-registry.md)
 - [A corrected round trip kept a voter out for good](round-trip-unseated-a-voter.md)
@@ -52,11 +53,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A crash during its very first write kept a new node out for good](torn-identity.md)
 - [`trustVoterDisk` stayed on after the start for which it was given](trust-that-outlasted-its-start.md)
 - [T would have stopped for good after some years](version-wraps.md)
+- [Under TLS, a voter with a new IP address stayed outside the quorum](voter-at-a-new-address.md)
 - [One flipped bit on one voter lost an acknowledged edge](voter-fell-back-to-an-old-snapshot.md)
 - [Status said redundant before a new voter knew that it was one](voter-that-did-not-know.md)
+- [A voter that missed a site's restore keeps a bare majority without a quorum](voter-that-missed-a-restore.md) (**open**)
 
 ## The graph, the tallies and their files
 
+- [The simulation demanded a change of nodes while most voters had no power](change-demanded-without-a-quorum.md)
 - [One bad bit cost a whole tally, with all its history](damage-cost-a-whole-tally.md)
 - [An empty replica passed for a verified copy](empty-replica-verified.md)
 - [One small batch ran a duty out of heap, at every replay](every-round-was-kept.md)
@@ -66,11 +70,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Replicas gave up history that a peer still had](history-given-up-too-soon.md)
 - [Four seconds without a file descriptor deleted the graph](io-error-taken-for-damage.md)
 - [With retention on, a site that stayed away filled the other sites' heaps](leavers-filled-the-heap.md)
+- [An erasure that was lost with its lane stays listed as done](lost-erasure-stays-listed.md) (**open**)
 - [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
 - [A shard that was loaded again during its rewrite was never rewritten again](reloaded-during-a-rewrite.md)
+- [Nothing is answered after a restart that a site of one node misses](restart-without-a-one-node-site.md) (**open**)
 - [A rewind took a node past its memory budget](rewind-past-the-budget.md)
 - [A rewind left no memory for the caches, and T stood for minutes](rewind-starved-the-caches.md)
 - [A rewind counted its way back to 1970](rewind-to-1970.md)
+- [A site that had nearly caught up rewound its whole backlog](rewind-to-late-credits.md) (**open**)
 - [Leaders that had rewound waited for ever, and T with them](rewound-behind-the-archive.md)
 - [A rewrite began without room to finish](rewrite-filled-the-disk.md)
 - [One flipped bit in a scratch file gave a wrong answer](scratch-files-unchecked.md)
@@ -102,6 +109,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node that restarts while a stuck lane holds T refuses most batches for a minute](restarted-node-starves-its-lanes.md) (**open**)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
 - [Twenty batches of 1,000 records can make T 27 to 46 s old](small-batches-among-hubs.md) (**open**)
+- [One large batch stalls T if its site's links have only just narrowed](uplink-that-has-just-narrowed.md) (**open**)
 
 ## Moves, plans and shadows
 
@@ -211,11 +219,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A loss of power could leave a short export under its final name](export-renamed-without-a-sync.md)
 - [While T was frozen, a backup kept a list entry that had been removed](frozen-backup-kept-old-alerts.md)
 - [A large graph could be neither backed up nor exported](jobs-had-to-end-within-the-history.md)
+- [No backup can be taken once a lane's loss cannot be accepted](no-backup-after-a-refused-loss.md) (**open**)
 - [Reading the edges of more than 100 parts in one stream never ended](reading-of-many-parts-never-ended.md)
 - [A restore could undo erasures in two ways](restore-undid-erasures.md)
 - [A restore with two configurations gave wrong counts](restored-with-two-configurations.md)
 - [A slow clock made every restore pass over the newest backup](slow-clock-hid-the-newest-backup.md)
 - [Two backups at once both succeeded, and the result could not be restored](two-backups-at-once.md)
+- [Two builds of format 5 could not be upgraded one node at a time](two-builds-of-one-format.md)
 - [A backup copied over a data folder mixed two snapshots](two-snapshots-mixed.md)
 
 ## Security and the audit log
@@ -236,6 +246,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A revoked token still saved the batches that it had begun](revoked-in-mid-request.md)
 - [A stranger used up a bookie's memory, and T froze](stranger-at-the-bookie.md)
 - [A stranger at the tunnel port ended a node](stranger-at-the-tunnel-port.md)
+- [A stranger's unread replies made a node refuse scrapes](stranger-blocked-scrapes.md)
+- [Strangers at several addresses can make a node refuse scrapes](strangers-block-scrapes-together.md) (**open**)
 - ["Token nils is revoked", and it still worked](tokens-that-could-not-be-revoked.md)
 - [Replies that nobody read could fill the heap](unread-replies.md)
 - [The warm-up's ports took anybody on the machine](warm-up-took-anybody.md)
