@@ -73,6 +73,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An erasure that was lost with its lane stays listed as done](lost-erasure-stays-listed.md) (**open**)
 - [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
 - [A shard that was loaded again during its rewrite was never rewritten again](reloaded-during-a-rewrite.md)
+- [Two replicas gave way to each other for ever](replicas-gave-way-to-each-other.md)
 - [Nothing is answered after a restart that a site of one node misses](restart-without-a-one-node-site.md) (**open**)
 - [A rewind took a node past its memory budget](rewind-past-the-budget.md)
 - [A rewind left no memory for the caches, and T stood for minutes](rewind-starved-the-caches.md)

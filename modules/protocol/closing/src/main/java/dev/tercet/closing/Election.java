@@ -63,6 +63,18 @@ final class Election {
         return readyAt(state.site(), part).anyMatch(replica -> !replica.node().equals(state.self()));
     }
 
+    /**
+     * Whether this replica, which is ready, should give way here. Two that are equally far behind may have become ready
+     * at the same moment, and would step back and forth together for ever, so the first of them stays.
+     */
+    boolean shouldGiveWay() {
+        List<String> order = state.record().replicas(part);
+        return readyAt(state.site(), part)
+                .filter(replica -> !replica.node().equals(state.self()))
+                .anyMatch(replica -> order.indexOf(replica.node()) < order.indexOf(state.self())
+                        || behindMillis(replica.report().applied()) <= tuning.fallenBehindMillis);
+    }
+
     /** How far the epoch trails the most advanced replica that is ready, at any site. */
     long behindMillis(long epoch) {
         long best = ready(part).mapToLong(replica -> replica.report().applied()).reduce(epoch, Math::max);

@@ -196,7 +196,7 @@ final class GraphReplica implements HostedParts.Replica {
         boolean isNear = readiness.isReady(
                 election.behindMillis(applied),
                 election.behindMillis(store.logged()),
-                !election.hasOtherReadyReplicaHere());
+                reported == State.READY ? !election.shouldGiveWay() : !election.hasOtherReadyReplicaHere());
         boolean canCompute = applied >= state.progress().archived() && !isResting && !creditFiles.isDamaged();
         // A node that has just started has not heard yet how far the others are. One that was ready stays so.
         boolean knowsOthers = reported == State.READY || node.peers().isSettled();
