@@ -96,6 +96,12 @@ final class BookieClients extends BookieClientImpl {
             usesTls = tls != null;
         }
 
+        /** When TLS fails, BookKeeper would wait for the I/O thread while it holds a lock which that thread needs. */
+        @Override
+        public void disconnect() {
+            disconnect(false);
+        }
+
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
             if (usesTls) {
