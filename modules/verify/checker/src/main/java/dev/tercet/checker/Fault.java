@@ -31,14 +31,14 @@ public record Fault(Kind kind, List<String> targets, long from, long until) {
         RETIRED,
         /** This site had been restored, but its nodes were not yet ready. */
         JOINING,
-        /** The clocks of this site stepped. A stall is excused, but not a lasting one. */
+        /** The clocks of this site stepped. This excuses nothing. */
         CLOCK,
         /** Every node ran out of something, such as file descriptors. A stall is excused, but not a lasting one. */
         STARVED
     }
 
     boolean stallsBriefly() {
-        return kind == Kind.CLOCK || kind == Kind.STARVED;
+        return kind == Kind.STARVED;
     }
 
     /** Reads lines of {@code KIND TARGET[,TARGET] FROM_MS UNTIL_MS}. A {@code #} starts a comment. */

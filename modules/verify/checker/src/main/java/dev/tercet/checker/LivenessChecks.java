@@ -19,9 +19,9 @@ import java.util.stream.Stream;
 /** The promises about time: T stays fresh, and every site is served, except as far as a fault excuses it. */
 final class LivenessChecks {
     private static final long FRESH_MS = 15_000;
-    private static final long CATCH_UP_MS = 300_000;
+    private static final long CATCH_UP_MS = 60_000;
+    private static final long LONGEST_CATCH_UP_MS = 300_000;
     private static final long RETIREMENT_MS = 30_000;
-    private static final long CLOCK_STALL_MS = 60_000;
     /** Answers that were under way when T became fresh again may still be stale. */
     private static final long SETTLE_MS = 5_000;
 
@@ -76,8 +76,7 @@ final class LivenessChecks {
                 .findFirst()
                 .orElse(Long.MAX_VALUE / 2);
         recovered.put(fault, at);
-        long limitMs =
-                fault.kind() == Fault.Kind.LOST ? RETIREMENT_MS : fault.stallsBriefly() ? CLOCK_STALL_MS : CATCH_UP_MS;
+        long limitMs = catchUpMs(fault);
         verdict.check(
                 Promise.WATERMARK_CATCHES_UP,
                 at - fault.until() <= limitMs,
@@ -93,6 +92,25 @@ final class LivenessChecks {
                         .mapToLong(Answer::stalenessMs)
                         .max()
                         .orElse(0));
+    }
+
+    /** A site that returns gets a minute, and a tenth of the time for which it was away. */
+    private long catchUpMs(Fault fault) {
+        return switch (fault.kind()) {
+            case LOST -> RETIREMENT_MS;
+            case CUT, DOWN -> Math.min(LONGEST_CATCH_UP_MS, dueAfter(fault) - fault.until());
+            case CLOCK, STARVED -> CATCH_UP_MS;
+            default -> LONGEST_CATCH_UP_MS;
+        };
+    }
+
+    /** Another outage that begins before then starts the count again. */
+    private long dueAfter(Fault outage) {
+        long due = outage.until() + CATCH_UP_MS + (outage.until() - outage.from()) / 10;
+        return faults.stream()
+                .filter(next -> next.removesSites() && next.from() > outage.from() && next.from() < due)
+                .mapToLong(this::dueAfter)
+                .reduce(due, Math::max);
     }
 
     private List<Span> excused(Predicate<Fault> excuses) {

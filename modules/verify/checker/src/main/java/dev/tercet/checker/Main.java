@@ -21,12 +21,12 @@ public final class Main {
                 Exits with 1 if a promise is broken. FILE has a line "KIND TARGETS FROM_MS UNTIL_MS" for each
                 fault, spanning the time in which it was surely in force:
                   node NAME, link A,B or change WHAT   excuses nothing
+                  clock SITE                           its clocks stepped, which excuses nothing either
                   full WHAT                            ingest may be refused
-                  cut SITES or down SITES              T must freeze, and be fresh within 5 minutes of the end
+                  cut SITES or down SITES              T must freeze, and be fresh a minute and a tenth of its length later
                   lost SITE                            the same, up to just before the command to retire it
                   retired SITE                         from that command's return until it is restored, or for good
                   joining SITE                         from the command to restore it until its nodes are ready
-                  clock SITE                           its clocks stepped; T must be fresh within a minute
             """;
 
     private final List<String> operands = new ArrayList<>();

@@ -33,7 +33,30 @@ class MissingSiteTest {
                 .contains(Promise.WATERMARK_CATCHES_UP);
     }
 
+    @Test
+    void theCatchUpMustFitTheOutage() {
+        Fault cut = new Fault(Fault.Kind.CUT, List.of("c"), LOST_MS, LOST_MS + 20_000);
+        assertThat(judge(cut, at -> answer(at, 200, at > cut.until() + 55_000 ? at : LOST_MS))
+                        .broken())
+                .doesNotContain(Promise.WATERMARK_CATCHES_UP);
+        assertThat(judge(cut, at -> answer(at, 200, at > cut.until() + 65_000 ? at : LOST_MS))
+                        .broken())
+                .contains(Promise.WATERMARK_CATCHES_UP);
+    }
+
+    @Test
+    void aStepOfTheClocksIsNoOutage() {
+        Fault step = new Fault(Fault.Kind.CLOCK, List.of("c"), LOST_MS, LOST_MS + 2_000);
+        assertThat(judge(step, at -> answer(at, 200, at > LOST_MS + 20_000 ? at : LOST_MS))
+                        .broken())
+                .contains(Promise.WATERMARK_IS_FRESH);
+    }
+
     private static Verdict judge(LongFunction<Answer> answerAt) {
+        return judge(new Fault(Fault.Kind.LOST, List.of("c"), LOST_MS, RETIRED_MS), answerAt);
+    }
+
+    private static Verdict judge(Fault fault, LongFunction<Answer> answerAt) {
         History history = new History(
                 List.of(new Event.Run(Event.VERSION, 1, List.of("a", "b", "c"), LOST_MS, RETIRED_MS + 60_000)),
                 List.of(),
@@ -46,8 +69,7 @@ class MissingSiteTest {
                 List.of(),
                 List.of());
         Verdict verdict = new Verdict();
-        new LivenessChecks(history, List.of(new Fault(Fault.Kind.LOST, List.of("c"), LOST_MS, RETIRED_MS)), verdict)
-                .run();
+        new LivenessChecks(history, List.of(fault), verdict).run();
         return verdict;
     }
 
