@@ -28,7 +28,8 @@ It draws a cluster (2 to 5 sites of 2 to 4 nodes; delays, epoch length, lanes, r
 within 120 s every node must show a fresh T, be ready, and say that the cluster is redundant and has nothing left to move. The next act relies on that.
 
 Then the checkers of `Checker` judge what the clients recorded. Every batch holds one number that occurs nowhere else, so whether
-it counts can be asked directly. `Recount` finds triangles with three nested loops over maps.
+it counts can be asked directly. `Recount` finds triangles with three nested loops over maps. Errors are judged too: no question may get
+an internal error, or be told that a moment within the history is gone. Half of the drawn clusters have the shipped epoch of 250 ms.
 
 | Family | Seeds from | Acts | Tuning | Default set | Quick set |
 |---|--:|---|---|--:|--:|

@@ -10,6 +10,11 @@
   <artifactId>tercet-simulation</artifactId>
   <description>The whole protocol under seeded faults</description>
 
+  <properties>
+    <!-- Every core runs a whole cluster, and in a small heap they would spend their time collecting garbage. -->
+    <test.heap>12g</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>

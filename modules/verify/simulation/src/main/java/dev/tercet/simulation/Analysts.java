@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** Asks every kind of question, in every way, at every node, and records the answers. Errors are not recorded. */
+/** Asks every kind of question, in every way, at every node, and records the answers and the errors. */
 final class Analysts {
     private static final int MAX_GAP_MILLIS = 400;
     private static final int PULSE_MILLIS = 1_000;
@@ -61,7 +61,6 @@ final class Analysts {
         }
     }
 
-    /** Returns the reply, having recorded it if it was an answer. */
     Cluster.Reply<Question.Result> ask(Machine machine, Question question, Moment moment) {
         return ask(machine, question, moment, 0);
     }
@@ -80,6 +79,9 @@ final class Analysts {
         if (reply.isOk()) {
             history.answers.add(new History.Answer(
                     machine.name(), machine.site(), question, moment, askedMillis, cluster.now(), reply.get()));
+        } else if (reply.error() != null) {
+            history.failures.add(new History.Failure(
+                    machine.name(), question, moment, askedMillis, cluster.now(), reply.error(), reply.detail()));
         }
         return reply;
     }

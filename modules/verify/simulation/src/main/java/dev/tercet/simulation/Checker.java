@@ -18,6 +18,7 @@ enum Checker {
     T_NEVER_GOES_BACK(AnswerChecks::neverGoesBack),
     T_IS_AS_ASKED(AnswerChecks::isAsAsked),
     T_IS_NOT_IN_THE_FUTURE(AnswerChecks::isNotInTheFuture),
+    ERRORS_ARE_TRUE(ErrorChecks::errorsAreTrue),
     FRESH_THROUGH_ONE_FAULT(ServiceChecks::freshThroughOneFault),
     INGEST_GOES_ON(ServiceChecks::ingestGoesOn),
     SERVES_WHILE_CUT(ServiceChecks::servesWhileCut);

@@ -1,6 +1,7 @@
 package dev.tercet.simulation;
 
 import dev.tercet.api.Moment;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,16 @@ final class History {
         }
     }
 
+    /** An error that a running node gave in place of an answer. */
+    record Failure(
+            String node,
+            Question question,
+            Moment moment,
+            long askedMillis,
+            long receivedMillis,
+            ErrorCode code,
+            String detail) {}
+
     /** @param sites those that must go on serving, or those that were cut off, or the one that was retired */
     record Span(String fault, long fromMillis, long untilMillis, List<Integer> sites) {
         boolean covers(long startMillis, long endMillis) {
@@ -36,6 +47,9 @@ final class History {
     /** False if the run ended early, so that nobody found out what became of the batches in doubt. */
     boolean isAudited;
 
+    /** How far back subscribers' counts are kept, at the least. */
+    long keptMillis = 1_000L * Settings.DEFAULT.historyS();
+
     /** Until a run that forgets says otherwise, edges stay for ever. */
     Lifetimes.Published published = new Lifetimes.Published(Settings.DEFAULT, 0, new TreeMap<>());
 
@@ -43,6 +57,8 @@ final class History {
 
     /** In the order received. */
     final List<Answer> answers = new ArrayList<>();
+
+    final List<Failure> failures = new ArrayList<>();
 
     /** One node or one link was at fault, and nothing else. */
     final List<Span> mildFaults = new ArrayList<>();

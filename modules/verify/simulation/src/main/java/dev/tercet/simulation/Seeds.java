@@ -33,11 +33,13 @@ public final class Seeds {
         }
     }
 
+    /** The last seeds start first, since the later families run longest and would leave most cores idle at the end. */
     static List<Simulation.Outcome> run(LongStream seeds, int threads) {
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-            return seeds
-                    .mapToObj(seed -> CompletableFuture.supplyAsync(() -> reported(Simulation.run(seed)), pool))
+            return seeds.boxed().toList().reversed().stream()
+                    .map(seed -> CompletableFuture.supplyAsync(() -> reported(Simulation.run(seed)), pool))
                     .toList()
+                    .reversed()
                     .stream()
                     .map(CompletableFuture::join)
                     .toList();

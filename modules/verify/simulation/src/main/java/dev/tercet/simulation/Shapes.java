@@ -32,7 +32,7 @@ final class Shapes {
                 .mapToObj(_ -> pick(random, List.of(2, 2, 2, 2, 2, 2, 3, 3, 4)))
                 .toList();
         Settings settings = new Settings(
-                pick(random, List.of(100, 200, 250, 500, 500, 500)),
+                pick(random, List.of(100, 250, 250, 250, 500, 500)),
                 pick(random, List.of(1, 1, 2)),
                 null,
                 random.nextInt(4) == 0 ? SHORT_HISTORY_S : null,

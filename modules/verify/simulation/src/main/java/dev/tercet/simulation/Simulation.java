@@ -48,6 +48,7 @@ final class Simulation {
 
     private Simulation(Cluster cluster) {
         this.cluster = cluster;
+        history.keptMillis = 1_000L * cluster.topology().settings().historyS();
     }
 
     static Outcome run(long seed) {

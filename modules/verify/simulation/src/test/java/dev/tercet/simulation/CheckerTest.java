@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.simulation.History.Span;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +62,27 @@ class CheckerTest {
     void anAcknowledgedBatchIsLost() {
         triangle.countedFrom = null;
         assertBreaksOnly(Checker.ACKNOWLEDGED_SURVIVES);
+    }
+
+    @Test
+    void aQuestionGetsAnInternalError() {
+        fail(ErrorCode.NOT_READY, Moment.LATEST);
+        assertThat(Checker.judge(history)).isEmpty();
+        fail(ErrorCode.INTERNAL, Moment.LATEST);
+        assertBreaksOnly(Checker.ERRORS_ARE_TRUE);
+    }
+
+    @Test
+    void aMomentWithinTheHistoryIsSaidToBeGone() {
+        fail(ErrorCode.HISTORY_GONE, new Moment(false, 0, START - history.keptMillis, 0));
+        assertThat(Checker.judge(history)).isEmpty();
+        fail(ErrorCode.HISTORY_GONE, new Moment(false, 0, START, 0));
+        assertBreaksOnly(Checker.ERRORS_ARE_TRUE);
+    }
+
+    private void fail(ErrorCode code, Moment moment) {
+        Question question = new Question.Subscribers(List.of(1L));
+        history.failures.add(new History.Failure("a-1", question, moment, START + 3_000, START + 3_100, code, ""));
     }
 
     @Test
