@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 record CountedGraph(ClusterState state, Answerer answerer, AlertTuning tuning) implements Graph {
     @Override
     public List<Answers.Point> growth(long stamp, int seconds) {
-        return answerer.history(0, seconds, seconds + 1, Moment.asOf(stamp)).points();
+        return answerer.history(0, seconds, Math.min(seconds, tuning.lookBackS) + 1, Moment.asOf(stamp))
+                .points();
     }
 
     @Override

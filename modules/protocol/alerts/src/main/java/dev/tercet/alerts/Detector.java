@@ -49,6 +49,7 @@ final class Detector {
     private final Offload offload;
     private final Pace pace = new Pace();
     private final Memory memory;
+    private boolean hasScanned;
     private boolean wasCutShort;
 
     Detector(Graph graph, AlertTuning tuning, Offload offload) {
@@ -65,6 +66,7 @@ final class Detector {
     List<Ring> scan(long stamp, long oldest, Lists lists, Function<List<Link>, Set<Link>> backfills) {
         int unknownS = Math.clamp((stamp - pace.knownThrough()) / 1000, 1, tuning.lookBackS);
         pace.add(graph.growth(stamp, unknownS), graph.retentionS(), stamp - tuning.memoryMillis);
+        hasScanned = true;
         long windowStart = stamp - tuning.windowS * 1000L;
         long since = Math.min(windowStart, pace.reachOf(tuning.lookBackEdges, oldest));
         Set<Long> leftOut = new HashSet<>(lists.numbers(ListName.ALLOW));
@@ -89,6 +91,30 @@ final class Detector {
         }
         List<Group> found = groups;
         return offload.run(() -> judge(found, neighbourhood, watched, stamp));
+    }
+
+    /**
+     * Takes up the evidence of recent alerts before the first scan, so that their rings are seen to grow.
+     *
+     * @param links oldest first
+     */
+    void recall(List<Link> links, long stamp) {
+        long lookBack = stamp - tuning.lookBackS * 1000L;
+        if (!links.isEmpty() && links.getFirst().stamp() <= lookBack) {
+            int seconds = (int) ((stamp - links.getFirst().stamp()) / 1000) + 2;
+            List<Answers.Point> earlier = graph.growth(stamp, seconds).stream()
+                    .filter(point -> point.stamp() < lookBack)
+                    .toList();
+            pace.add(earlier, graph.retentionS(), stamp - tuning.memoryMillis);
+        }
+        offload.run(() -> {
+            memory.remember(links);
+            return true;
+        });
+    }
+
+    boolean hasScanned() {
+        return hasScanned;
     }
 
     /** Whether the last scan left out suspects or edges, because they cost too much. */

@@ -8,7 +8,7 @@ interface Graph {
     /** @param stamp {@link Link#OLD} if it is not after the stamp asked about */
     record Contact(long number, long stamp) {}
 
-    /** The size of the whole graph at each second of a span that ends at the stamp. */
+    /** The size of the whole graph at each second of a span that ends at the stamp, or less often if the span is long. */
     List<Answers.Point> growth(long stamp, int seconds);
 
     /** 0 if edges stay for ever. */

@@ -6,6 +6,7 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +58,25 @@ final class Lifecycle {
             }
             return true;
         });
+    }
+
+    /** The alerts' links since the stamp, oldest first. If a detector cannot remember all, those of later alerts. */
+    List<Link> evidenceSince(long stamp) {
+        List<Link> links = store.read(draft -> {
+            List<Link> found = new ArrayList<>();
+            for (var page : draft.base().pages().reversed().entrySet()) {
+                if (found.size() < tuning.rememberedEdges
+                        && page.getValue().alerts().stream().anyMatch(alert -> alert.updated() >= stamp)) {
+                    store.page(page.getKey()).alerts().stream()
+                            .flatMap(alert -> alert.links().stream())
+                            .filter(link -> link.stamp() >= stamp)
+                            .forEach(found::add);
+                }
+            }
+            return found;
+        });
+        return platform.scheduler()
+                .offload(() -> links.stream().sorted(Link.OLDEST_FIRST).toList());
     }
 
     void forget(List<Erasure> erasures) {

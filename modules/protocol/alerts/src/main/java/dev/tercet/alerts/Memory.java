@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
-/** What the detector keeps from one scan to the next. A failover loses it, which costs accuracy for a while. */
+/** What the detector keeps from one scan to the next. After a failover only the alerts' edges are recalled. */
 final class Memory {
     /** A look-alike has at least this share of a group's surprise. */
     private static final double ALIKE_SHARE = 0.75;

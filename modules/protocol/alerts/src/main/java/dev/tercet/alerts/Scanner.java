@@ -144,6 +144,9 @@ final class Scanner {
         }
         long stamp = nextStamp();
         long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
+        if (!detector.hasScanned()) {
+            detector.recall(lifecycle.evidenceSince(stamp - tuning.memoryMillis), stamp);
+        }
         Backfills.ForScan loads = backfills.forScan();
         List<Ring> rings = detector.scan(stamp, oldest, store.index().lists(), loads::old).stream()
                 .map(loads::qualified)

@@ -16,6 +16,7 @@ import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
@@ -58,7 +59,7 @@ class AlertsTest {
         }
     });
 
-    private final Topology topology = Topologies.of(3, 2);
+    private Topology topology = Topologies.of(3, 2);
     private final Map<String, Engine> engines = new TreeMap<>();
     private final List<String> delivered = new ArrayList<>();
     private World world;
@@ -119,6 +120,26 @@ class AlertsTest {
                     assertThat(left.members()).isEqualTo(ring(0, 8).subList(1, 8));
                     assertThat(left.edges()).hasSize(21).isSubsetOf(judged.edges());
                 });
+    }
+
+    @Test
+    void aRingThatGrowsAfterAFailoverIsReopenedThoughTheGraphNoLongerDatesItsEdges() {
+        topology = Topologies.of(3, 2, Settings.DEFAULT.withEpochs(1_000, 1));
+        start(21);
+        raise(0);
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, "nils", null, null), "nils"));
+        world.runFor(1_000L * tuning.alerts().lookBackS);
+        world.machine("a-1").kill();
+        boot(world.machine("a-1"));
+        world.runFor(SCANNED_MILLIS);
+
+        save(clique(ring(0, 9)));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("b-2")).singleElement().satisfies(alert -> {
+            assertThat(alert.members()).isEqualTo(ring(0, 9));
+            assertThat(alert.state()).isEqualTo(State.NEW);
+        });
     }
 
     @Test
