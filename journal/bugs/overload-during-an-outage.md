@@ -1,10 +1,12 @@
-# After an overload during an outage, a retirement leaves T stale for minutes
+# After an overload during an outage, a retirement left T stale for minutes
 
 **Found by** two testers, on real processes. During an outage of 90 s the other sites refused nothing of a flood. 170 s after the retirement, T was 183 s old.
 
-**Cause.** Admission goes by T, which is frozen on purpose while a site is away. So `AdmissionController` guesses a rate from the configuration, and has no limit if none is configured.
+**Cause.** Admission went by T, which is frozen on purpose while a site is away. So `AdmissionController` guessed a rate from the configuration, and had no limit if none was configured.
 
-**Still open.** Admission should go by the epoch that the tallies have reached, which is where a retirement takes T. [A patch](../../experiments/pending/README.md) does so, and makes the test below pass.
-It is held back because `ReturningSiteTest` then fails.
+**Fix.** Once the other sites count on without the missing one, admission goes by the epoch that all tallies have passed (`Counted`), which is where a retirement takes T.
+While that epoch is catching up, a lane may take 1.25 times its usual rate, and less if that loses ground. [The first 15 s of an outage](flood-as-an-outage-begins.md) still have no limit.
 
-**Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAnOverloadDuringTheOutage` is expected to fail.
+**Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAnOverloadDuringTheOutage`. `anOutageRefusesNothingThatCanBeCounted` guards the other side.
+
+**Cost.** What the remaining sites cannot count is now refused during the outage. It used to be buffered, and other batches were refused afterwards.

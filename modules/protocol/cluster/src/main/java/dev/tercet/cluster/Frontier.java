@@ -89,7 +89,7 @@ public record Frontier(ClusterState state, Peers peers) {
     }
 
     /** Every part has a tally, at whichever site, that has passed this epoch. */
-    long tallied() {
+    public long tallied() {
         return state.record().layout().allParts().stream()
                 .mapToLong(part -> ranked(bySite(peers.tallies(part), TallyReport::applied), 1))
                 .min()

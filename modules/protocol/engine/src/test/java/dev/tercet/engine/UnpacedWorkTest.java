@@ -70,13 +70,26 @@ class UnpacedWorkTest {
     }
 
     @Test
-    @KnownBug(page = "overload-during-an-outage", failsWith = "the age of T after the retirement")
     void aRetirementMakesTFreshAfterAnOverloadDuringTheOutage() {
         startWithSlowCounting();
         assertThat(offer(1, 20)).as("the age of T while loading").isLessThan(5_000);
         world.machines(2).forEach(Machine::wipe);
         offer(1, 15);
         offer(6, 45);
+
+        cluster.operate(operations -> operations.retire("c"));
+        offer(1, 30);
+        assertThat(offer(1, 5)).as("the age of T after the retirement").isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
+    @KnownBug(page = "flood-as-an-outage-begins", failsWith = "the age of T after the retirement")
+    void aRetirementMakesTFreshAfterAFloodAsTheOutageBegins() {
+        startWithSlowCounting();
+        assertThat(offer(1, 20)).as("the age of T while loading").isLessThan(5_000);
+        world.machines(2).forEach(Machine::wipe);
+        offer(1, 5);
+        offer(12, 12);
 
         cluster.operate(operations -> operations.retire("c"));
         offer(1, 30);

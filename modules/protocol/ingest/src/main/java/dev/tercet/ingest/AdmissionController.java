@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides how much a node's lanes may admit. A lane may always admit up to its {@link BacklogLimit}. When T is late for
  * a reason that refusing would not cure, it may also admit at a rate that depends on the state. The state belongs to
- * the node, so a lane's next leader already knows it.
+ * the node, so a lane's next leader already knows it. Throughout admission, T stands for what has been {@link Counted}.
  */
 final class AdmissionController {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionController.class);
@@ -90,6 +90,7 @@ final class AdmissionController {
     private long returningUntilMillis = Long.MIN_VALUE;
     private long lateMillis;
     private boolean isSiteMissing;
+    private boolean countsOn;
     private long periodStartMillis;
     private long periodStartLagMillis = Long.MAX_VALUE;
     private boolean losesGround;
@@ -137,6 +138,11 @@ final class AdmissionController {
         }
     }
 
+    /** Whether counting goes on without a missing site. Its speed can then be seen, and need not be guessed. */
+    void setCountsOn(boolean value) {
+        countsOn = value;
+    }
+
     State state() {
         return state;
     }
@@ -157,6 +163,9 @@ final class AdmissionController {
         }
         if (isCapacity) {
             return usualPerS / Math.pow(2, halvings);
+        }
+        if (countsOn && !isSiteMissing) {
+            return 1.25 * usualPerS / Math.pow(2, halvings);
         }
         boolean uncapped = state == State.OUTAGE && lagMillis < staleMillis;
         if (uncapped || (configuredPerS == 0 && halvings == 0)) {

@@ -19,14 +19,14 @@ import java.util.stream.IntStream;
 
 /** Reads gossip several times a second, and passes on what the {@link AdmissionController} needs to know. */
 final class ClusterHealth {
-    /** Why T is standing still, if refusing batches would not cure it. */
+    /** Why {@linkplain Counted counting} is standing still, if refusing batches would not cure it. */
     enum Stall {
         NONE,
         /** A node has just died or restarted, and readers are still turning to its replica. */
         NODE,
         /** See {@link Diagnosis.Kind#ROLE}. */
         ROLE,
-        /** See {@link Diagnosis.Kind#SITE}. */
+        /** A site is out of reach, and the others are not counting on without it. */
         SITE
     }
 
@@ -34,6 +34,7 @@ final class ClusterHealth {
 
     final AdmissionController controller;
     final Throughput throughput;
+    final Counted counted;
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
     private final ClusterState state;
@@ -54,6 +55,7 @@ final class ClusterHealth {
         this.links = links;
         this.diagnosis = diagnosis;
         controller = new AdmissionController(platform);
+        counted = new Counted(platform, state, peers);
         nothingMissingMillis = scheduler.monotonicMillis();
         throughput = new Throughput(tuning.periodMillis, nothingMissingMillis);
         epochBudget = findEpochBudget();
@@ -72,9 +74,11 @@ final class ClusterHealth {
                 : refusal(ErrorCode.NO_SECOND_SITE, "no other site is within reach to take a second copy");
         LaneId.all(state.record())
                 .forEach(id -> id.lastReport(peers).ifPresent(lane -> throughput.hear(id, lane.report())));
-        throughput.observe(nowMillis, state.progress().watermark(), !controller.hasAllowance());
+        counted.refresh();
+        throughput.observe(nowMillis, counted.epoch(), !controller.hasAllowance());
         epochBudget = findEpochBudget();
-        controller.observe(lagMillis(), stall(reports, nowMillis));
+        controller.observe(lagMillis() - counted.aheadMillis(), stall(reports, nowMillis));
+        controller.setCountsOn(counted.isPastFrozenT());
     }
 
     /** The refusal for every new batch at this site, if there is one. */
@@ -151,10 +155,13 @@ final class ClusterHealth {
         if (kind == Diagnosis.Kind.SLOW) {
             nothingMissingMillis = nowMillis;
         }
-        if (state.watermarkStillMillis() < tuning.stalledMillis) {
+        if (counted.stillMillis() < tuning.stalledMillis) {
             return Stall.NONE;
         } else if (kind == Diagnosis.Kind.SITE) {
-            return Stall.SITE;
+            // Once the others count on, a short pause is a large epoch or a failover, and no new outage.
+            if (!counted.isPastFrozenT() || counted.stillMillis() >= tuning.failoverMillis) {
+                return Stall.SITE;
+            }
         } else if (nowMillis - nothingMissingMillis > tuning.stalledMillis) {
             // A role briefly seems to be missing whenever T jumps ahead of the reports, hence the wait.
             return Stall.ROLE;

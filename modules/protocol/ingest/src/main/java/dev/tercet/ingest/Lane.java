@@ -110,7 +110,7 @@ final class Lane {
             CompletableFuture<?> confirming = scope.async(() -> stamper.confirmInOrder(this::confirmed));
             CompletableFuture<?> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !hasNewerLeader()) {
-                gate.observe(state.watermarkMillis(), state.watermarkStillMillis());
+                gate.observe(health.counted.stamp(), health.counted.stillMillis());
                 coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
                 // The lane ends with the failure of any of its tasks.
                 Stream.of(permitted, confirming, keeping)
