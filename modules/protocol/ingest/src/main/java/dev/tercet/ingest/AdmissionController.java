@@ -183,6 +183,10 @@ final class AdmissionController {
         returningUntilMillis = scheduler.monotonicMillis() + tuning.catchUpMillis;
     }
 
+    boolean isStalledByAFault() {
+        return state == State.FAILOVER || state == State.OUTAGE;
+    }
+
     boolean hasAllowance() {
         return state != State.NORMAL && state != State.SHEDDING;
     }

@@ -72,10 +72,11 @@ final class BatchRouter {
      * with a producer is retried, since another could be saved twice and told the later stamp; and no later failure is
      * reported as a refusal.
      */
-    Ingest.Receipt save(Ingest.Batch batch, CostLimit costs, long spentMillis) {
+    Ingest.Receipt save(Ingest.Batch batch, CostGate costs, long spentMillis) {
         Deadline deadline = Deadline.after(scheduler, tuning.replyMillis - spentMillis);
-        costs.check(batch, deadline.minus(tuning.confirmMillis));
-        return save(encode(batch, deadline.minus(tuning.confirmMillis)), batch.producer(), batch.sequence(), deadline);
+        Deadline stampBy = deadline.minus(tuning.confirmMillis);
+        return costs.admit(
+                batch, stampBy, () -> save(encode(batch, stampBy), batch.producer(), batch.sequence(), deadline));
     }
 
     Ingest.Receipt erase(String producer, long sequence, List<Erasure> erasures) {

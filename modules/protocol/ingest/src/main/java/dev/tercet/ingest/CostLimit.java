@@ -18,7 +18,8 @@ final class CostLimit {
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
     private final long maxSteps;
-    private final Function<List<Long>, Map<Long, Long>> contacts;
+    private final long costlySteps;
+    private final Scales scales;
     private final ToLongFunction<Ingest.Batch> stamps;
 
     /**
@@ -34,42 +35,37 @@ final class CostLimit {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
         this.maxSteps = parts * tuning.batchStepsPerPart;
-        this.contacts = contacts;
+        this.costlySteps = Math.min(maxSteps, parts * tuning.batchStepsPerThread * platform.threads());
+        this.scales = new Scales(platform, contacts);
         this.stamps = stamps;
     }
 
-    void check(Ingest.Batch batch, Deadline deadline) {
+    /** Returns the steps of a costly batch. Any other gets 0, since the number of its records says enough. */
+    long check(Ingest.Batch batch, Deadline deadline) {
         int records = batch.records().size();
-        if (records * tuning.maxEdgeSteps <= maxSteps) {
-            return;
+        long steps = scales.steps(batch.records());
+        long ordinarySteps = records * tuning.costlyRecordSteps;
+        long limit = Math.clamp(ordinarySteps, costlySteps, maxSteps);
+        if (steps <= limit) {
+            return steps > ordinarySteps ? steps : 0;
+        } else if (isSaved(batch, deadline)) {
+            return 0;
         }
-        long seed = scheduler.random().nextLong();
-        BatchSample sample = scheduler.offload(() -> new BatchSample(batch.records(), seed));
-        long steps = sample.steps(contactsOf(sample.subscribers()), tuning.maxEdgeSteps);
-        if (steps > maxSteps && !isSaved(batch, deadline)) {
-            platform.counters().increment(Counter.COST_REFUSALS);
-            throw new TercetException(
-                    ErrorCode.TOO_LARGE,
-                    "this batch links so many subscribers who have many contacts that counting it would delay all"
-                            + " answers; send it in batches of at most " + Math.max(1, records * maxSteps / steps / 2)
-                            + " records, each once the watermark has passed the one before");
-        }
+        platform.counters().increment(Counter.COST_REFUSALS);
+        throw new TercetException(
+                ErrorCode.TOO_LARGE,
+                "this batch links so many subscribers who have many contacts that counting it would delay all"
+                        + " answers; send it in batches of at most " + Math.max(1, records * costlySteps / steps / 2)
+                        + " records, each once the watermark has passed the one before");
     }
 
-    /** Ingest goes on while a site is away, so without an answer the batch is judged by itself. */
-    private Map<Long, Long> contactsOf(List<Long> subscribers) {
-        if (subscribers.isEmpty()) {
-            return Map.of();
-        }
-        try {
-            return scheduler.await(platform.scope().async(() -> contacts.apply(subscribers)), tuning.contactsMillis);
-        } catch (TercetException noAnswer) {
-            return Map.of();
-        }
+    /** The most that a costly batch may have. */
+    long costlySteps() {
+        return costlySteps;
     }
 
     /** A resend must get its stamp, although its own edges have made it look costlier since. */
-    private boolean isSaved(Ingest.Batch batch, Deadline deadline) {
+    boolean isSaved(Ingest.Batch batch, Deadline deadline) {
         if (batch.producer() == null) {
             return false;
         }

@@ -44,7 +44,7 @@ public final class Lanes implements Ingest {
     private final Leadership leadership;
     private final BatchRouter router;
     private final BatchLookup lookup;
-    private final CostLimit costs;
+    private final CostGate costs;
     private Function<List<Long>, Map<Long, Long>> contacts = _ -> Map.of();
     private ObjLongConsumer<List<Erasure>> erasureLister = (_, _) -> {};
 
@@ -82,11 +82,12 @@ public final class Lanes implements Ingest {
         router = new BatchRouter(platform, state, peers, network, health, leadership);
         lookup = new BatchLookup(platform, state, peers, crossSite, leadership);
         String site = state.record().topology().sites().get(state.site()).name();
-        costs = new CostLimit(
+        CostLimit limit = new CostLimit(
                 platform,
                 state.record().layout().parts(),
                 subscribers -> contacts.apply(subscribers),
                 batch -> lookup.stampOf(site, Objects.requireNonNull(batch.producer()), batch.sequence(), 0));
+        costs = new CostGate(platform, state, peers, crossSite, health, limit);
         membership.reporter().lanes(leadership::reports);
         membership.reporter().laneWaits(leadership::waits);
     }
@@ -104,6 +105,7 @@ public final class Lanes implements Ingest {
     public void start() {
         feeds.resolveWith(new LocalCopies(platform));
         router.serve();
+        costs.serve(network);
         lookup.serve(network);
         Uplink.serve(network);
         readers.serve(network, feeds, leadership);
@@ -113,6 +115,7 @@ public final class Lanes implements Ingest {
             Deadlines deadlines = platform.tuning().deadlines();
             while (true) {
                 health.refresh();
+                costs.refresh();
                 leadership.review(
                         peers.isSettled() && health.hasSecondSite(), health.lagMillis() < deadlines.lateMillis);
                 platform.scheduler().sleep(deadlines.pollMillis);

@@ -23,7 +23,7 @@ class CostLimitTest {
 
     private final World world = new World(1, Topologies.of(2, 1));
     private final Machine machine = world.machine("a-1");
-    private final Platform platform = machine.boot();
+    private int threads = 10;
     private long contacts;
     private long answerMillis;
     private int questions;
@@ -40,6 +40,15 @@ class CostLimitTest {
         contacts = 10_000;
         assertThat(outcome(CLIQUE)).matches("TOO_LARGE .* at most 8\\d{4} records.*");
         assertThat(outcome(clique(420, 1))).isEqualTo(TAKEN);
+    }
+
+    @Test
+    void aSmallMachineTakesOnlySmallerBatchesAmongHubs() {
+        contacts = 30_000;
+        assertThat(outcome(clique(200, 1))).isEqualTo(TAKEN);
+        threads = 2;
+        assertThat(outcome(clique(200, 1))).startsWith("TOO_LARGE");
+        assertThat(outcome(clique(100, 1))).isEqualTo(TAKEN);
     }
 
     @Test
@@ -75,6 +84,8 @@ class CostLimitTest {
     }
 
     private String outcome(Edges records) {
+        machine.setThreads(threads);
+        Platform platform = machine.boot();
         CostLimit limit = new CostLimit(platform, 4, this::contactsOf, _ -> {
             if (!isSaved) {
                 throw new TercetException(ErrorCode.NOT_FOUND, "no such batch");
@@ -93,7 +104,7 @@ class CostLimitTest {
 
     private Map<Long, Long> contactsOf(List<Long> subscribers) {
         questions++;
-        platform.scheduler().sleep(answerMillis);
+        machine.platform().scheduler().sleep(answerMillis);
         return subscribers.stream().collect(Collectors.toMap(subscriber -> subscriber, _ -> contacts));
     }
 

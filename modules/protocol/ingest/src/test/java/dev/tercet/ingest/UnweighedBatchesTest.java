@@ -23,7 +23,6 @@ class UnweighedBatchesTest {
 
     /** 200 subscribers with 30,000 contacts each call one another. Such an edge takes 2 ms, as on real processes. */
     @Test
-    @KnownBug(page = "small-batches-among-hubs", failsWith = "the age of T")
     void smallBatchesAmongHubsLeaveTFresh() {
         cluster.millisPerEdge = 2;
         cluster.nodes

@@ -105,11 +105,41 @@ public final class AdmissionTuning extends DerivedSection {
     /** One batch may have each part compare this many contacts, which takes a few seconds. */
     public final long batchStepsPerPart = 500_000_000;
 
+    /** A batch is costly if its records have more steps than this on average, and so take ten times as long as usual. */
+    public final long costlyRecordSteps = 1_000;
+
+    /** On small machines, a costly batch may have only this many steps for each thread and part. */
+    public final long batchStepsPerThread = 50_000_000;
+
+    /** All costly batches together may hold this much counting time. It is less than makes any lane refuse. */
+    public final long costlyBacklogMillis = deadlines.lateMillis;
+
+    /** Until their speed is known, they may hold one in this many of the steps that a single one may have. */
+    public final int firstCostlyOneIn = 5;
+
     /** No edge counts for more. Longer rows belong to hubs, which are too few for a sample to judge. */
     public final long maxEdgeSteps = 1 << 16;
 
-    /** How long a large, dense batch waits to hear how many contacts its subscribers have. */
+    /** How long a dense batch waits to hear how many contacts its subscribers have. */
     public final long contactsMillis = 1_000;
+
+    /** They are asked for again after this long, since subscribers gain contacts. */
+    public final long contactsMemoryMillis = deadlines.freshMillis;
+
+    /** A node lets in this many edges between busy subscribers without asking. At worst they take half a second. */
+    public final int unweighedEdges = 100;
+
+    /** The ends of one sample. */
+    public final int subscribersInAQuestion = 512;
+
+    /** A subscriber is busy who has two partners while the samples show this many subscribers. */
+    public final int seenSubscribers = 4_096;
+
+    /** Bounds the memory for their contacts. */
+    public final int knownSubscribers = 32_768;
+
+    /** A batch of up to this many records is sampled sooner than another thread would take it. */
+    public final int sampleInlineRecords = 8_192;
 
     AdmissionTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
@@ -117,6 +147,7 @@ public final class AdmissionTuning extends DerivedSection {
                 "overload is refused long before T is stale",
                 stalledMillis,
                 caughtUpMillis,
+                costlyBacklogMillis,
                 busiestBacklogMillis,
                 turnBacklogMillis,
                 quietestBacklogMillis,

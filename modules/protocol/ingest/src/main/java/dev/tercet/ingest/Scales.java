@@ -1,0 +1,162 @@
+package dev.tercet.ingest;
+
+import dev.tercet.ingest.BatchSample.Pair;
+import dev.tercet.model.Edges;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.AdmissionTuning;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Weighs every batch that a node is sent, in steps. That needs the contacts of its subscribers, which only the tallies
+ * know. <b>They are asked only when many edges link subscribers who are both busy</b>, in that batch or in those just
+ * before it. Other edges are too thinly spread to add up to much, so ordinary traffic waits for no question.
+ */
+final class Scales {
+    /** What is known of a subscriber who has lately been in a sample. */
+    private static final class Seen {
+        long lastPartner;
+        boolean isBusy;
+    }
+
+    private record Answer(long contacts, long atMillis) {}
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final AdmissionTuning tuning;
+    private final Function<List<Long>, Map<Long, Long>> tallies;
+    private final LinkedHashMap<Long, Seen> seen = new LinkedHashMap<>(16, 0.75f, true);
+    private final LinkedHashMap<Long, Answer> answers = new LinkedHashMap<>();
+    private CompletableFuture<?> question = CompletableFuture.completedFuture(null);
+    private long askedMillis;
+    private long batches;
+
+    /** The edges between busy subscribers that have gone unweighed since the last answer. */
+    private double unweighed;
+
+    /** @param tallies say how many contacts each subscriber has */
+    Scales(Platform platform, Function<List<Long>, Map<Long, Long>> tallies) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().admission();
+        this.tallies = tallies;
+    }
+
+    /** Ingest goes on while the tallies are silent, so the batch is then judged by what is known already. */
+    long steps(Edges records) {
+        long seed = scheduler.monotonicMillis() ^ ++batches << Integer.SIZE;
+        BatchSample sample = records.size() <= tuning.sampleInlineRecords
+                ? new BatchSample(records, seed)
+                : scheduler.offload(() -> new BatchSample(records, seed));
+        sample.edges().forEach(this::note);
+        Deadline deadline = Deadline.after(scheduler, tuning.contactsMillis);
+        // One question is under way at a time, and its answer often serves the batches that come meanwhile.
+        while (needsAnswer(sample, records.size()) && deadline.remainingMillis() > 0) {
+            boolean asks = question.isDone();
+            if (asks) {
+                ask(sample);
+            }
+            long overdueInMillis = askedMillis + tuning.contactsMillis - scheduler.monotonicMillis();
+            if (!isAnsweredWithin(Math.min(overdueInMillis, deadline.remainingMillis())) || asks) {
+                break;
+            }
+        }
+        unweighed += unweighedEdges(sample);
+        long steps = steps(sample);
+        keepNewest(seen, tuning.seenSubscribers);
+        return steps;
+    }
+
+    private long steps(BatchSample sample) {
+        return sample.steps(this::contacts, tuning.maxEdgeSteps);
+    }
+
+    private long contacts(long subscriber) {
+        Answer answer = answers.get(subscriber);
+        return answer == null ? 0 : answer.contacts;
+    }
+
+    /** A batch that is costly by what is known may be far costlier still. */
+    private boolean needsAnswer(BatchSample sample, int records) {
+        long costlySteps = records * tuning.costlyRecordSteps;
+        double edges = unweighedEdges(sample);
+        return (edges * tuning.maxEdgeSteps >= costlySteps && unweighed + edges > tuning.unweighedEdges)
+                || (steps(sample) >= costlySteps && !ends(sample).allMatch(this::isKnown));
+    }
+
+    private double unweighedEdges(BatchSample sample) {
+        return sample.edges().stream()
+                .filter(edge -> isBusy(edge.low(), edge, sample) && isBusy(edge.high(), edge, sample))
+                .filter(edge -> !isKnown(edge.low()) || !isKnown(edge.high()))
+                .mapToDouble(sample::weight)
+                .sum();
+    }
+
+    private boolean isBusy(long end, Pair edge, BatchSample sample) {
+        Seen lately = seen.get(end);
+        return (lately != null && lately.isBusy) || sample.isBusy(end, edge);
+    }
+
+    private boolean isKnown(long subscriber) {
+        Answer answer = answers.get(subscriber);
+        return answer != null && scheduler.monotonicMillis() - answer.atMillis < tuning.contactsMemoryMillis;
+    }
+
+    private void note(Pair edge) {
+        note(edge.low(), edge.high());
+        note(edge.high(), edge.low());
+    }
+
+    private void note(long subscriber, long partner) {
+        Seen lately = seen.computeIfAbsent(subscriber, _ -> new Seen());
+        lately.isBusy |= lately.lastPartner != 0 && lately.lastPartner != partner;
+        lately.lastPartner = partner;
+    }
+
+    /** A small batch asks about the busy subscribers of earlier ones too, or each would need its own question. */
+    private void ask(BatchSample sample) {
+        Stream<Long> busy = seen.reversed().entrySet().stream()
+                .filter(subscriber -> subscriber.getValue().isBusy)
+                .map(Map.Entry::getKey);
+        List<Long> subscribers = Stream.concat(ends(sample), busy)
+                .filter(subscriber -> !isKnown(subscriber))
+                .distinct()
+                .limit(tuning.subscribersInAQuestion)
+                .toList();
+        askedMillis = scheduler.monotonicMillis();
+        question = platform.scope().async(() -> learn(subscribers, tallies.apply(subscribers)));
+    }
+
+    private boolean learn(List<Long> subscribers, Map<Long, Long> contacts) {
+        for (long subscriber : subscribers) {
+            answers.putLast(subscriber, new Answer(contacts.getOrDefault(subscriber, 0L), scheduler.monotonicMillis()));
+        }
+        keepNewest(answers, tuning.knownSubscribers);
+        unweighed = 0;
+        return true;
+    }
+
+    private boolean isAnsweredWithin(long millis) {
+        try {
+            return millis > 0 && scheduler.await(question, millis) != null;
+        } catch (TercetException noAnswer) {
+            return false;
+        }
+    }
+
+    private static Stream<Long> ends(BatchSample sample) {
+        return sample.edges().stream().flatMap(edge -> Stream.of(edge.low(), edge.high()));
+    }
+
+    private static void keepNewest(LinkedHashMap<Long, ?> subscribers, int count) {
+        while (subscribers.size() > count) {
+            subscribers.pollFirstEntry();
+        }
+    }
+}
