@@ -88,6 +88,7 @@ final class AdmissionController {
     private long lagMillis;
     private long refusingUntilMillis = Long.MIN_VALUE;
     private long returningUntilMillis = Long.MIN_VALUE;
+    private long unstuckMillis;
     private long lateMillis;
     private boolean isSiteMissing;
     private boolean countsOn;
@@ -103,6 +104,7 @@ final class AdmissionController {
         staleMillis = platform.tuning().deadlines().freshMillis;
         periodStartMillis = scheduler.monotonicMillis();
         lateMillis = periodStartMillis;
+        unstuckMillis = periodStartMillis;
     }
 
     /** To be called several times a second, with T's age and the reason why it is standing still, if it is. */
@@ -114,7 +116,9 @@ final class AdmissionController {
         boolean outage = stall == Stall.SITE || (stall == Stall.ROLE && stale);
         boolean failover = stall != Stall.NONE && young;
         boolean caughtUp = stall == Stall.NONE && lagMillis < tuning.caughtUpMillis;
-        returningUntilMillis = caughtUp ? Long.MIN_VALUE : returningUntilMillis;
+        unstuckMillis = stall == Stall.ROLE ? unstuckMillis : scheduler.monotonicMillis();
+        boolean stuck = scheduler.monotonicMillis() - unstuckMillis >= tuning.failoverMillis;
+        returningUntilMillis = caughtUp || stuck ? Long.MIN_VALUE : returningUntilMillis;
         lateMillis = caughtUp ? lateMillis : scheduler.monotonicMillis();
         boolean losing = isLosingGround(outage || failover || caughtUp);
         Predicate<Condition> holds = condition -> switch (condition) {
@@ -178,9 +182,16 @@ final class AdmissionController {
     /**
      * Notes that this site is cut off, or that this node is starting. What its producers have kept meanwhile is no usual
      * traffic, and would only keep T stale for longer. So it gets no allowance until T has caught up, or a minute has passed.
+     * That ends sooner if a missing role holds T for longer than a failover, since refusing cannot cure that.
      */
     void noteAbsence() {
         returningUntilMillis = scheduler.monotonicMillis() + tuning.catchUpMillis;
+        unstuckMillis = scheduler.monotonicMillis();
+    }
+
+    /** Notes that T waits for replicas to start. It is not stuck then, and new batches would take their processors. */
+    void noteStartingReplicas() {
+        unstuckMillis = scheduler.monotonicMillis();
     }
 
     boolean isStalledByAFault() {

@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Diagnosis;
+import dev.tercet.cluster.Frontier;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
@@ -37,6 +38,7 @@ final class ClusterHealth {
     final Counted counted;
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
+    private final long lateMillis;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
@@ -50,6 +52,7 @@ final class ClusterHealth {
     ClusterHealth(Platform platform, ClusterState state, Peers peers, LinkHealth links, Diagnosis diagnosis) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
+        this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.state = state;
         this.peers = peers;
         this.links = links;
@@ -66,6 +69,10 @@ final class ClusterHealth {
         List<Report> reports = peers.liveReports();
         if (!peers.isSettled() || !hasSecondSite()) {
             controller.noteAbsence();
+        }
+        long watermark = state.progress().watermark();
+        if (watermark <= state.record().firstEpoch() || new Frontier(state, peers).counted(lateMillis) < watermark) {
+            controller.noteStartingReplicas();
         }
         shortage = hasSecondSite()
                 ? reports.stream()

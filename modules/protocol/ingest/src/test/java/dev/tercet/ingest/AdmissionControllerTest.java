@@ -2,7 +2,6 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.ingest.AdmissionController.State;
@@ -88,7 +87,6 @@ class AdmissionControllerTest {
     }
 
     @Test
-    @KnownBug(page = "restarted-node-starves-its-lanes", failsWith = "the allowance")
     void aNodeThatRestartsWhileAStuckLaneHoldsTSoonTakesItsUsualTraffic() {
         controller.noteAbsence();
         assertThat(after(1, 20_000, Stall.ROLE)).isEqualTo(State.OUTAGE);
@@ -96,6 +94,16 @@ class AdmissionControllerTest {
         assertThat(controller.allowancePerS(100_000, 400_000, false))
                 .as("the allowance")
                 .isGreaterThanOrEqualTo(100_000);
+    }
+
+    @Test
+    void aNodeThatRestartsWithAllOthersWaitsWhileTheReplicasStart() {
+        controller.noteAbsence();
+        for (int second = 0; second < 40; second++) {
+            controller.noteStartingReplicas();
+            assertThat(after(1, 60_000, Stall.ROLE)).isEqualTo(State.OUTAGE);
+        }
+        assertThat(controller.allowancePerS(100_000, 400_000, false)).isZero();
     }
 
     @Test
