@@ -32,11 +32,12 @@ final class BacklogLimit {
     private long busyMillis;
     private long startingUntilMillis = Long.MIN_VALUE;
 
-    BacklogLimit(AdmissionTuning tuning, int threads, long nowMillis) {
+    /** @param lanes of the whole cluster */
+    BacklogLimit(AdmissionTuning tuning, int threads, int lanes, long nowMillis) {
         this.tuning = tuning;
         startRecords = Math.clamp(
                 (threads - BUSY_THREADS) * tuning.startRecordsPerThread,
-                tuning.minStartRecords,
+                Math.max(tuning.minBacklogRecords, tuning.minStartRecords / lanes),
                 tuning.maxStartRecords);
         pace = new Pace(tuning);
         newestCounted = new Totals(nowMillis, 0, 0);

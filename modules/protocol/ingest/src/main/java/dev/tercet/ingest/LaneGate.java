@@ -49,12 +49,16 @@ final class LaneGate {
 
     private boolean closed;
 
-    /** @param configuredPerS the lane's share of its site's rate, or 0 if that is not known */
+    /**
+     * @param lanes of the whole cluster
+     * @param configuredPerS the lane's share of its site's rate, or 0 if that is not known
+     */
     LaneGate(
             Platform platform,
             AdmissionController controller,
             Throughput throughput,
             LaneId id,
+            int lanes,
             long configuredPerS,
             Settings settings,
             Stamper stamper,
@@ -68,7 +72,7 @@ final class LaneGate {
         this.settings = settings;
         this.stamper = stamper;
         this.epochLimit = epochLimit;
-        backlog = new BacklogLimit(tuning, platform.threads(), scheduler.monotonicMillis());
+        backlog = new BacklogLimit(tuning, platform.threads(), lanes, scheduler.monotonicMillis());
         turns = new Turns(tuning, throughput, id, scheduler.monotonicMillis());
         long lateMillis = platform.tuning().deadlines().lateMillis;
         newUntilMillis = scheduler.monotonicMillis() + lateMillis;

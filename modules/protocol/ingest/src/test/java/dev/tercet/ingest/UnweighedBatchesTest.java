@@ -3,7 +3,6 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import java.util.stream.Collectors;
@@ -46,7 +45,6 @@ class UnweighedBatchesTest {
 
     /** The nodes count 10,000 records a second, and are offered 100,000. */
     @Test
-    @KnownBug(page = "cold-lanes-let-in-too-much", failsWith = "the age of T")
     void aNewClusterLetsInNoMoreThanItCanCount() {
         cluster.millisPerBatch = 100;
         new Senders(cluster, 1_000, 1).offer(30, "a-1", 50, "b-1", 50);

@@ -29,8 +29,8 @@ public final class AdmissionTuning extends DerivedSection {
     /** A lane that was idle has no measured speed. It may hold this much for each thread that is free to count. */
     public final long startRecordsPerThread = 300_000;
 
-    /** The least initial allowance, for nodes whose few threads are busy compiling. */
-    public final long minStartRecords = 50_000;
+    /** The least initial allowance of all lanes together, for nodes whose few threads are busy compiling. */
+    public final long minStartRecords = 100_000;
 
     /** The greatest initial allowance, since the links may be slower than the threads. */
     public final long maxStartRecords = 2_000_000;
