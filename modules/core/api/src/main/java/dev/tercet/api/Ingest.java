@@ -35,6 +35,11 @@ public interface Ingest {
      */
     default void checkRoom(@Nullable String producer, long sequence) {}
 
+    /** The same for a batch whose size is roughly known. A small one may get in where a large one cannot. */
+    default void checkRoom(@Nullable String producer, long sequence, long likelyRecords) {
+        checkRoom(producer, sequence);
+    }
+
     /** Fails with NOT_FOUND if the batch is not saved. */
     long stampOf(String site, String producer, long sequence);
 

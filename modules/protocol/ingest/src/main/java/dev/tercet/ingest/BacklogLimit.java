@@ -97,6 +97,11 @@ final class BacklogLimit {
             startingUntilMillis = nowMillis + tuning.startMillis;
         }
         pace.take(records);
+        addUnpaced(nowMillis, stamp, records);
+    }
+
+    /** For a batch that came in through the {@link Reserve}, and so must not cancel what a large one owes. */
+    void addUnpaced(long nowMillis, long stamp, int records) {
         admitted += records;
         if (totalsByStamp.size() >= MAX_STAMPS) {
             totalsByStamp.pollLastEntry();
@@ -104,7 +109,7 @@ final class BacklogLimit {
         totalsByStamp.put(stamp, new Totals(nowMillis, admitted, newestCounted.admitted));
     }
 
-    private long backlog() {
+    long backlog() {
         return admitted - newestCounted.admitted;
     }
 }

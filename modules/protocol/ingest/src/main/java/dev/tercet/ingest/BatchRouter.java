@@ -26,7 +26,7 @@ final class BatchRouter {
     record Saved(long stamp) {}
 
     /** @param batch null for one without a producer */
-    record RoomCheck(LaneId lane, @Nullable BatchId batch) {}
+    record RoomCheck(LaneId lane, @Nullable BatchId batch, long likelyRecords) {}
 
     private static final Rpc<Delivery, Saved> SAVE = new Rpc<>("lane-save", Delivery.class, Saved.class);
     private static final Rpc<RoomCheck, Boolean> REFUSES = new Rpc<>("lane-refuses", RoomCheck.class, Boolean.class);
@@ -111,9 +111,10 @@ final class BatchRouter {
     }
 
     /** Checks only while batches are being refused. The leader must be asked, since a resend still gets its stamp. */
-    void checkRoom(@Nullable String producer, long sequence) {
+    void checkRoom(@Nullable String producer, long sequence, long likelyRecords) {
+        BatchId batch = producer == null ? null : BatchId.of(producer, sequence);
         if (health.controller.isRefusing()
-                && wouldRefuse(laneFor(producer, sequence), producer == null ? null : BatchId.of(producer, sequence))) {
+                && wouldRefuse(new RoomCheck(laneFor(producer, sequence), batch, likelyRecords))) {
             throw noted(health.controller.refusal());
         }
     }
@@ -196,9 +197,8 @@ final class BatchRouter {
                 .save(StoredBatch.decode(delivery.batch).from((char) delivery.sender), deadline));
     }
 
-    private boolean wouldRefuse(LaneId id, @Nullable BatchId batch) {
-        RoomCheck check = new RoomCheck(id, batch);
-        String leader = localLeader(id).orElse(state.self());
+    private boolean wouldRefuse(RoomCheck check) {
+        String leader = localLeader(check.lane).orElse(state.self());
         try {
             return leader.equals(state.self())
                     ? refuses(check)
@@ -209,7 +209,7 @@ final class BatchRouter {
     }
 
     private boolean refuses(RoomCheck check) {
-        return leadership.lane(check.lane).refuses(check.batch);
+        return leadership.lane(check.lane).refuses(check.batch, check.likelyRecords);
     }
 
     /** Counts a refusal, and tells this node's controller of an overload, which another node may have found. */

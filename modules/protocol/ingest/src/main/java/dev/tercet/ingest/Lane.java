@@ -184,8 +184,8 @@ final class Lane {
     }
 
     /** @param batch null for one without a producer */
-    boolean refuses(@Nullable BatchId batch) {
-        return receipts != null && !isResend(batch) && gate.refusesAtOnce(0);
+    boolean refuses(@Nullable BatchId batch, long likelyRecords) {
+        return receipts != null && !isResend(batch) && gate.refusesAtOnce(0, likelyRecords);
     }
 
     /** Null if the batch is not saved, and this node was still the leader after the question came. */

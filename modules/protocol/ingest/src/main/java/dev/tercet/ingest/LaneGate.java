@@ -22,6 +22,8 @@ import java.util.Deque;
  *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window;
  *   <li>an epoch has room for the batch, under the {@link EpochLimit}.
  * </ul>
+ *
+ * <p>While counting has no room for the first batch, a small one may overtake it, within the lane's {@link Reserve}.
  */
 final class LaneGate {
     private final Scheduler scheduler;
@@ -37,12 +39,19 @@ final class LaneGate {
     private final BacklogLimit backlog;
     private final Turns turns;
     private final TokenBucket allowance;
+    private final Reserve reserve;
 
-    private final Deque<Signal> queue = new ArrayDeque<>();
+    private record Waiting(Signal turn, int records) {}
+
+    private final Deque<Waiting> queue = new ArrayDeque<>();
+    /** These are in the queue too. */
+    private final Deque<Waiting> smallOnes = new ArrayDeque<>();
+
     private long queuedBytes;
     private long queuedRecords;
     private long windowBytes;
     private long epochWithRoom;
+    private boolean isOvertaking;
 
     /** Whether the lane was overloaded when T last moved as usual. */
     private boolean wasOverloaded;
@@ -74,6 +83,7 @@ final class LaneGate {
         this.epochLimit = epochLimit;
         backlog = new BacklogLimit(tuning, platform.threads(), lanes, scheduler.monotonicMillis());
         turns = new Turns(tuning, throughput, id, scheduler.monotonicMillis());
+        reserve = new Reserve(tuning);
         long lateMillis = platform.tuning().deadlines().lateMillis;
         newUntilMillis = scheduler.monotonicMillis() + lateMillis;
         allowance = new TokenBucket(lateMillis, tuning.periodMillis);
@@ -83,23 +93,23 @@ final class LaneGate {
 
     /** Returns the batch's epoch, or anything if the gate is closed. The caller must stamp it without waiting again. */
     long awaitTurn(int records, int bytes, Deadline deadline) {
-        if (refusesAtOnce(records)) {
+        reserve.note(scheduler.monotonicMillis(), records);
+        if (refusesAtOnce(records, records)) {
             throw controller.refusal();
         }
         if (queue.size() >= tuning.maxQueuedBatches || queuedBytes + bytes > tuning.maxQueuedBytes) {
             throw refusal(records);
         }
-        Signal turn = new Signal(scheduler);
-        queue.add(turn);
+        Waiting batch = new Waiting(new Signal(scheduler), records);
+        queue.add(batch);
+        if (reserve.isSmall(records)) {
+            smallOnes.add(batch);
+        }
         queuedBytes += bytes;
         queuedRecords += records;
         try {
-            if (!turn.await(
-                    () -> closed
-                            || (queue.getFirst() == turn
-                                    && countingHasRoom(records)
-                                    && logHasRoom()
-                                    && findsEpoch(records)),
+            if (!batch.turn.await(
+                    () -> closed || (isNext(batch) && logHasRoom() && findsEpoch(records)),
                     deadline.remainingMillis())) {
                 // At a new leader, the batch has spent its time on the failover, which is no sign of overload.
                 throw scheduler.monotonicMillis() < newUntilMillis
@@ -110,21 +120,31 @@ final class LaneGate {
         } finally {
             queuedBytes -= bytes;
             queuedRecords -= records;
-            queue.remove(turn);
+            queue.remove(batch);
+            smallOnes.remove(batch);
             wakeFirst();
         }
     }
 
-    /** @param records 0 if the batch has not been read yet */
-    boolean refusesAtOnce(int records) {
+    /**
+     * @param records 0 if the batch has not been read yet
+     * @param likelyRecords 0 if nothing is known of its size
+     */
+    boolean refusesAtOnce(int records, long likelyRecords) {
         return controller.isRefusing()
                 && !closed
+                && !reserve.hasRoom(likelyRecords, backlog.backlog())
                 && !hasTokens()
                 && (awaitsTurn(records) || !backlog.hasRoomSoon(scheduler.monotonicMillis(), queuedRecords));
     }
 
     void stamped(long epoch, int records) {
         epochLimit.add(epoch, records);
+        if (isOvertaking) {
+            reserve.take(settings.stampOf(epoch), records);
+            backlog.addUnpaced(scheduler.monotonicMillis(), settings.stampOf(epoch), records);
+            return;
+        }
         backlog.add(scheduler.monotonicMillis(), settings.stampOf(epoch), records, controller.isRefusing());
 
         if (controller.hasAllowance()) {
@@ -153,12 +173,20 @@ final class LaneGate {
             wasOverloaded = backlog.isOverloaded(nowMillis);
         }
         turns.observe(nowMillis);
+        reserve.observe(watermark);
         wakeFirst();
     }
 
     void close() {
         closed = true;
         wakeFirst();
+    }
+
+    private boolean isNext(Waiting batch) {
+        isOvertaking = !countingHasRoom(queue.getFirst().records);
+        return isOvertaking
+                ? batch.equals(smallOnes.peekFirst()) && reserve.hasRoom(batch.records, backlog.backlog())
+                : batch.equals(queue.getFirst());
     }
 
     private boolean countingHasRoom(int records) {
@@ -199,7 +227,10 @@ final class LaneGate {
 
     private void wakeFirst() {
         if (!queue.isEmpty()) {
-            queue.getFirst().fire();
+            queue.getFirst().turn.fire();
+        }
+        if (!smallOnes.isEmpty()) {
+            smallOnes.getFirst().turn.fire();
         }
     }
 }

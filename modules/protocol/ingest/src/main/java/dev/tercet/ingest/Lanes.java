@@ -135,7 +135,12 @@ public final class Lanes implements Ingest {
 
     @Override
     public void checkRoom(@Nullable String producer, long sequence) {
-        router.checkRoom(producer, sequence);
+        checkRoom(producer, sequence, 0);
+    }
+
+    @Override
+    public void checkRoom(@Nullable String producer, long sequence, long likelyRecords) {
+        router.checkRoom(producer, sequence, likelyRecords);
     }
 
     @Override

@@ -20,6 +20,9 @@ final class IngestEndpoints {
     /** A larger body is read only after checking that there is room for it. For a smaller one, the check saves nothing. */
     private static final long SMALL_BODY_BYTES = 32 << 10;
 
+    /** That of the binary format. Text takes more, and a compressed body less. */
+    private static final long USUAL_RECORD_BYTES = 2 * Long.BYTES;
+
     private record Saved(long stamp) {}
 
     private final Ingest ingest;
@@ -72,7 +75,7 @@ final class IngestEndpoints {
         }
         Format format = format(exchange);
         if (exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
-            ingest.checkRoom(producer, sequence);
+            ingest.checkRoom(producer, sequence, exchange.body().announcedBytes() / USUAL_RECORD_BYTES);
         }
         try (Quota.Share share = memory.take(exchange.token().id(), REQUEST_BYTES)) {
             Ingest.Batch batch = new Ingest.Batch(

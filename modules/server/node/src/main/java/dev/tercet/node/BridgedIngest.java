@@ -17,7 +17,12 @@ record BridgedIngest(Bridge bridge) implements Ingest {
 
     @Override
     public void checkRoom(@Nullable String producer, long sequence) {
-        bridge.run(backend -> backend.ingest().checkRoom(producer, sequence));
+        checkRoom(producer, sequence, 0);
+    }
+
+    @Override
+    public void checkRoom(@Nullable String producer, long sequence, long likelyRecords) {
+        bridge.run(backend -> backend.ingest().checkRoom(producer, sequence, likelyRecords));
     }
 
     @Override

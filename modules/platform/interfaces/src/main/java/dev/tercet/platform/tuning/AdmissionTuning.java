@@ -20,6 +20,9 @@ public final class AdmissionTuning extends DerivedSection {
     /** When lanes take turns with large batches, each waits this long for news of the one before. */
     public final long turnMillis = 750;
 
+    /** A full lane still takes batches this many times smaller than its largest, up to the same share of its backlog. */
+    public final int reserveOneIn = 16;
+
     /** Counting speed is measured over at least this long, since a few records can pass in an instant. */
     public final long minMeasureMillis = 600;
 
