@@ -11,7 +11,7 @@ A batch waits in its lane's queue (`LaneGate`), without a stamp, until counting,
 **Counting has room while the lane's records above T are fewer than T passes in 3.5 s** (`BacklogLimit`). The speed is
 measured from the arrival of the newest counted batch up to now, so it fades while T stands still and is not overstated
 when T jumps. A lane may always hold 10,000 records. An idle lane has no measured speed, so for 4 s it may hold 300,000
-records for each thread beyond two (50,000 at least, 2 million at most), [unless its node is refusing](bugs/moved-lane-taken-for-idle.md). Quieter lanes may hold up to 7.5 s of work, so they
+records for each thread beyond two (2 million at most, and at least [its share of 100,000](bugs/cold-lanes-let-in-too-much.md)), [unless its node is refusing](bugs/moved-lane-taken-for-idle.md). Quieter lanes may hold up to 7.5 s of work, so they
 grow at the busier lanes' cost until the shares are even, and a site that keeps to its usual rate is not refused for another's backlog.
 
 **A lane that has been full for 2 s admits evenly** (`Pace`): at T's speed, and faster or slower so as to reach its limit in another 2 s. After 10 s it counts as *overloaded*.
@@ -19,6 +19,12 @@ grow at the busier lanes' cost until the shares are even, and a site that keeps 
 
 **A batch may overdraw that limit. But in an overload, a large one waits for its lane's turn** (`Turns`). It is large if one in every lane would take over 5 s to count. A turn comes when all lanes together hold less than 5 s of work,
 and goes first to the lane that has lately had least ([the bug](bugs/flood-that-was-absorbed.md)).
+
+**A full lane keeps a sixteenth more for batches that are far smaller than its largest** (`Reserve`), and [lets them overtake](bugs/small-producer-starved.md).
+
+**A batch among hubs needs a ticket before it joins the queue** ([costly batches](costly-batches.md#many-costly-batches)).
+
+**While a site is missing, all of this goes by the epoch that the tallies have passed** (`Counted`), since T is frozen on purpose ([the bug](bugs/overload-during-an-outage.md)). Below, T stands for that epoch too.
 
 **The log has room while less is in flight than it confirms in 1 s.** A stamped batch holds T back until it is saved,
 and a longer queue makes a narrow link look dead ([the bug](bugs/starved-links.md)).
@@ -38,13 +44,13 @@ comes from gossip, so the lane's next leader knows it too.
 | `NORMAL` | | None |
 | `SHEDDING` | A batch was refused in the last 5 s | None. Overload makes nodes look dead, so no fault is allowed for until T is 15 s old |
 | `FAILOVER` | T stands still after a node's death or for an election, and is under 10 s old | 1.25 times the usual |
-| `OUTAGE` | A site is out of reach, or a role has been missing until T is 15 s old | Any, until T is 15 s old; then the cap |
+| `OUTAGE` | A site is out of reach and the others do not count on yet, or a role has been missing until T is 15 s old | Any, until T is 15 s old; then the cap |
 | `CATCHING_UP` | T is moving again, and is still late | The cap, halved for each 5 s over which T [gained too slowly](bugs/overload-kept-t-stale.md), and doubled again for each good 5 s |
 
 The cap is twice the usual rate, or 1.25 times the lane's share of the site's `records_per_s` if that is more. It spreads
 out the backlog that producers bring back from an outage ([why](catching-up.md#the-cap)). Without `records_per_s` there is a cap
-only while T loses ground. A lane that was overloaded when the trouble began is capped at its usual rate, which is then what can be counted.
-A node that has just started, or whose site was cut off, has a rate of zero until T has caught up, for a minute at most, unless another site is missing. However low the rate, the bucket lets a batch through every 5 s ([why](bugs/ingest-stopped-while-catching-up.md)).
+only while T loses ground. While a site is missing and the others count on, the cap is 1.25 times the usual rate. A lane that was overloaded when the trouble began is capped at its usual rate, which is then what can be counted.
+A node that has just started, or whose site was cut off, has a rate of zero until T has caught up, for a minute at most, unless another site is missing or [a lane is stuck](bugs/restarted-node-starves-its-lanes.md). However low the rate, the bucket lets a batch through every 5 s ([why](bugs/ingest-stopped-while-catching-up.md)).
 
 ## What it replaced
 

@@ -1,9 +1,12 @@
-# A new cluster on few cores lets in more than it can count
+# A new cluster on few cores let in more than it could count
 
 **Found by** a tester, on real processes, in one run of four. Ten new nodes shared eight cores, and T became 17 s old. On 15 cores it stayed under 4 s.
 
-**Cause.** A lane that has been idle has measured no speed, so `BacklogLimit` lets it take at least 50,000 records unseen. On the simulated runtime that alone makes T 18 s old, when counting is slow. The real run was not traced.
+**Cause.** A lane that has been idle has measured no speed, so `BacklogLimit` let it take at least 50,000 records unseen. Ten lanes thus took half a million, however few cores they had.
+On the simulated runtime that alone made T 18 s old, when counting was slow. The real run was not traced, and its 40 analysts may have had a part in it.
 
-**Still open.** No fix has been tried.
+**Fix.** That least allowance is now 100,000 records for all lanes together. Nodes with three threads or more never used it, and take as much as before.
 
-**Test.** `UnweighedBatchesTest.aNewClusterLetsInNoMoreThanItCanCount` is expected to fail.
+**Test.** `UnweighedBatchesTest.aNewClusterLetsInNoMoreThanItCanCount`.
+
+**Cost.** On nodes with one or two threads, a burst that reaches an idle cluster is held back sooner, until its first batches have been counted.
