@@ -61,6 +61,10 @@ final class BatchSample {
         sampled.removeIf(pair -> pair.low == pair.high);
     }
 
+    int records() {
+        return batchRecords;
+    }
+
     /** Without loops. */
     List<Pair> edges() {
         return sampled;

@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.ingest.BatchSample.Pair;
 import dev.tercet.model.Edges;
 import dev.tercet.model.TercetException;
@@ -9,6 +10,7 @@ import dev.tercet.platform.tuning.AdmissionTuning;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -16,7 +18,8 @@ import java.util.stream.Stream;
 /**
  * Weighs every batch that a node is sent, in steps. That needs the contacts of its subscribers, which only the tallies
  * know. <b>They are asked only when many edges link subscribers who are both busy</b>, in that batch or in those just
- * before it. Other edges are too thinly spread to add up to much, so ordinary traffic waits for no question.
+ * before it. Other edges are too thinly spread to add up to much. A producer whose dense batch has turned out cheap is
+ * not asked about again for a moment, unless a batch could make T stale by itself.
  */
 final class Scales {
     /** What is known of a subscriber who has lately been in a sample. */
@@ -33,6 +36,7 @@ final class Scales {
     private final Function<List<Long>, Map<Long, Long>> tallies;
     private final LinkedHashMap<Long, Seen> seen = new LinkedHashMap<>(16, 0.75f, true);
     private final LinkedHashMap<Long, Answer> answers = new LinkedHashMap<>();
+    private final LinkedHashMap<String, Long> trustedUntilMillis = new LinkedHashMap<>();
     private CompletableFuture<?> question = CompletableFuture.completedFuture(null);
     private long askedMillis;
     private long batches;
@@ -49,28 +53,42 @@ final class Scales {
     }
 
     /** Ingest goes on while the tallies are silent, so the batch is then judged by what is known already. */
-    long steps(Edges records) {
+    long steps(Ingest.Batch batch) {
+        Edges records = batch.records();
+        String producer = Objects.requireNonNullElse(batch.producer(), "");
         long seed = scheduler.monotonicMillis() ^ ++batches << Integer.SIZE;
         BatchSample sample = records.size() <= tuning.sampleInlineRecords
                 ? new BatchSample(records, seed)
                 : scheduler.offload(() -> new BatchSample(records, seed));
         sample.edges().forEach(this::note);
-        Deadline deadline = Deadline.after(scheduler, tuning.contactsMillis);
-        // One question is under way at a time, and its answer often serves the batches that come meanwhile.
-        while (needsAnswer(sample, records.size()) && deadline.remainingMillis() > 0) {
-            boolean asks = question.isDone();
-            if (asks) {
-                ask(sample);
-            }
-            long overdueInMillis = askedMillis + tuning.contactsMillis - scheduler.monotonicMillis();
-            if (!isAnsweredWithin(Math.min(overdueInMillis, deadline.remainingMillis())) || asks) {
-                break;
+        if (needsAnswer(sample, producer)) {
+            awaitAnswer(sample, producer);
+            if (!isCostly(sample)) {
+                trustedUntilMillis.putLast(producer, scheduler.monotonicMillis() + tuning.contactsMillis);
             }
         }
         unweighed += unweighedEdges(sample);
-        long steps = steps(sample);
         keepNewest(seen, tuning.seenSubscribers);
-        return steps;
+        keepNewest(trustedUntilMillis, tuning.seenSubscribers);
+        return steps(sample);
+    }
+
+    /** One question is under way at a time, and its answer often serves the batches that come meanwhile. */
+    private void awaitAnswer(BatchSample sample, String producer) {
+        Deadline deadline = Deadline.after(scheduler, tuning.contactsMillis);
+        while (!question.isDone()) {
+            long overdueInMillis = askedMillis + tuning.contactsMillis - scheduler.monotonicMillis();
+            if (!isAnsweredWithin(Math.min(overdueInMillis, deadline.remainingMillis()))
+                    || !needsAnswer(sample, producer)) {
+                return;
+            }
+        }
+        ask(sample);
+        isAnsweredWithin(deadline.remainingMillis());
+    }
+
+    private boolean isCostly(BatchSample sample) {
+        return steps(sample) > sample.records() * tuning.costlyRecordSteps;
     }
 
     private long steps(BatchSample sample) {
@@ -83,11 +101,16 @@ final class Scales {
     }
 
     /** A batch that is costly by what is known may be far costlier still. */
-    private boolean needsAnswer(BatchSample sample, int records) {
-        long costlySteps = records * tuning.costlyRecordSteps;
+    private boolean needsAnswer(BatchSample sample, String producer) {
+        if (isCostly(sample)) {
+            return !ends(sample).allMatch(this::isKnown);
+        }
         double edges = unweighedEdges(sample);
-        return (edges * tuning.maxEdgeSteps >= costlySteps && unweighed + edges > tuning.unweighedEdges)
-                || (steps(sample) >= costlySteps && !ends(sample).allMatch(this::isKnown));
+        boolean isTrusted = scheduler.monotonicMillis() < trustedUntilMillis.getOrDefault(producer, Long.MIN_VALUE)
+                && edges * tuning.maxEdgeSteps <= tuning.batchStepsPerPart;
+        return !isTrusted
+                && edges * tuning.maxEdgeSteps > sample.records() * tuning.costlyRecordSteps
+                && unweighed + edges > tuning.unweighedEdges;
     }
 
     private double unweighedEdges(BatchSample sample) {
@@ -154,9 +177,9 @@ final class Scales {
         return sample.edges().stream().flatMap(edge -> Stream.of(edge.low(), edge.high()));
     }
 
-    private static void keepNewest(LinkedHashMap<Long, ?> subscribers, int count) {
-        while (subscribers.size() > count) {
-            subscribers.pollFirstEntry();
+    private static void keepNewest(LinkedHashMap<?, ?> entries, int count) {
+        while (entries.size() > count) {
+            entries.pollFirstEntry();
         }
     }
 }
