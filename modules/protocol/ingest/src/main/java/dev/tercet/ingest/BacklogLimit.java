@@ -97,16 +97,25 @@ final class BacklogLimit {
             startingUntilMillis = nowMillis + tuning.startMillis;
         }
         pace.take(records);
-        addUnpaced(nowMillis, stamp, records);
+        admitted += records;
+        put(stamp, new Totals(nowMillis, admitted, newestCounted.admitted));
     }
 
-    /** For a batch that came in through the {@link Reserve}, and so must not cancel what a large one owes. */
-    void addUnpaced(long nowMillis, long stamp, int records) {
+    /**
+     * For a batch that came in through the {@link Reserve}. It is timed with the batch before it, or a large one that is
+     * nearly counted would seem to have taken no time.
+     */
+    void addSmall(long stamp, int records) {
         admitted += records;
+        Totals before = totalsByStamp.isEmpty() ? newestCounted : totalsByStamp.lastEntry().getValue();
+        put(stamp, new Totals(before.atMillis, admitted, before.counted));
+    }
+
+    private void put(long stamp, Totals totals) {
         if (totalsByStamp.size() >= MAX_STAMPS) {
             totalsByStamp.pollLastEntry();
         }
-        totalsByStamp.put(stamp, new Totals(nowMillis, admitted, newestCounted.admitted));
+        totalsByStamp.put(stamp, totals);
     }
 
     long backlog() {

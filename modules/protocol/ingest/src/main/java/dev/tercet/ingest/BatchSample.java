@@ -35,9 +35,9 @@ final class BatchSample {
 
     BatchSample(Edges records, long seed) {
         batchRecords = records.size();
-        draws = Math.min(RECORDS, batchRecords);
+        draws = Math.min(batchRecords, Math.clamp(batchRecords / 8, RECORDS / 2, RECORDS));
         // It spares nearly all records a look into the maps.
-        boolean[] filter = new boolean[draws < RECORDS ? 1 : 1 << FILTER_BITS];
+        boolean[] filter = new boolean[draws == batchRecords ? 1 : 1 << FILTER_BITS];
         for (int draw = 0; draw < draws; draw++) {
             int index = draws == batchRecords ? draw : Math.floorMod(Numbers.hash(draw, seed), batchRecords);
             Pair pair = Pair.of(records, index);

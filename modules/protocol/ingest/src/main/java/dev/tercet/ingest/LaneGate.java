@@ -142,7 +142,7 @@ final class LaneGate {
         epochLimit.add(epoch, records);
         if (isOvertaking) {
             reserve.take(settings.stampOf(epoch), records);
-            backlog.addUnpaced(scheduler.monotonicMillis(), settings.stampOf(epoch), records);
+            backlog.addSmall(settings.stampOf(epoch), records);
             return;
         }
         backlog.add(scheduler.monotonicMillis(), settings.stampOf(epoch), records, controller.isRefusing());

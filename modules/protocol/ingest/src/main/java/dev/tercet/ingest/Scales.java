@@ -30,6 +30,8 @@ final class Scales {
 
     private record Answer(long contacts, long atMillis) {}
 
+    private record Weight(long steps, boolean isCostly, double unweighedEdges) {}
+
     private final Platform platform;
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
@@ -61,16 +63,18 @@ final class Scales {
                 ? new BatchSample(records, seed)
                 : scheduler.offload(() -> new BatchSample(records, seed));
         sample.edges().forEach(this::note);
-        if (needsAnswer(sample, producer)) {
+        Weight weight = weigh(sample);
+        if (needsAnswer(sample, weight, producer)) {
             awaitAnswer(sample, producer);
-            if (!isCostly(sample)) {
+            weight = weigh(sample);
+            if (!weight.isCostly) {
                 trustedUntilMillis.putLast(producer, scheduler.monotonicMillis() + tuning.contactsMillis);
             }
         }
-        unweighed += unweighedEdges(sample);
+        unweighed += weight.unweighedEdges;
         keepNewest(seen, tuning.seenSubscribers);
         keepNewest(trustedUntilMillis, tuning.seenSubscribers);
-        return steps(sample);
+        return weight.steps;
     }
 
     /** One question is under way at a time, and its answer often serves the batches that come meanwhile. */
@@ -79,7 +83,7 @@ final class Scales {
         while (!question.isDone()) {
             long overdueInMillis = askedMillis + tuning.contactsMillis - scheduler.monotonicMillis();
             if (!isAnsweredWithin(Math.min(overdueInMillis, deadline.remainingMillis()))
-                    || !needsAnswer(sample, producer)) {
+                    || !needsAnswer(sample, weigh(sample), producer)) {
                 return;
             }
         }
@@ -87,12 +91,9 @@ final class Scales {
         isAnsweredWithin(deadline.remainingMillis());
     }
 
-    private boolean isCostly(BatchSample sample) {
-        return steps(sample) > sample.records() * tuning.costlyRecordSteps;
-    }
-
-    private long steps(BatchSample sample) {
-        return sample.steps(this::contacts, tuning.maxEdgeSteps);
+    private Weight weigh(BatchSample sample) {
+        long steps = sample.steps(this::contacts, tuning.maxEdgeSteps);
+        return new Weight(steps, steps > sample.records() * tuning.costlyRecordSteps, unweighedEdges(sample));
     }
 
     private long contacts(long subscriber) {
@@ -101,11 +102,11 @@ final class Scales {
     }
 
     /** A batch that is costly by what is known may be far costlier still. */
-    private boolean needsAnswer(BatchSample sample, String producer) {
-        if (isCostly(sample)) {
+    private boolean needsAnswer(BatchSample sample, Weight weight, String producer) {
+        if (weight.isCostly) {
             return !ends(sample).allMatch(this::isKnown);
         }
-        double edges = unweighedEdges(sample);
+        double edges = weight.unweighedEdges;
         boolean isTrusted = scheduler.monotonicMillis() < trustedUntilMillis.getOrDefault(producer, Long.MIN_VALUE)
                 && edges * tuning.maxEdgeSteps <= tuning.batchStepsPerPart;
         return !isTrusted
