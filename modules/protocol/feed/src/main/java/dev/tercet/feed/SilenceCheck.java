@@ -3,6 +3,7 @@ package dev.tercet.feed;
 import dev.tercet.platform.Backoff;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.FeedTuning;
+import java.util.Arrays;
 
 /**
  * Tells how long a reader should wait for its next message. Silences from one site add up across streams that break
@@ -32,7 +33,12 @@ final class SilenceCheck {
     void heard(int site, long waitedMillis, boolean hadEpochs) {
         silentMillis[site] = 0;
         if (hadEpochs && waitedMillis < limit(site).millis() / 4) {
+            long beforeMillis = limit(site).millis();
             limit(site).succeed();
+            if (limit(site).millis() < beforeMillis) {
+                // Silences that were allowed under the longer limit would use up the shorter one at once.
+                Arrays.fill(silentMillis, 0);
+            }
         }
     }
 
