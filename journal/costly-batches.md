@@ -28,7 +28,7 @@ under the limit could still make T older than 15 s. A lower limit would begin to
 |---|---|
 | Ask the tallies about every batch | Every acknowledgement would wait for a question, often across the WAN |
 | Have the tallies publish their hubs | The list would have to be stored, or found again by a scan after each start |
-| **Ask only about dense traffic, and remember the answers for 15 s** | Chosen. A node asks when one edge in 65 links two subscribers who are busy in this batch or in recent samples |
+| **Ask only about dense traffic, and remember the answers for 15 s** | Chosen. A node asks when one edge in 65 links two subscribers who are busy in this batch or in recent samples. If that proves cheap, the producer is trusted for a second |
 | Add the steps to a lane's records | Ordinary batches would queue behind costly ones, and one costly batch in every lane is already too much |
 | **One backlog of costly batches for the whole cluster** | Chosen. Only they pay the round trip to the node that keeps it |
 
@@ -38,5 +38,6 @@ The backlog is kept in memory only. If its node dies, the next one begins with a
 ## What it does not catch
 
 - Edges between hubs of far more than 65,536 contacts, and costly edges that are spread over so many subscribers that few of them recur in the samples. The limit on a lane's backlog adapts to those only once T has slowed.
+- The first second of costly batches from a producer whose traffic was dense but cheap just before.
 - Batches that arrive while the tallies do not answer, unless the node has asked about their subscribers before.
 - It takes every distinct edge for a new one, so it may refuse a large, dense batch of edges that the graph already has.

@@ -51,8 +51,9 @@ final class Assignment {
     /** @param mayRebalance whether T is fresh enough for a lane's short pause to do no harm */
     List<LaneId> wanted(boolean mayRebalance) {
         long now = scheduler.monotonicMillis();
-        sites().filter(site -> peers.isReachable(site) || !peers.isSettled())
-                .forEach(site -> heardMillisBySite.put(site, now));
+        // A site that was cut off hears from the others one by one. Its own absence must not count as theirs.
+        boolean canJudge = peers.isSettled() && reachesMajority();
+        sites().filter(site -> peers.isReachable(site) || !canJudge).forEach(site -> heardMillisBySite.put(site, now));
         if (awaitsFounders() || !canWrite(state.self())) {
             return List.of();
         }
@@ -152,11 +153,15 @@ final class Assignment {
      * only when the links return, and then do harm.
      */
     private boolean isAway(int site) {
-        int voters = state.record().topology().regions();
         return !isNewCluster()
-                && 2 * IntStream.range(0, voters).filter(peers::isReachable).count() > voters
+                && reachesMajority()
                 && scheduler.monotonicMillis() - heardMillisBySite.getOrDefault(site, startedMillis)
                         > tuning.siteAwayMillis;
+    }
+
+    private boolean reachesMajority() {
+        int voters = state.record().topology().regions();
+        return 2 * IntStream.range(0, voters).filter(peers::isReachable).count() > voters;
     }
 
     private boolean isNewCluster() {

@@ -107,7 +107,9 @@ final class BacklogLimit {
      */
     void addSmall(long stamp, int records) {
         admitted += records;
-        Totals before = totalsByStamp.isEmpty() ? newestCounted : totalsByStamp.lastEntry().getValue();
+        Totals before = totalsByStamp.isEmpty()
+                ? newestCounted
+                : totalsByStamp.lastEntry().getValue();
         put(stamp, new Totals(before.atMillis, admitted, before.counted));
     }
 

@@ -54,7 +54,8 @@ final class CostGate {
         this.calls = calls;
         this.health = health;
         this.costs = costs;
-        backlog = new CostlyBacklog(platform, costs.costlySteps() / platform.tuning().admission().firstCostlyOneIn);
+        backlog = new CostlyBacklog(
+                platform, costs.costlySteps() / platform.tuning().admission().firstCostlyOneIn);
     }
 
     void serve(Network network) {

@@ -64,7 +64,8 @@ final class CostlyBacklog {
     void settle(long number, long stamp) {
         Ticket ticket = tickets.get(number);
         if (ticket != null && stamp == 0) {
-            backlog -= tickets.remove(number).steps;
+            tickets.remove(number);
+            backlog -= ticket.steps;
         } else if (ticket != null) {
             tickets.put(number, new Ticket(ticket.steps, ticket.backlog, ticket.issuedMillis, stamp));
         }

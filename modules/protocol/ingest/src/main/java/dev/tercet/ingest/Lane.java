@@ -95,7 +95,15 @@ final class Lane {
                 LaneId.all(record).indexOf(id),
                 health::epochBudget);
         gate = new LaneGate(
-                platform, health.controller, health.throughput, id, LaneId.all(record).size(), configuredPerS, settings, stamper, epochLimit);
+                platform,
+                health.controller,
+                health.throughput,
+                id,
+                LaneId.all(record).size(),
+                configuredPerS,
+                settings,
+                stamper,
+                epochLimit);
         uplink = new Uplink(platform, network, log::partner);
         traffic = new TrafficMix(
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -178,7 +179,7 @@ final class Scales {
         return sample.edges().stream().flatMap(edge -> Stream.of(edge.low(), edge.high()));
     }
 
-    private static void keepNewest(LinkedHashMap<?, ?> entries, int count) {
+    private static void keepNewest(SequencedMap<?, ?> entries, int count) {
         while (entries.size() > count) {
             entries.pollFirstEntry();
         }

@@ -77,7 +77,9 @@ class GoldenBytesTest {
                 "bf646c616e65bf64736974650265696e64657801ff656261746368420102"
                         + "6673656e646572056f72656d61696e696e674d696c6c69731912c0ff");
         message(new BatchRouter.Saved(700), "bf657374616d701902bcff");
-        message(new BatchRouter.RoomCheck(LANE, null, 5), "bf646c616e65bf64736974650265696e64657801ff656261746368f66d6c696b656c795265636f72647305ff");
+        message(
+                new BatchRouter.RoomCheck(LANE, null, 5),
+                "bf646c616e65bf64736974650265696e64657801ff656261746368f66d6c696b656c795265636f72647305ff");
         message(
                 new BatchLookup.Question(LANE, ID),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368bf6870726f64756365723b4a7093ff118ef8"

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.feed.FeedId;
@@ -152,6 +153,25 @@ class LanesTest {
             List<Long> terms = cluster.lanes().stream().map(LaneReport::term).toList();
             cluster.world.runFor(70_000);
             assertThat(cluster.lanes().stream().map(LaneReport::term)).isEqualTo(terms);
+        }
+    }
+
+    @Test
+    void aSiteThatReturnsDoesNotStandInForOneThatItHasNotHeardFromYet() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 1))) {
+            cluster.world.cutSite(1);
+            cluster.world.runFor(20_000);
+            cluster.world.cutSite(0);
+            cluster.world.runFor(5_000);
+            cluster.world.heal();
+            cluster.world.cutSite(0);
+            cluster.world.runFor(5_000);
+
+            Peers peers = cluster.nodes.get("b-1").membership().peers();
+            assertThat(peers.laneLeader(0, 0)).isEmpty();
+            assertThat(cluster.world.runUntil(() -> peers.laneLeader(0, 0).isPresent(), 15_000))
+                    .as("it stands in once the site has been away for long enough")
+                    .isTrue();
         }
     }
 

@@ -44,9 +44,10 @@ class SmallProducerTest {
 
         world.runFor(90_000);
         noteGap();
-        System.out.println("gap " + longestGapMillis + " large " + largeSaved + " lag " + cluster.worstLagMillis);
         assertThat(longestGapMillis).as("the longest gap").isLessThan(15_000);
-        assertThat(largeSaved * millisPerLargeBatch).as("time spent on large batches").isGreaterThan(60_000);
+        assertThat(largeSaved * millisPerLargeBatch)
+                .as("time spent on large batches")
+                .isGreaterThan(60_000);
         assertThat(cluster.worstLagMillis).isLessThan(15_000);
     }
 
@@ -60,9 +61,10 @@ class SmallProducerTest {
         machine.platform().scope().spawn("sender", () -> {
             while (true) {
                 boolean isSaved = Cluster.failureOf(() -> {
-                    lanes.checkRoom(null, 0, batch.records().size());
-                    lanes.save(batch);
-                }) == null;
+                            lanes.checkRoom(null, 0, batch.records().size());
+                            lanes.save(batch);
+                        })
+                        == null;
                 if (isSaved) {
                     saved.run();
                 }
