@@ -106,8 +106,15 @@ final class Joiner {
                 tuning.witnessMillis,
                 tuning.witnessMillisPerNode * record.topology().nodeNames().size());
         platform.scope().spawn("witness", () -> witness.run(everyMillis));
-        platform.scope().spawn("rollback alarm", () -> alarm.watch(2 * everyMillis));
-        return new Joined(joined, new Membership(joined, name, witness.boot(), record, progress));
+        Membership membership = new Membership(joined, name, witness.boot(), record, progress);
+        platform.scope()
+                .spawn(
+                        "rollback alarm",
+                        () -> alarm.watch(
+                                2 * everyMillis,
+                                joined.network(),
+                                () -> membership.state().record().topology().nodeNames()));
+        return new Joined(joined, membership);
     }
 
     /** A new cluster starts at epoch 0, since empty epochs cost nothing and the founder's clock may be wrong. */
