@@ -24,6 +24,7 @@ final class CreditLog implements FeedSource {
     private final ClusterState state;
     private final ClosingTuning tuning;
     private final long lateMillis;
+    private final long costlyBytes;
     private final Counters counters;
     private final EpochBuffer recent;
     private final CreditFiles older;
@@ -32,6 +33,7 @@ final class CreditLog implements FeedSource {
         this.state = state;
         this.tuning = platform.tuning().closing();
         this.lateMillis = platform.tuning().deadlines().lateMillis;
+        this.costlyBytes = Math.min(tuning.costlyCreditBytes, platform.memoryBytes() / tuning.costlyCreditDivisor);
         this.counters = platform.counters();
         this.recent = new EpochBuffer(platform, state.record().firstEpoch());
         this.older = older;
@@ -49,7 +51,7 @@ final class CreditLog implements FeedSource {
     /** Skips the epochs that the log already has. After DISK_FULL nothing has changed. */
     void append(Chunk chunk) {
         dropThrough(state.progress().archived());
-        long waitMillis = recent.bytes() > tuning.costlyCreditBytes ? lateMillis : tuning.creditMemoryMillis;
+        long waitMillis = recent.bytes() > costlyBytes ? lateMillis : tuning.creditMemoryMillis;
         boolean haveWaited = through() - recent.start() > state.record().epochs(waitMillis);
         if (recent.bytes() > tuning.creditMemoryBytes || haveWaited) {
             spill();

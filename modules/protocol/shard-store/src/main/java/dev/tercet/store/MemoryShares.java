@@ -125,11 +125,11 @@ final class MemoryShares {
         }
     }
 
-    /** The caches borrow what the deltas will not need soon. */
+    /** The caches borrow what the deltas will not need soon, and make up for the epoch by which each replica may pass its share. */
     private double deltaReserveBytes() {
-        return Math.min(
-                mostDeltaBytes(),
-                deltaBytes() + Math.max(tuning.deltaSlackBytes, tuning.deltaSlackShare * graphBytes()));
+        long deltaBytes = deltaBytes();
+        double slackBytes = Math.max(tuning.deltaSlackBytes, tuning.deltaSlackShare * graphBytes());
+        return Math.clamp(mostDeltaBytes(), deltaBytes, deltaBytes + slackBytes);
     }
 
     private double rewriteBytes() {

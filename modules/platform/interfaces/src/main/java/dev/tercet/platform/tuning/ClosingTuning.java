@@ -53,7 +53,7 @@ public final class ClosingTuning extends DerivedSection {
     /** Dealt records are remembered up to this size: a few epochs at the highest rates, for the parts that ask later. */
     public final long dealtBytes = shrink(16L << 20, 4_000L);
 
-    /** A replica's credits move from memory to disk beyond this size. A node has about six replicas. */
+    /** A replica's credits move from memory to disk beyond this size. A node has about eight replicas. */
     public final long creditMemoryBytes = shrink(16L << 20, 8_000L);
 
     /** So do credits that have waited this long, which happens only while a copy is missing, so that a restart finds them. */
@@ -61,6 +61,9 @@ public final class ClosingTuning extends DerivedSection {
 
     /** This much waits only until it is late, since a power loss makes a team rewind and compute it again while it is cold. */
     public final long costlyCreditBytes = shrink(256L << 10, 2_000L);
+
+    /** On a small node that is one byte in this many of its memory, since the rewind must fit in there. */
+    public final int costlyCreditDivisor = 256;
 
     ClosingTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
