@@ -2,8 +2,14 @@
 
 **Found by** [a run with faults at the full rate](../evidence.md#two-faults-at-once-on-5-january-2027), and again by two testers, on real processes. A site was cut off for a minute. Once T was fresh again, one node at its shadow site was killed, and T stood still for over 60 s.
 
-**Cause.** T moves on as soon as the shadow site has counted, while the returned site is still copying. A shadow site has one replica of each part (`Hosting`), and counts only with all of them.
+**Cause.** T moves on as soon as the shadow site has counted, while the returned site is still copying. A shadow site had one replica of each part (`Hosting`), and a site counts only with all of them.
 
-**Still open.** In a trial, a second replica at the shadow site kept T under 7 s old, for a third more disk. Until that is adopted, stop no node before status says `redundant`.
+**Fix.** A shadow site has two replicas of each part, like a home site. A cluster that has fewer, such as one of format 5, plans the missing ones by itself and copies them within the site.
+It is not `redundant` until it has. A site of one node still has one replica, but that node's death is the loss of a site, for which T stops on purpose.
 
-**Test.** `LoneShadowTest.aNodeMayDieAsSoonAsTIsFreshAfterACut` is expected to fail.
+A site's leaders are now evened out for each duty, and not only over all duties. Otherwise one node of two could lead every part of the home duty, and the other every part of the shadow.
+
+**Test.** `LoneShadowTest.aNodeMayDieAsSoonAsTIsFreshAfterACut`, `FormatTest` for an upgraded cluster, and `HostingTest` for the leaders.
+
+**Cost.** There are four replicas instead of three. They take a third more disk, and a third more memory for tallies and indexes, and every change and credit is applied once more. Nothing more crosses the long links.
+The planner chooses the same plans as before, unless `max_share` is set, against which a shadow now counts in full. In Halvard's plan the largest site's share grows from 41% to 54% of the graph.

@@ -4,6 +4,6 @@
 
 **Cause.** Lanes are trimmed only behind live replicas at two sites (`Frontier.durable`). The dead node had its site's only replica of some parts, so nothing is trimmed until they have been copied again.
 
-**Still open.** The second replica that would mend [a death after an outage](death-at-a-lone-shadow.md) should mend this too. Meanwhile, raise `backlog_mb` with `tercet replan --config`.
+**Fix.** A shadow site has [a second replica](death-at-a-lone-shadow.md) of each part, so the lanes are trimmed as before.
 
-**Test.** `LoneShadowTest.lanesAreTrimmedWhileANodeIsDead` is expected to fail.
+**Test.** `LoneShadowTest.lanesAreTrimmedWhileANodeIsDead`.

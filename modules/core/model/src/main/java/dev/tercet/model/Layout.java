@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * Which sites and nodes do what.
  *
  * @param plan its owners are a goal. Those of an epoch are in its rules, as an {@link Assignment}.
- * @param hosts by duty, then by part: the nodes that hold a replica. Normally two are at the duty's home site and one
+ * @param hosts by duty, then by part: the nodes that hold a replica. Normally two are at the duty's home site and two
  *     at its shadow site, and there are more while one is moving. At each site, the first that is ready leads.
  */
 public record Layout(Plan plan, List<List<List<String>>> hosts) {

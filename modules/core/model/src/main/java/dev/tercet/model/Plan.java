@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param owners by {@link Regions#triple}: the one duty that counts such triangles
  * @param homes by duty: the site with two replicas of each part, which is the region's own unless that is retired
- * @param shadows by duty: the site with the third replica
+ * @param shadows by duty: the site with the other two replicas
  * @param partners by site, with or without a region: the other sites, best place for a lane's second copy first
  */
 public record Plan(List<Integer> owners, List<Integer> homes, List<Integer> shadows, List<List<Integer>> partners) {

@@ -18,7 +18,7 @@ final class CostModel {
     private static final double EDGE_BYTES = 6;
     private static final double CREDIT_ROW_BYTES = 4;
     private static final double NEW_EDGE_SHARE = 0.5;
-    /** The disk of a shadow, which has one replica, beside those of a home, which has two. */
+    /** How busy a shadow is beside a home. It holds as much, but only copies changes once the graph has left memory. */
     private static final double SHADOW_WEIGHT = 0.5;
     /** A plan may use half of a link. The rest is for catching up after an outage, and for relaying. */
     private static final double USABLE_BANDWIDTH = 0.5;
@@ -52,7 +52,7 @@ final class CostModel {
     private final long[] held;
     private final double[][] linkBytes;
     private final double[] siteLoad;
-    private final double[] siteWork;
+    private final double[] siteHeld;
     private double copies;
 
     CostModel(Topology topology, Set<Integer> retired, Traffic traffic) {
@@ -89,12 +89,12 @@ final class CostModel {
         machineShare =
                 Arrays.stream(machines).map(count -> count / liveMachines).toArray();
         maxShare = topology.sites().stream()
-                .mapToDouble(site -> Objects.requireNonNullElse(site.maxShare(), 2.0))
+                .mapToDouble(site -> Objects.requireNonNullElse(site.maxShare(), Double.POSITIVE_INFINITY))
                 .toArray();
         held = new long[sites];
         linkBytes = new double[sites][sites];
         siteLoad = new double[sites];
-        siteWork = new double[sites];
+        siteHeld = new double[sites];
     }
 
     boolean isLive(int site) {
@@ -119,9 +119,9 @@ final class CostModel {
             for (int to : live) {
                 wan += from == to ? 0 : priceOf(from, to, linkBytes[from][to]);
             }
-            excess += Math.max(0, siteLoad[from] - maxShare[from]);
+            excess += Math.max(0, siteHeld[from] - maxShare[from]);
         }
-        double machines = (crowding(siteLoad) + crowding(siteWork)) / 2;
+        double machines = (crowding(siteLoad) + crowding(siteHeld)) / 2;
         return wan / (meanBytePrice * EDGE_BYTES)
                 + MACHINE_WEIGHT * machines
                 + AWAY_WEIGHT * countedAway(placement)
@@ -148,7 +148,7 @@ final class CostModel {
         }
         int empty = 0;
         for (int site : live) {
-            boolean isWellUsed = (used & 1 << site) != 0 && siteLoad[site] <= maxShare[site];
+            boolean isWellUsed = (used & 1 << site) != 0 && siteHeld[site] <= maxShare[site];
             empty += (homes & 1 << site) != 0 || isWellUsed ? 0 : 1;
         }
         return empty;
@@ -177,7 +177,7 @@ final class CostModel {
         double cost = 0;
         List<String> excesses = new ArrayList<>();
         for (int from : live) {
-            if (siteLoad[from] > maxShare[from]) {
+            if (siteHeld[from] > maxShare[from]) {
                 excesses.add("site %s holds more than its max_share".formatted(topology.siteName(from)));
             }
             for (int to : live) {
@@ -194,21 +194,15 @@ final class CostModel {
                         Arrays.stream(row).mapToObj(sent -> sent * mbitSPerByte).toList())
                 .toList();
         return new Forecast(
-                copies,
-                bytes,
-                cost,
-                loads,
-                Arrays.stream(siteLoad).boxed().toList(),
-                Arrays.stream(siteWork).boxed().toList(),
-                tallied(placement),
-                excesses);
+                copies, bytes, cost, loads, Arrays.stream(siteHeld).boxed().toList(), tallied(placement), excesses);
     }
 
     private List<Long> tallied(Placement placement) {
         long[] bySite = new long[sites];
         for (int duty = 0; duty < regions; duty++) {
-            long subscribers = topology.sites().get(duty).subscribers();
-            bySite[placement.homes()[duty]] += 2 * subscribers;
+            long subscribers =
+                    Hosting.REPLICAS_AT_A_SITE * topology.sites().get(duty).subscribers();
+            bySite[placement.homes()[duty]] += subscribers;
             bySite[placement.shadows()[duty]] += subscribers;
         }
         return Arrays.stream(bySite).boxed().toList();
@@ -239,15 +233,15 @@ final class CostModel {
         long[] counted = counted(placement);
         Arrays.fill(held, isBroadcast ? (1L << Regions.classes(regions)) - 1 : 0);
         Arrays.fill(siteLoad, 0);
-        Arrays.fill(siteWork, 0);
+        Arrays.fill(siteHeld, 0);
         for (int duty = 0; duty < regions; duty++) {
             double share = sum(demand.classShare, counted[duty]);
             held[placement.homes()[duty]] |= counted[duty];
             held[placement.shadows()[duty]] |= counted[duty];
             siteLoad[placement.homes()[duty]] += share;
             siteLoad[placement.shadows()[duty]] += SHADOW_WEIGHT * share;
-            siteWork[placement.homes()[duty]] += share;
-            siteWork[placement.shadows()[duty]] += share;
+            siteHeld[placement.homes()[duty]] += share;
+            siteHeld[placement.shadows()[duty]] += share;
         }
         copies = 0;
         for (int to : live) {

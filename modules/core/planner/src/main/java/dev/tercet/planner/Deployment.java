@@ -54,7 +54,7 @@ public record Deployment(
     private static List<Site> sites(Topology topology, Forecast forecast, Goal goal) {
         return IntStream.range(0, topology.sites().size())
                 .filter(site ->
-                        forecast.tallied().get(site) > 0 || forecast.work().get(site) > 0)
+                        forecast.tallied().get(site) > 0 || forecast.shares().get(site) > 0)
                 .mapToObj(site -> new SiteNeeds(topology, forecast, goal, site).size())
                 .toList();
     }

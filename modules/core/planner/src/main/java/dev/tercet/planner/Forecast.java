@@ -12,8 +12,7 @@ import java.util.Set;
  * @param bytesPerRecord between sites, for edges and credits
  * @param cost those bytes, each times its link's price and weighted delay
  * @param mbitS by sender, then receiver
- * @param shares by site: the disk that its duties and shadows take, where 1 is two replicas of the whole graph
- * @param work by site: what it counts, where 1 is the whole graph once. A shadow counts as much as a home.
+ * @param shares by site: what it counts and keeps two replicas of, as a home or a shadow, where 1 is the whole graph
  * @param tallied by site: the subscribers in all its tallies' replicas
  * @param excesses the capacities that the plan exceeds
  */
@@ -23,7 +22,6 @@ public record Forecast(
         double cost,
         List<List<Double>> mbitS,
         List<Double> shares,
-        List<Double> work,
         List<Long> tallied,
         List<String> excesses) {
     public static Forecast of(Topology topology, Set<Integer> retired, Traffic traffic, Plan plan) {

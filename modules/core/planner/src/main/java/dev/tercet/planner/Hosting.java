@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Chooses the nodes for each part's replicas: two at its duty's home site, and one at the shadow site. */
+/** Chooses the nodes for each part's replicas: two at its duty's home site, and two at the shadow site. */
 public final class Hosting {
-    private static final int REPLICAS_AT_HOME = 2;
+    /** Either site may be the only one that is up to date, and must then outlast the loss of a node. */
+    static final int REPLICAS_AT_A_SITE = 2;
 
     private Hosting() {}
 
@@ -42,9 +44,8 @@ public final class Hosting {
                     return new SiteHosting(nodes, givenUp, present, sizes).place(wantedAt(site, present));
                 })
                 .toList();
-        return present.withReplicas(part -> IntStream.of(plan.home(part.duty()), plan.shadow(part.duty()))
-                .distinct()
-                .mapToObj(site -> bySite.get(site).getOrDefault(part, List.of()))
+        return present.withReplicas(part -> sitesOf(plan, part).stream()
+                .map(site -> bySite.get(site).getOrDefault(part, List.of()))
                 .flatMap(List::stream)
                 .toList());
     }
@@ -58,13 +59,31 @@ public final class Hosting {
                 <= sizes.roomOn(node);
     }
 
+    /**
+     * Whether one of the part's sites has fewer of these replicas than it could have, as in a layout that an earlier
+     * release made.
+     *
+     * @param unusable nodes that can take no new replica
+     */
+    public static boolean areTooFew(
+            Topology topology, Plan plan, Part part, List<String> replicas, Set<String> unusable) {
+        return sitesOf(plan, part).stream()
+                .map(topology::nodeNames)
+                .anyMatch(nodes -> nodes.stream().filter(replicas::contains).count() < REPLICAS_AT_A_SITE
+                        && nodes.stream().anyMatch(node -> !replicas.contains(node) && !unusable.contains(node)));
+    }
+
+    private static List<Integer> sitesOf(Plan plan, Part part) {
+        return Stream.of(plan.home(part.duty()), plan.shadow(part.duty()))
+                .distinct()
+                .toList();
+    }
+
     private static Map<Part, Integer> wantedAt(int site, Layout layout) {
         Map<Part, Integer> wanted = new LinkedHashMap<>();
         for (Part part : layout.allParts()) {
-            if (layout.plan().home(part.duty()) == site) {
-                wanted.put(part, REPLICAS_AT_HOME);
-            } else if (layout.plan().shadow(part.duty()) == site) {
-                wanted.put(part, 1);
+            if (sitesOf(layout.plan(), part).contains(site)) {
+                wanted.put(part, REPLICAS_AT_A_SITE);
             }
         }
         return wanted;

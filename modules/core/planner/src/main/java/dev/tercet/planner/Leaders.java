@@ -1,31 +1,51 @@
 package dev.tercet.planner;
 
-import java.util.Collection;
+import dev.tercet.model.Part;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** Evens out which of a site's nodes lead, by swapping the order of pairs of replicas. That copies nothing. */
 final class Leaders {
-    private final Collection<List<String>> parts;
+    private final Map<Part, List<String>> parts;
+    private final BiPredicate<Part, List<String>> maySwap;
     private final Map<String, Integer> led = new HashMap<>();
 
-    private Leaders(Collection<List<String>> parts) {
+    private Leaders(Map<Part, List<String>> parts, BiPredicate<Part, List<String>> maySwap) {
         this.parts = parts;
-        parts.stream()
+        this.maySwap = maySwap;
+        parts.values().stream()
                 .filter(replicas -> !replicas.isEmpty())
                 .forEach(replicas -> led.merge(replicas.getFirst(), 1, Integer::sum));
     }
 
-    /** @param parts each part's replicas at the site, the leader first. They are reordered in place. */
-    static void spread(List<String> nodes, Collection<List<String>> parts) {
-        Leaders leaders = new Leaders(parts);
+    /**
+     * Each duty is evened out first, since its parts work in step and it may be the only busy one. Then the site is, as
+     * far as that leaves each duty as even.
+     *
+     * @param parts each part's replicas at the site, the leader first. They are reordered in place.
+     */
+    static void spread(List<String> nodes, Map<Part, List<String>> parts) {
+        Map<Integer, Map<Part, List<String>>> byDuty = new LinkedHashMap<>();
+        parts.forEach((part, replicas) ->
+                byDuty.computeIfAbsent(part.duty(), _ -> new LinkedHashMap<>()).put(part, replicas));
+        byDuty.values().forEach(ofDuty -> new Leaders(ofDuty, (_, _) -> true).even(nodes));
+        new Leaders(parts, (part, pair) -> {
+                    Leaders ofDuty = new Leaders(byDuty.getOrDefault(part.duty(), Map.of()), (_, _) -> true);
+                    return ofDuty.count(pair.getFirst()) > ofDuty.count(pair.getLast());
+                })
+                .even(nodes);
+    }
+
+    private void even(List<String> nodes) {
         boolean improved = true;
         while (improved) {
-            improved = nodes.stream().anyMatch(node -> leaders.handOn(node, leaders.count(node) - 2, new HashSet<>()));
+            improved = nodes.stream().anyMatch(node -> handOn(node, count(node) - 2, new HashSet<>()));
         }
     }
 
@@ -34,8 +54,11 @@ final class Leaders {
         if (!visited.add(node)) {
             return false;
         }
-        List<List<String>> pairs = parts.stream()
-                .filter(replicas -> replicas.size() == 2 && replicas.getFirst().equals(node))
+        List<List<String>> pairs = parts.entrySet().stream()
+                .filter(part -> part.getValue().size() == 2
+                        && part.getValue().getFirst().equals(node))
+                .filter(part -> maySwap.test(part.getKey(), part.getValue()))
+                .map(Map.Entry::getValue)
                 .toList();
         // A direct handover is tried before any chain, since each change of leader costs a moment.
         for (boolean direct : new boolean[] {true, false}) {

@@ -50,7 +50,7 @@ final class SiteHosting {
                 .sorted(Comparator.comparingLong(entry -> -sizes.of(entry.getKey())))
                 .forEach(entry -> fill(entry.getKey(), Math.min(entry.getValue(), nodes.size())));
         even();
-        Leaders.spread(nodes, hosts.values());
+        Leaders.spread(nodes, hosts);
         wanted.forEach((part, count) -> present.replicas(part).stream()
                 .filter(absent::contains)
                 .limit(count - hostsOf(part).size())

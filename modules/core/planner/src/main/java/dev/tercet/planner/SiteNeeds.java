@@ -24,7 +24,6 @@ final class SiteNeeds {
     /** Disks count as full at this share, since rewrites and moves need some room. */
     private static final double FULL_DISK = 0.9;
 
-    private static final int REPLICAS_AT_HOME = 2;
     private static final int MOST_MACHINES = 10_000;
     private static final double SECONDS_PER_DAY = 86_400;
 
@@ -48,22 +47,22 @@ final class SiteNeeds {
                 topology.sites().stream().mapToLong(Topology.Site::subscribers).sum();
         double fileBytesPerEdge =
                 DISK_BYTES_PER_EDGE + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
-        double replicas = REPLICAS_AT_HOME * forecast.shares().get(index);
+        double replicas = Hosting.REPLICAS_AT_A_SITE * forecast.shares().get(index);
         double tallyBytes = forecast.tallied().get(index) * TALLY_BYTES_PER_SUBSCRIBER;
         // A site keeps its own lanes' backlog twice and, at worst, that of two sites that it is the partner of.
         long backlogBytes =
                 4 * topology.settings().lanesPerSite() * (topology.settings().backlogMb() << 20);
-        countedPerS = forecast.work().get(index) * recordsPerS;
+        countedPerS = forecast.shares().get(index) * recordsPerS;
         newShare = Math.min(1, goal.newEdgesPerDay() / SECONDS_PER_DAY / Math.max(1, recordsPerS));
         diskBytesPerEdge = replicas * fileBytesPerEdge;
         // A tally's snapshot is there twice while the next is written.
         otherDiskBytes = backlogBytes + 2 * tallyBytes;
-        ledBytes = forecast.work().get(index) * goal.edges() * fileBytesPerEdge;
+        ledBytes = forecast.shares().get(index) * goal.edges() * fileBytesPerEdge;
         memoryBytes = tallyBytes + replicas * goal.edges() * MEMORY_BYTES_PER_EDGE;
     }
 
     Deployment.Site size() {
-        int machines = REPLICAS_AT_HOME;
+        int machines = Hosting.REPLICAS_AT_A_SITE;
         String limit = "replicas";
         while (machines < MOST_MACHINES && shortage(machines).isPresent()) {
             limit = shortage(machines).orElseThrow();

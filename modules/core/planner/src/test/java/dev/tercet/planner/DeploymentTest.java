@@ -21,7 +21,7 @@ class DeploymentTest {
                                 .mapToLong(Deployment.Site::diskBytes)
                                 .sum()
                         / EDGES)
-                .isBetween(24L, 32L);
+                .isBetween(32L, 43L);
         assertThat(deployment.edgesWhenFull()).isGreaterThan(EDGES * 3 / 2);
     }
 

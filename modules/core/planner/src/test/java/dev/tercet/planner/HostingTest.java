@@ -36,6 +36,14 @@ class HostingTest {
                         nodes,
                         node -> count(layout, replicas -> leaderAtA(replicas).equals(node))))
                 .isLessThanOrEqualTo(1);
+        for (List<List<String>> duty : layout.hosts()) {
+            assertThat(spread(
+                            nodes,
+                            node -> duty.stream()
+                                    .filter(replicas -> leaderAtA(replicas).equals(node))
+                                    .count()))
+                    .isLessThanOrEqualTo(1);
+        }
     }
 
     @Property(tries = 40)
@@ -86,7 +94,8 @@ class HostingTest {
         Layout after = Hosting.revise(topology, Hosting.first(topology, PLAN), Set.of(), Set.of("a-1"), Sizes.UNKNOWN);
         assertThat(after.hosts().get(0))
                 .allMatch(replicas -> replicas.subList(0, 2).equals(List.of("a-2", "a-1")));
-        assertThat(after.hosts().get(1)).allMatch(replicas -> replicas.getLast().equals("a-2"));
+        assertThat(after.hosts().get(1))
+                .allMatch(replicas -> replicas.subList(2, 4).equals(List.of("a-2", "a-1")));
     }
 
     @Test

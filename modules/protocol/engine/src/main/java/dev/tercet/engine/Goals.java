@@ -11,6 +11,7 @@ import dev.tercet.planner.Sizes;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +42,22 @@ record Goals(Scheduler scheduler, Disks disks) {
             }
         }
         return record.with(topology, retired, layout, pending.withMoves(moves));
+    }
+
+    /** The parts that would have too few replicas even after the record's moves. Earlier releases gave a shadow site one. */
+    static List<Part> shortOfReplicas(ClusterRecord record) {
+        Map<Part, List<String>> goals = new HashMap<>();
+        record.pending().moves().forEach(move -> goals.put(move.part(), move.goal()));
+        Set<String> unusable = new HashSet<>(record.pending().leaving());
+        unusable.addAll(record.pending().givenUp());
+        return record.layout().allParts().stream()
+                .filter(part -> Hosting.areTooFew(
+                        record.topology(),
+                        record.layout().plan(),
+                        part,
+                        goals.getOrDefault(part, record.replicas(part)),
+                        unusable))
+                .toList();
     }
 
     /** A node that the record's moves would give a new replica and leave without room, if there is one. */

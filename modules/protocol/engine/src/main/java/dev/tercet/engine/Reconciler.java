@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the changes to the cluster record that need no operator: it gives up dead nodes, carries out moves, and lets
+ * Makes the changes to the cluster record that need no operator: it gives up dead nodes, adds missing replicas, carries out moves, and lets
  * removed nodes go. Every site leader does this, and the first to write wins. All that it has decided is in the record,
  * so any node can go on after any crash.
  */
@@ -66,7 +66,8 @@ final class Reconciler {
                     state.progress().schedule());
         }
         List<String> givenUp = absences.givenUp(record);
-        if (!givenUp.equals(record.pending().givenUp())) {
+        if (!givenUp.equals(record.pending().givenUp())
+                || !Goals.shortOfReplicas(record).isEmpty()) {
             return goals.revised(
                     record,
                     record.topology(),

@@ -112,6 +112,10 @@ final class Redundancy {
                             .computeIfAbsent(trouble, _ -> new ArrayList<>())
                             .add(record.nameOf(part)));
         }
+        Goals.shortOfReplicas(record)
+                .forEach(part -> partsByTrouble
+                        .computeIfAbsent("another replica has yet to be planned for", _ -> new ArrayList<>())
+                        .add(record.nameOf(part)));
         List<String> repairs = new ArrayList<>();
         partsByTrouble.forEach((trouble, parts) ->
                 repairs.add(trouble + (parts.size() == 1 ? " part " : " parts ") + String.join(", ", parts)));

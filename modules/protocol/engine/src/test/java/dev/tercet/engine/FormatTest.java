@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.fakes.DiskFaults;
 import dev.tercet.fakes.Machine;
@@ -12,6 +13,7 @@ import dev.tercet.model.Build;
 import dev.tercet.model.Crc;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
@@ -56,6 +58,36 @@ class FormatTest {
                 assertThat(identityOf(machine)).startsWith("tercet " + Build.FORMAT + " ");
                 assertThat(machine.disk().files()).noneMatch(path -> path.startsWith("set-aside/"));
             }
+        }
+    }
+
+    @Test
+    void aShadowSiteWithOneReplicaOfEachPartCopiesASecondBeforeStatusIsRedundant() {
+        try (Cluster cluster = stoppedClusterOfTheOldestFormat()) {
+            ClusterRecord record = cluster.record();
+            List<Part> parts = record.layout().allParts();
+            for (Part part : parts) {
+                Machine fourth = cluster.replicas(part).get(3);
+                PermanentRecord.allFiles(fourth, part).forEach(fourth.disk()::delete);
+            }
+            ObjectNode older = Json.MAPPER.valueToTree(record);
+            older.set(
+                    "layout",
+                    Json.MAPPER.valueToTree(record.layout()
+                            .withReplicas(part -> record.replicas(part).subList(0, 3))));
+            cluster.world.putDocument(ClusterRecord.KEY, new Registry.Document(record.version(), Json.write(older)));
+
+            cluster.world.machines().forEach(cluster::start);
+            assertThat(cluster.world.runUntil(
+                            () -> cluster.statusIfUp().filter(Status::redundant).isPresent(), 120_000))
+                    .isTrue();
+
+            for (Part part : parts) {
+                assertThat(cluster.replicas(part))
+                        .hasSize(4)
+                        .noneMatch(machine -> cluster.record().isFilling(part, machine.name()));
+            }
+            cluster.assertDisksHoldEveryEdge();
         }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Part;
@@ -33,7 +32,6 @@ class LoneShadowTest {
     }
 
     @Test
-    @KnownBug(page = "death-at-a-lone-shadow", failsWith = "the age of T")
     void aNodeMayDieAsSoonAsTIsFreshAfterACut() {
         start(Cluster.FEW_SHARDS);
         cluster.world.cutSite(plan().home(duty));
@@ -57,7 +55,6 @@ class LoneShadowTest {
 
     /** A lane holds about 25 s of the traffic, and needs far less while it is trimmed. */
     @Test
-    @KnownBug(page = "lanes-filled-behind-a-dead-shadow", failsWith = "holds its limit")
     void lanesAreTrimmedWhileANodeIsDead() {
         start(new Settings(null, 1, 1L, null, null).withParts(2, 2));
         send(20, 1_500);

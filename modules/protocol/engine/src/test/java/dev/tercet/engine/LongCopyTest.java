@@ -18,14 +18,19 @@ class LongCopyTest {
     @Test
     void aTallysCopyMayTakeLongerThanItsSourceKeepsItsLog() {
         Settings settings = new Settings(null, null, null, 1, null).withParts(1, 1);
-        List<Topology.Link> far = List.of(new Topology.Link(List.of("a", "b"), 400, 1_000));
-        try (Cluster cluster = new Cluster(5, new Topology(Topologies.of(2, 2).sites(), far, settings)).startAll()) {
+        List<Topology.Link> far = Topologies.of(3, 3).links().stream()
+                .map(link -> new Topology.Link(link.between(), 400, 1_000))
+                .toList();
+        try (Cluster cluster = new Cluster(5, new Topology(Topologies.of(3, 3).sites(), far, settings)).startAll()) {
             cluster.awaitWhole();
             cluster.grow(5);
             cluster.world.runFor(30_000);
             Part part = new Part(0, 0);
             Machine shadow = cluster.replicas(part).getLast();
             shadow.kill();
+            // So that the copy has to cross the link.
+            Machine neighbour = cluster.replicas(part).get(2);
+            neighbour.kill();
             new PermanentRecord(shadow, part, PermanentRecord.Kind.TALLY)
                     .files()
                     .forEach(shadow.disk()::delete);
@@ -38,6 +43,7 @@ class LongCopyTest {
                     .filteredOn(path -> path.contains("snapshot.aside"))
                     .isEmpty();
             assertThat(cluster.count(Counter.TALLY_COPIES)).isOne();
+            cluster.start(neighbour);
             cluster.awaitWhole();
             cluster.assertExact();
         }

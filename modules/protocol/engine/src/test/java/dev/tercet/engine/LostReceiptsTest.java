@@ -8,7 +8,6 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
-import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Counter;
 import java.util.Map;
@@ -38,10 +37,7 @@ class LostReceiptsTest {
         saveNamedBatches(0);
         world.runFor(60_000);
         int partner = cluster.record().layout().plan().partners().getFirst().getFirst();
-        Machine leader = world.machines(0).stream()
-                .filter(node -> !cluster.record().replicas(new Part(partner, 0)).contains(node.name()))
-                .toList()
-                .getLast();
+        Machine leader = world.machine("a-2");
         world.machines(partner).forEach(Machine::wipe);
         leader.wipe();
         world.machines(0).forEach(spare -> spare.disk().damageLedgers(_ -> true));

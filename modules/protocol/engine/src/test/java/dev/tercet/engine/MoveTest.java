@@ -60,7 +60,7 @@ class MoveTest {
         ClusterRecord after = cluster.record();
         for (Part part : before.allParts()) {
             assertThat(after.replicas(part))
-                    .hasSize(3)
+                    .hasSize(4)
                     .allMatch(
                             node -> node.equals(added) || before.replicas(part).contains(node));
             assertThat(world.machines().stream()

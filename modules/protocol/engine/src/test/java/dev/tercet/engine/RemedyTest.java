@@ -54,8 +54,9 @@ class RemedyTest {
     }
 
     @Test
-    void oneOfTheThreeReplicasOfAPartIsStartedOnItsDisk() {
-        List<Machine> replicas = cluster.replicas(new Part(2, 0));
+    void oneOfTheReplicasOfAPartIsStartedOnItsDisk() {
+        Part part = new Part(2, 0);
+        List<Machine> replicas = cluster.replicas(part);
         replicas.forEach(Machine::losePower);
 
         for (Machine replica : replicas) {
@@ -64,7 +65,10 @@ class RemedyTest {
         }
 
         replicas.getFirst().wipe();
-        cluster.start(replicas.getFirst());
+        for (Machine emptied : replicas.subList(0, 3)) {
+            PermanentRecord.allFiles(emptied, part).forEach(emptied.disk()::delete);
+            cluster.start(emptied);
+        }
         cluster.start(replicas.getLast());
         assertRecovers();
     }

@@ -98,7 +98,7 @@ class RepairTest {
 
     @ParameterizedTest
     @EnumSource
-    void twoReplicasRepairEachOtherAfterTheThirdIsRetired(Kind kind) {
+    void twoReplicasRepairEachOtherAfterTheOtherSiteIsRetired(Kind kind) {
         growCold(kind);
         world.machines(SHADOW).forEach(Machine::losePower);
         on(first, kind).flipBit(0.3);
@@ -170,8 +170,10 @@ class RepairTest {
         world.machines(HOME).forEach(Machine::losePower);
         world.runFor(10_000);
         cluster.grow(20);
-        PermanentRecord log = on(shadow(), Kind.CHANGE_LOG);
-        log.machine().disk().delete(log.files().get(log.files().size() - 4));
+        for (Machine shadow : world.machines(SHADOW)) {
+            List<String> files = on(shadow, Kind.CHANGE_LOG).files();
+            shadow.disk().delete(files.get(files.size() - 4));
+        }
         world.runFor(SCRUB_MILLIS);
 
         world.machines(HOME).forEach(cluster::start);
@@ -187,12 +189,13 @@ class RepairTest {
     void aSiteThatIsKnownToHaveTheLastCopyIsNotRetired(String lost) {
         growCold(Kind.SHARD_FILE);
         world.cutSite(HOME);
-        Machine shadow = cluster.replicas(PART).getLast();
-        shadow.kill();
-        PermanentRecord.allFiles(shadow, PART).stream()
-                .filter(path -> path.startsWith(lost))
-                .forEach(shadow.disk()::delete);
-        cluster.start(shadow);
+        for (Machine shadow : world.machines(SHADOW)) {
+            shadow.kill();
+            PermanentRecord.allFiles(shadow, PART).stream()
+                    .filter(path -> path.startsWith(lost))
+                    .forEach(shadow.disk()::delete);
+        }
+        world.machines(SHADOW).forEach(cluster::start);
         world.runFor(20_000);
 
         assertThat(cluster.status().heldBackBy())
@@ -212,7 +215,7 @@ class RepairTest {
         growCold(kind);
         world.machines(HOME).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
         awaitRepair(first);
-        on(shadow(), kind).erase(0.3, 0.7);
+        world.machines(SHADOW).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
         awaitRepair(shadow());
 
         cluster.assertDisksHoldEveryEdge();
@@ -373,7 +376,7 @@ class RepairTest {
         world = cluster.world;
         first = world.machine("b-1");
         second = world.machine("b-2");
-        assertThat(cluster.replicas(PART)).map(Machine::site).containsExactlyInAnyOrder(HOME, HOME, SHADOW);
+        assertThat(cluster.replicas(PART)).map(Machine::site).containsExactlyInAnyOrder(HOME, HOME, SHADOW, SHADOW);
     }
 
     private Machine replaceSecond() {

@@ -151,7 +151,7 @@ class SlowMoveTest {
         cluster.fill(60);
     }
 
-    /** It is the node that keeps the part there, once that site has become the shadow. */
+    /** It is a node that keeps the part there, once that site has become the shadow. */
     private void killANodeMidwayAt(int oldHome) {
         Part copied = awaitACopiedPart();
         moveOf(cluster.record(), copied).map(Move::goal).orElse(cluster.record().replicas(copied)).stream()

@@ -23,7 +23,7 @@ record Identity(Part part, String folder, long seed, long origin, Settings setti
         return tableFolder() + "/" + file;
     }
 
-    /** One tally of each duty keeps the {@link GlobalHistory}. That makes three copies for each site. */
+    /** One tally of each duty keeps the {@link GlobalHistory}. That makes four copies for each site. */
     boolean keepsGlobalHistory() {
         return part.index() == 0;
     }
