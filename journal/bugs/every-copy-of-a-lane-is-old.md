@@ -1,12 +1,14 @@
 # A lane's last batches vanish unnoticed if every copy of its log is put back
 
-A third site is cut off, so no epoch is being counted, and a lane acknowledges a batch. Every node stops, and all the nodes with a copy of that lane come back on older states of their disks. Status says fresh, and the batch is not in the count.
+A third site was cut off, so no epoch was being counted, and a lane acknowledged a batch. Every node stopped, and all the nodes with a copy of that lane came back on older states of their disks. Status said fresh, and the batch was not in the count.
 
 **Found by** a review of [the fix for empty disks](vanished-ledger.md).
 
-**Cause.** The old disks agree with each other, and with the registry, which lists ledgers but not the end of an open one. Other nodes had the later records only in memory.
+**Cause.** The old disks agreed with each other, and with the registry, which listed ledgers but not the end of an open one. Other nodes had the later records only in memory.
 
-**Still open.** A new leader asks every running node how far it has received the lane, which finds the loss unless those have restarted too.
-To find it always, every acknowledgement would have to wait for a write to one more disk, and that disk could be put back as well.
+**Fix.** The registry now has [a bookmark](two-old-disks-beside-an-absent-spare.md) that is at most a second old. Copies that fall short of it freeze T, and status names the lane. Putting any newest disk back ends that with nothing lost.
 
-**Test.** `LostLaneRecordsTest.twoOldDisksAreNoticedAfterEveryNodeHasRestarted` is expected to fail.
+**Still open** for batches that were acknowledged after the last bookmark, and no fix is possible for all of those. When a batch is acknowledged, only the disks that the acknowledgement waited for are sure to know of it.
+If all nodes stop then, and those disks go back, every byte in the cluster is as if the batch had never been sent. Waiting for one more disk would only add one to the disks that it takes.
+
+**Test.** `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. `twoOldDisksAreNoticedAfterEveryNodeHasRestarted` stops all nodes at the moment of the acknowledgement, and is expected to fail.

@@ -11,7 +11,7 @@ The same goes for a ledger whose nodes are all retired, and for one whose last c
 
 Old disks do have the first entry. So whenever no bookie can vouch for the end, the new leader also asks every running node how far it has received the lane. A [spare copy](death-beside-a-restart.md) makes the loss itself rarer.
 
-**What is left.** If every copy goes back to an older state of the same ledger, and no running node has received a later epoch, [nothing can tell](every-copy-of-a-lane-is-old.md).
+**What is left.** If every copy goes back to an older state of the same ledger, lacks only its last second, and no running node has received a later epoch, [nothing can tell](every-copy-of-a-lane-is-old.md).
 
 **Test.** `ReplicatedLogTest.lostDisksAreToldFromARestartAtEveryMomentOfAMove`; in `LostLaneRecordsTest`, `aNewLedgerThatNobodyHasCountedIsMissedUntilADiskIsBack` and `twoOldDisksAreNoticedByWhatTheOtherNodesHaveReceived`.
 

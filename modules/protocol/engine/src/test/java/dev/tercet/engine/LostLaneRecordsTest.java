@@ -75,6 +75,28 @@ class LostLaneRecordsTest {
     }
 
     @Test
+    void twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait() {
+        try (Cluster cluster = started(5, 1)) {
+            cluster.world.cutSite(4);
+            cluster.world.runFor(2_000);
+            List<Machine> holders = holders(cluster);
+            List<Machine.Backup> old = holders.stream().map(Machine::backUp).toList();
+            cluster.saveOneBatch();
+            cluster.world.runFor(1_500);
+            cluster.world.machines().forEach(Machine::kill);
+            Machine.Backup newest = holders.getLast().backUp();
+            holders.getFirst().rollBack(old.getFirst());
+            holders.getLast().rollBack(old.getLast());
+            cluster.world.heal();
+            cluster.startAll();
+            awaitLoss(cluster, "a");
+
+            putBack(cluster, holders.getLast(), newest);
+            assertThat(edges(cluster)).isEqualTo(cluster.edges());
+        }
+    }
+
+    @Test
     @KnownBug(page = "every-copy-of-a-lane-is-old", failsWith = "the edges of a cluster that calls itself fresh")
     void twoOldDisksAreNoticedAfterEveryNodeHasRestarted() {
         try (Cluster cluster = started(5, 1)) {

@@ -47,6 +47,8 @@ class LockedOutTest {
         for (int burst = 0; burst < 20; burst++) {
             var _ = cluster.send("a-1", batch());
         }
+        // Batches are encoded side by side, so one that is sent at the same moment could overtake the whole burst.
+        world.runFor(50);
         Ingest.Batch batch = batch();
         assertThat(Cluster.failureOf(saving(batch))).isEqualTo(ErrorCode.FALLING_BEHIND);
         cluster.millisPerBatch = 0;

@@ -81,6 +81,12 @@ final class Bookies {
         return Math.max(tuning.slowMillis, failures.millis());
     }
 
+    /** How often the {@link Bookmark} is moved. A large cluster has many logs, and does so less often. */
+    long bookmarkMillis() {
+        int nodes = state.record().topology().nodeNames().size();
+        return Math.max(tuning.bookmarkMillis, tuning.bookmarkMillisPerNode * nodes);
+    }
+
     /** One second of this log's share of the link. It shrinks after repeated failures, since links may be narrower than configured. */
     long windowBytes(List<Copy> copies) {
         Topology topology = state.record().topology();

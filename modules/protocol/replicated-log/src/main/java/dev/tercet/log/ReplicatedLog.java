@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * ledger's opening says where the old one ends.
  *
  * <p>No ledger is listed before all its bookies have its first entry. So if none of them has that, disks were lost.
+ * The same follows if none has the entry that the {@link Bookmark} names.
  */
 public final class ReplicatedLog implements AutoCloseable {
     /** The mark of a log that has never held a record. */
@@ -43,7 +44,7 @@ public final class ReplicatedLog implements AutoCloseable {
     /**
      * @param mark the last that a takeover has found, or an earlier one has excused
      * @param nodes those that it asked. A new log has none.
-     * @param hasVanished they have lost a whole ledger, so any number of records may have followed the mark
+     * @param hasVanished they have lost a whole ledger, or its end, so any number of records may have followed the mark
      * @param isCertain a bookie that has not restarted vouches for it. Otherwise all their disks might be old.
      */
     public record End(long mark, List<String> nodes, boolean hasVanished, boolean isCertain) {}
@@ -86,6 +87,7 @@ public final class ReplicatedLog implements AutoCloseable {
         repeat("log-move", platform.tuning().deadlines().pollMillis, this::moveIfDue);
         repeat("log-repair", tuning.upkeepMillis, repair::repairAll);
         repeat("log-collect", tuning.upkeepMillis, this::collectGarbage);
+        repeat("log-bookmark", bookies.bookmarkMillis(), () -> taken.bookmark().moveTo(appender.confirmed()));
     }
 
     /**

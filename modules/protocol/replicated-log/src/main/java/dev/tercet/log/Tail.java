@@ -28,10 +28,10 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>a fenced bookie never had it, and now never will; or
  *   <li>every bookie has restarted and lacks it, or is gone for good, so there is nobody left to ask; or
- *   <li>the spare is down, and the other two have restarted and lack it, and only one of their sites may have lost data.
+ *   <li>the spare is down, and the other two have restarted and lack it, and they have all that the {@link Bookmark} names.
  * </ul>
  *
- * <p>If none of them has anything of the ledger, it has {@linkplain #hasVanished vanished}, and its end is unknown.
+ * <p>If none of them has anything of the ledger, or the entry that the bookmark names, it has {@linkplain #hasVanished vanished}, and its end is unknown.
  */
 final class Tail {
     private static final Logger LOG = LoggerFactory.getLogger(Tail.class);
@@ -42,6 +42,7 @@ final class Tail {
     private final long retryMillis;
     private final Bookies bookies;
     private final Segment segment;
+    private final long bookmarked;
     private final Signal learned;
     private final long beganMillis;
     private final TreeMap<Long, Entry> found = new TreeMap<>();
@@ -59,12 +60,13 @@ final class Tail {
     private boolean wasEmpty;
 
     /** Works until the scope is closed. */
-    Tail(Platform platform, Scope scope, Bookies bookies, Segment segment) {
+    Tail(Platform platform, Scope scope, Bookies bookies, Segment segment, Bookmark bookmark) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.retryMillis = platform.tuning().deadlines().retryMillis;
         this.bookies = bookies;
         this.segment = segment;
+        this.bookmarked = bookmark.entryIn(segment);
         this.beganMillis = scheduler.monotonicMillis();
         this.learned = new Signal(scheduler);
         for (String node : segment.nodes()) {
@@ -102,7 +104,9 @@ final class Tail {
         }
         waitingFor.accept(List.of());
         isInDoubt = gap == hint || lacking(Ledgers.Presence.ABSENT).isEmpty();
-        isEndUnknown = gap == hint || lacking(Ledgers.Presence.UNSURE).isEmpty();
+        isEndUnknown = gap == hint
+                || gap <= bookmarked
+                || lacking(Ledgers.Presence.UNSURE).isEmpty();
         wasEmpty = gap == 0;
         if (gap == hint || gap <= openingId()) {
             return null;
@@ -167,13 +171,14 @@ final class Tail {
                 && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || lacksOnlyTheSpare(silent));
     }
 
-    /** The writer's node and its partner settle the end as they would if there were no spare, unless both lack the ledger. */
+    /** The writer's node and its partner settle the end as they would if there were no spare, unless both are known to have lost entries. */
     private boolean lacksOnlyTheSpare(List<String> silent) {
         List<String> unsure = lacking(Ledgers.Presence.UNSURE);
         return segment.nodes().size() == 3
                 && silent.equals(segment.nodes().subList(1, 2))
                 && bookies.isDown(silent.getFirst())
                 && bookies.areAtTwoSites(unsure)
+                && gap > bookmarked
                 && !unsure.stream().allMatch(node -> missingAt(node).containsKey(0L))
                 && scheduler.monotonicMillis() - beganMillis
                         >= platform.tuning().deadlines().lateMillis;

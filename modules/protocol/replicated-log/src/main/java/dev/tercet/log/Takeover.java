@@ -5,6 +5,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Fencing stops the old writer's appends, and the claim stops it from moving to a ledger that is not fenced.
  */
 final class Takeover {
-    record Result(Catalog catalog, Ledgers.Writer writer, Segment segment) {}
+    record Result(Catalog catalog, Ledgers.Writer writer, Segment segment, Bookmark.Keeper bookmark) {}
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -45,10 +46,11 @@ final class Takeover {
 
     /** Retries if the old writer won the compare-and-set, as it may while it moves to a new ledger. Gives up if the term has changed, because another node is then taking over. */
     Result run(Scope parent, String key) {
+        CompletableFuture<Registry.Document> bookmark = platform.registry().read(Bookmark.key(key));
         Catalog catalog = new Catalog(platform, key);
         while (true) {
             try {
-                return attempt(parent, catalog);
+                return attempt(parent, key, catalog, scheduler.await(bookmark));
             } catch (TercetException failure) {
                 if (failure.code() != ErrorCode.FENCED) {
                     throw failure;
@@ -62,11 +64,11 @@ final class Takeover {
         }
     }
 
-    private Result attempt(Scope parent, Catalog catalog) {
+    private Result attempt(Scope parent, String key, Catalog catalog, Registry.Document bookmark) {
         try (Scope scope = parent.child()) {
             CompletableFuture<Draft> early = scope.async(() -> unlisted = draft(catalog));
             List<Tail> tails = catalog.open().stream()
-                    .map(open -> new Tail(platform, scope, bookies, open))
+                    .map(open -> new Tail(platform, scope, bookies, open, Bookmark.of(bookmark)))
                     .toList();
             catalog.save();
             Tail.End end = settle(catalog, tails);
@@ -86,7 +88,7 @@ final class Takeover {
                 writer.abandon();
                 throw failure;
             }
-            return new Result(catalog, writer, segment);
+            return new Result(catalog, writer, segment, new Bookmark.Keeper(platform, key, bookmark.version()));
         } finally {
             discardDraft();
         }

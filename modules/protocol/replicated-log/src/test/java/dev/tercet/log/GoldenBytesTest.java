@@ -41,6 +41,12 @@ class GoldenBytesTest {
                         + "676581096b657863757365644d61726b0aff");
     }
 
+    @Test
+    void theBookmark() {
+        assertThat(Bookmark.key("lane-2-1")).isEqualTo("lane-2-1-bookmark");
+        assertGolden(new Bookmark(2, 4), Bookmark.class, "bf666c65646765720265656e74727904ff");
+    }
+
     private static <T> void assertGolden(T message, Class<T> type, String hex) {
         assertThat(HexFormat.of().formatHex(Wire.encode(message))).isEqualTo(hex);
         assertThat(Wire.decode(HexFormat.of().parseHex(hex), type))

@@ -188,25 +188,29 @@ class ReplicatedLogTest {
     }
 
     @Test
-    @KnownBug(page = "two-old-disks-beside-an-absent-spare", failsWith = "the takeover")
     void norCanAnOldAndAnEmptyDiskWhileTheSpareIsAway() {
-        assertTheSpareIsWaitedFor(true);
+        assertTheSpareIsWaitedFor(true, 200);
+    }
+
+    @Test
+    void norCanTwoOldDisks() {
+        assertTheSpareIsWaitedFor(false, 200);
     }
 
     @Test
     @KnownBug(page = "two-old-disks-beside-an-absent-spare", failsWith = "the takeover")
-    void norCanTwoOldDisks() {
-        assertTheSpareIsWaitedFor(false);
+    void norCanTwoDisksThatLackOnlyTheLastMoment() {
+        assertTheSpareIsWaitedFor(false, 102);
     }
 
-    private static void assertTheSpareIsWaitedFor(boolean isPartnerEmpty) {
+    private static void assertTheSpareIsWaitedFor(boolean isPartnerEmpty, long records) {
         try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
             Writers.Writer old = writers.takeOver("a-2");
             writers.write(old, 0, 100);
             Machine partner = writers.world.machine(old.log().partner());
             Machine.Backup ours = old.machine().backUp();
             Machine.Backup theirs = partner.backUp();
-            writers.write(old, 100, 200);
+            writers.write(old, 100, records);
             Machine spare = writers.world.machine("a-1");
             spare.losePower();
             old.machine().rollBack(ours);
@@ -221,7 +225,7 @@ class ReplicatedLogTest {
             writers.world.runFor(20_000);
             assertThat(successor).as("the takeover").isNotDone();
             writers.boot(spare);
-            assertThat(writers.marks(writers.world.await(successor), 0)).isEqualTo(Writers.range(0, 200));
+            assertThat(writers.marks(writers.world.await(successor), 0)).isEqualTo(Writers.range(0, records));
         }
     }
 

@@ -26,6 +26,12 @@ public final class LogTuning extends DerivedSection {
     /** How often a writer repairs segments and deletes unused ledgers. Neither is urgent. */
     public final long upkeepMillis = vary(1_000, 500, 2_000);
 
+    /** How often a writer notes in the registry how far it has got. Disks that go back by less may pass unnoticed. */
+    public final long bookmarkMillis = 1_000;
+
+    /** The same, for each node of a cluster with more than a hundred, so that the registry's load stays bounded. */
+    public final long bookmarkMillisPerNode = 10;
+
     /** A new writer waits this long before it lists stray ledgers, so that the last one's requests have all ended. */
     public final long sweepAfterMillis = 20_000;
 
