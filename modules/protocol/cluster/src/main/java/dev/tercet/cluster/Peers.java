@@ -151,6 +151,15 @@ public final class Peers {
                 .min(Comparator.comparing(wait -> !wait.isLost()));
     }
 
+    /** The live nodes that are taking the lane over, and wait for absent ones. */
+    public List<String> waitingToLead(int site, int index) {
+        return liveReports().stream()
+                .filter(report -> report.laneWaits().stream()
+                        .anyMatch(wait -> wait.site() == site && wait.index() == index && !wait.isLost()))
+                .map(Report::node)
+                .toList();
+    }
+
     /** The newest epoch that some graph or answer has taken from all the lanes. */
     public long readFromLanesThrough() {
         return heard.values().stream()

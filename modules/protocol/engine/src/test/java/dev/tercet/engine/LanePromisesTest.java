@@ -134,7 +134,6 @@ class LanePromisesTest {
 
     /** The lane's only other copy is at its partner, which has restarted and so cannot vouch for the end. */
     @Test
-    @KnownBug(page = "restart-without-a-one-node-site", failsWith = "an answer without site e")
     void answersComeAfterARestartThatASiteOfOneNodeMisses() {
         try (Cluster cluster = new Cluster(5, Topologies.of(5, 1, Settings.DEFAULT.withParts(1, 1))).startAll()) {
             cluster.awaitWhole();
@@ -152,6 +151,31 @@ class LanePromisesTest {
             cluster.awaitWhole();
             cluster.assertExact();
             assertThat(hasAnswered).as("an answer without site e").isTrue();
+        }
+    }
+
+    /** T then stands at the last seal of the lost site's lane, which its partner does not know to have been confirmed. */
+    @Test
+    void theyAlsoComeUnderTrafficIfTheSiteWasLostFirst() {
+        for (int moment = 0; moment < 3; moment++) {
+            try (Cluster cluster = new Cluster(5, Topologies.of(5, 1, Settings.DEFAULT.withParts(1, 1))).startAll()) {
+                cluster.awaitWhole();
+                cluster.grow(5 + moment);
+                cluster.world.machines(4).forEach(Machine::losePower);
+                cluster.world.runFor(1_000L * moment);
+                cluster.world.machines().forEach(Machine::losePower);
+                for (int site = 0; site < 4; site++) {
+                    cluster.world.machines(site).forEach(cluster::start);
+                }
+                cluster.world.runFor(20_000);
+                assertThat(cluster.answersExactlyIfAtAll("a-1", Moment.LATEST))
+                        .as("an answer at moment %d", moment)
+                        .isTrue();
+
+                cluster.world.machines(4).forEach(cluster::start);
+                cluster.awaitWhole();
+                cluster.assertExact();
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tercet.feed;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
+import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
@@ -130,12 +131,21 @@ final class Sources {
     private Stream<Source> reported() {
         FeedId feed = want.feed();
         return switch (feed.kind()) {
-            case LANE ->
-                peers.lane(feed.site(), feed.index()).stream()
-                        .map(lane -> source(lane.node(), lane.report().sealed()));
+            case LANE -> lane(feed.site(), feed.index());
             case CHANGES -> replicas(GraphReport::logged);
             case CREDITS -> replicas(GraphReport::credited);
         };
+    }
+
+    /** A node whose takeover of the lane has to wait serves the epochs that have been counted before. */
+    private Stream<Source> lane(int site, int index) {
+        Optional<From<LaneReport>> leader = peers.lane(site, index);
+        List<String> waiting = leader.filter(lane -> peers.isAlive(lane.node())).isPresent()
+                ? List.of()
+                : peers.waitingToLead(site, index);
+        return waiting.isEmpty()
+                ? leader.stream().map(lane -> source(lane.node(), lane.report().sealed()))
+                : waiting.stream().map(node -> source(node, 0));
     }
 
     private Stream<Source> replicas(ToLongFunction<GraphReport> head) {

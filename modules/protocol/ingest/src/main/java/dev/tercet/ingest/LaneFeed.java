@@ -5,6 +5,7 @@ import dev.tercet.feed.FeedSource;
 import dev.tercet.log.LogReader;
 import dev.tercet.log.LogRecord;
 import dev.tercet.log.Loss;
+import dev.tercet.log.ReadableLog;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Sections;
@@ -44,7 +45,7 @@ final class LaneFeed implements FeedSource {
     private final long heartbeatMillis;
     private final long cachedEpochs;
     private final IntFunction<List<String>> liveNodes;
-    private final ReplicatedLog log;
+    private final ReadableLog log;
     private final SealedEpochs recent;
     private final Signal grown;
     private final Deque<Replay> replays = new ArrayDeque<>();
@@ -52,7 +53,7 @@ final class LaneFeed implements FeedSource {
     private @Nullable Missing missing;
 
     /** @param liveNodes by site */
-    LaneFeed(Platform platform, long cachedEpochs, IntFunction<List<String>> liveNodes, ReplicatedLog log) {
+    LaneFeed(Platform platform, long cachedEpochs, IntFunction<List<String>> liveNodes, ReadableLog log) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().ingest();
         this.heartbeatMillis = platform.tuning().feed().heartbeatMillis;

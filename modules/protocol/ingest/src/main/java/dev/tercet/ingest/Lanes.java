@@ -57,8 +57,8 @@ public final class Lanes implements Ingest {
         this.feeds = feeds;
         health = new ClusterHealth(platform, state, peers, membership.links(), membership.diagnosis());
         readers = new LaneReaders(platform, state, peers, crossSite);
-        Leadership.Logs logs = (scope, key, rolling, waitingFor, checkEnd) ->
-                ReplicatedLog.takeOver(platform, membership, scope, key, rolling, waitingFor, checkEnd);
+        Leadership.Logs logs = (scope, key, rolling, observer, checkEnd) ->
+                ReplicatedLog.takeOver(platform, membership, scope, key, rolling, observer, checkEnd);
         losses = new LossAcceptance(platform, state, peers, membership.clock(), readers, logs);
         leadership = new Leadership(
                 platform,

@@ -8,6 +8,7 @@ import dev.tercet.cluster.Peers;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Feeds;
 import dev.tercet.log.Loss;
+import dev.tercet.log.ReadableLog;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -27,6 +28,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +43,7 @@ final class Leadership {
                 Scope scope,
                 String key,
                 ReplicatedLog.Rolling rolling,
-                Consumer<List<String>> waitingFor,
+                ReplicatedLog.Observer observer,
                 Function<ReplicatedLog.End, Optional<Loss>> checkEnd);
     }
 
@@ -186,7 +188,7 @@ final class Leadership {
                 scope,
                 id.logKey(),
                 new ReplicatedLog.Rolling(tuning.ledgerMillis, rollBytes),
-                waitReporter(id, id.logKey()),
+                observer(id, scope),
                 end -> checkEnd(id, end, readThrough));
         if (standsBack(id)) {
             throw new TercetException(ErrorCode.NOT_READY, "an operator is accepting a loss");
@@ -237,13 +239,29 @@ final class Leadership {
         ReplicatedLog log = null;
         while (log == null) {
             try {
-                log = logs.takeOver(scope, id.receiptsKey(), rolling, waitingFor, end -> checkEndOfReceipts(end, lane));
+                log = logs.takeOver(
+                        scope, id.receiptsKey(), rolling, waitingFor::accept, end -> checkEndOfReceipts(end, lane));
             } catch (TercetException failed) {
                 scheduler.sleep(retryMillis);
             }
         }
         return new Receipts(
                 platform, state.record(), log, waitingFor, scheduler.await(lane).losses());
+    }
+
+    /** Readers come for the interim feed only once this node has reported a wait. The lane's own feed replaces it. */
+    private ReplicatedLog.Observer observer(LaneId id, Scope scope) {
+        return new ReplicatedLog.Observer() {
+            @Override
+            public void waitsFor(List<String> nodes) {
+                waitReporter(id, id.logKey()).accept(nodes);
+            }
+
+            @Override
+            public void searches(Supplier<Optional<ReadableLog>> foundSoFar) {
+                feeds.offer(scope, FeedId.lane(id.site(), id.index()), new InterimFeed(platform, peers, foundSoFar));
+            }
+        };
     }
 
     /** Puts the absent nodes that one of the lane's two logs is waiting for into gossip. */

@@ -6,6 +6,7 @@ import dev.tercet.platform.Platform;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads confirmed records in order. A record that a crash left without its last parts is skipped. */
@@ -13,23 +14,24 @@ public final class LogReader {
     private final Platform platform;
     private final Bookies bookies;
     private final Catalog catalog;
-    private final Appender appender;
+    private final Supplier<Segment> open;
     private final long fromMark;
     private final List<Entry> parts = new ArrayList<>();
     private @Nullable SegmentReader reader;
     private long number;
     private long entryId;
 
-    LogReader(Platform platform, Bookies bookies, Catalog catalog, Appender appender, long fromMark) {
+    /** @param open the last segment, as far as it may be read */
+    LogReader(Platform platform, Bookies bookies, Catalog catalog, Supplier<Segment> open, long fromMark) {
         this.platform = platform;
         this.bookies = bookies;
         this.catalog = catalog;
-        this.appender = appender;
+        this.open = open;
         this.fromMark = fromMark;
         number = catalog.closed().values().stream()
                 .filter(segment -> segment.mark() >= fromMark)
                 .findFirst()
-                .orElse(appender.confirmed())
+                .orElse(open.get())
                 .number();
     }
 
@@ -108,7 +110,7 @@ public final class LogReader {
     }
 
     private Segment current() {
-        return catalog.closed().getOrDefault(number, appender.confirmed());
+        return catalog.closed().getOrDefault(number, open.get());
     }
 
     /** The segment that holds the next entry, or null at the end of the log. */
@@ -120,7 +122,7 @@ public final class LogReader {
                         "the log is trimmed through mark " + catalog.trimmed().mark());
             }
             Map.Entry<Long, Segment> closed = catalog.closed().ceilingEntry(number);
-            Segment segment = closed == null ? appender.confirmed() : closed.getValue();
+            Segment segment = closed == null ? open.get() : closed.getValue();
             if (segment.number() != number) {
                 number = segment.number();
                 entryId = 1;

@@ -12,9 +12,9 @@ import dev.tercet.platform.tuning.LogTuning;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * <p>No ledger is listed before all its bookies have its first entry. So if none of them has that, disks were lost.
  * The same follows if none has the entry that the {@link Bookmark} names.
  */
-public final class ReplicatedLog implements AutoCloseable {
+public final class ReplicatedLog implements ReadableLog, AutoCloseable {
     /** The mark of a log that has never held a record. */
     public static final long NO_MARK = -1;
 
@@ -48,6 +48,15 @@ public final class ReplicatedLog implements AutoCloseable {
      * @param isCertain a bookie that has not restarted vouches for it. Otherwise all their disks might be old.
      */
     public record End(long mark, List<String> nodes, boolean hasVanished, boolean isCertain) {}
+
+    /** Follows a takeover, which may wait for long. */
+    public interface Observer {
+        /** Is told which absent nodes the takeover cannot end without, and when there are none. */
+        void waitsFor(List<String> nodes);
+
+        /** Is given a way to read what has been found so far. The last records there may never have been confirmed. */
+        default void searches(Supplier<Optional<ReadableLog>> foundSoFar) {}
+    }
 
     /** A closed segment, whose records have marks from the one to the other. */
     public record Stretch(long fromMark, long toMark, List<String> nodes) {}
@@ -95,7 +104,6 @@ public final class ReplicatedLog implements AutoCloseable {
      * Fails with FENCED if another node does the same, and with NO_QUORUM if the document cannot be read.
      *
      * @param scope the log's tasks run in it, and the log is closed with it
-     * @param waitingFor is told which absent nodes the takeover cannot end without, and when there are none
      * @param checkEnd sees where the log would end before anything is deleted, and may throw to stop the takeover. It
      *     returns the loss that it accepts, if any.
      */
@@ -105,10 +113,10 @@ public final class ReplicatedLog implements AutoCloseable {
             Scope scope,
             String key,
             Rolling rolling,
-            Consumer<List<String>> waitingFor,
+            Observer observer,
             Function<End, Optional<Loss>> checkEnd) {
         Bookies bookies = new Bookies(platform, membership.state(), membership.peers(), membership.links());
-        Takeover.Result taken = new Takeover(platform, bookies, waitingFor, checkEnd).run(scope, key);
+        Takeover.Result taken = new Takeover(platform, bookies, observer, checkEnd).run(scope, key);
         ReplicatedLog log = new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);
         membership.scrubber().register(log.scope, key, log::scrub);
         return log;
@@ -122,9 +130,9 @@ public final class ReplicatedLog implements AutoCloseable {
         return isClosed() ? CompletableFuture.failedFuture(closed()) : appender.append(mark, record);
     }
 
-    /** Reads the records with at least the given mark, or those of them that are not trimmed yet. */
+    @Override
     public LogReader read(long fromMark) {
-        return new LogReader(platform, bookies, catalog, appender, fromMark);
+        return new LogReader(platform, bookies, catalog, appender::confirmed, fromMark);
     }
 
     /** Lets the records with lower marks go, a whole segment at a time. */
@@ -145,12 +153,12 @@ public final class ReplicatedLog implements AutoCloseable {
         return Optional.of(loss);
     }
 
-    /** Oldest first. */
+    @Override
     public List<Loss> losses() {
         return catalog.losses();
     }
 
-    /** Every record with a higher mark than this is still there, apart from the {@link #losses}. */
+    @Override
     public long trimmedMark() {
         return catalog.trimmed().mark();
     }
@@ -160,7 +168,8 @@ public final class ReplicatedLog implements AutoCloseable {
         return catalog.deletedMark();
     }
 
-    /** The last confirmed mark. After a crash it may be that of a record that was left incomplete. */
+    /** The last that is confirmed. */
+    @Override
     public long mark() {
         return appender.confirmed().mark();
     }

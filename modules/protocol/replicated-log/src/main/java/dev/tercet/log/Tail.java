@@ -9,6 +9,7 @@ import dev.tercet.platform.Signal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -119,6 +120,18 @@ final class Tail {
 
     Segment segment() {
         return segment;
+    }
+
+    /** The segment through the last entry that has been found so far, if there is one after its opening. */
+    Optional<Segment> soFar() {
+        return Optional.ofNullable(found.get(gap - 1))
+                .filter(entry -> !entry.isOpening())
+                .map(entry -> segment.through(gap - 1, entry));
+    }
+
+    /** Empty until a bookie has shown that the ledger was used. */
+    Optional<Entry> opening() {
+        return Optional.ofNullable(found.get(openingId())).filter(entry -> !entry.isReservation());
     }
 
     /** Whether {@link #awaitEnd} has returned although no bookie could vouch for the end. */

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +27,17 @@ final class Takeover {
     private final Platform platform;
     private final Scheduler scheduler;
     private final Bookies bookies;
-    private final Consumer<List<String>> waitingFor;
+    private final ReplicatedLog.Observer observer;
     private final Function<ReplicatedLog.End, Optional<Loss>> checkEnd;
     private @Nullable Draft unlisted;
 
     Takeover(
             Platform platform,
             Bookies bookies,
-            Consumer<List<String>> waitingFor,
+            ReplicatedLog.Observer observer,
             Function<ReplicatedLog.End, Optional<Loss>> checkEnd) {
         this.checkEnd = checkEnd;
-        this.waitingFor = waitingFor;
+        this.observer = observer;
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.bookies = bookies;
@@ -71,6 +70,7 @@ final class Takeover {
                     .map(open -> new Tail(platform, scope, bookies, open, Bookmark.of(bookmark)))
                     .toList();
             catalog.save();
+            observer.searches(() -> FoundSoFar.by(tails, platform, bookies, key));
             Tail.End end = settle(catalog, tails);
             // A loss is saved with the new ledger, whose nodes the next takeover would otherwise blame for it.
             checkEnd.apply(describe(end, catalog, tails)).ifPresent(loss -> {
@@ -98,7 +98,7 @@ final class Takeover {
     private Tail.End settle(Catalog catalog, List<Tail> tails) {
         List<Segment> open = catalog.open();
         for (int index = open.size() - 1; index >= 0; index--) {
-            Tail.End end = tails.get(index).awaitEnd(waitingFor);
+            Tail.End end = tails.get(index).awaitEnd(observer::waitsFor);
             if (end == null) {
                 catalog.discard(open.get(index).ledger());
                 continue;
