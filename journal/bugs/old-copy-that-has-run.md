@@ -1,4 +1,4 @@
-# An old copy of a voter that has run beats the newest disks
+# An old copy of a voter that had run beat the newest disks
 
 The voters were put back from copies, and every node [refused to start](t-went-back-with-the-voters.md). The operator then put the newest folders back at two voters of three, and left the copy at the third.
 The copy won the election, one of the newest folders was overwritten from it, and the nodes refused again. No wrong answer was given.
@@ -7,7 +7,12 @@ The copy won the election, one of the newest folders was overwritten from it, an
 
 **Cause.** The nodes can ask the registry only once it has a leader. That election gives the copies a newer epoch than the newest disks have, and ZooKeeper goes by the epoch.
 
-**Still open.** The error and the runbook now say to keep copies of the newest disks, and to empty any voter whose newest disk is gone, which recovers the cluster. They used to advise emptying the nodes that refused.
-A fix would compare each node's note with the voters' disks before they vote. That was not tried.
+**Fix.** The voters compare their pasts before they vote. Every second, the leader adds a beat to a document under a random token (`Lineage`), and each beat proves that the one before it was committed.
+A voter that is ahead of another, but lacks a beat that the other has seen committed, has another past (`Forks`). One whose past differs from a majority's counts as empty. If there is no such majority, nobody starts, and the log names the voters and the remedy.
+A newest disk that is outvoted by copies is kept too, since its node finds the rollback before it gives up its state.
 
-**Test.** `ColdStartFaultsTest.twoNewestDisksOutvoteAnOldCopyThatHasRun`, which is expected to fail.
+Copies that lack only the last two beats cannot be told from voters that merely lag, [as with the witnesses](rollback-that-no-running-node-has-seen.md).
+
+**Test.** `ColdStartFaultsTest.twoNewestDisksOutvoteAnOldCopyThatHasRun`, with real voters, and `ForksTest`.
+
+**Cost.** The registry has one more document, and one more write a second. The voters' reports to each other carry it.

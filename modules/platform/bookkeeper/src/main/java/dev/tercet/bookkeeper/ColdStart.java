@@ -39,7 +39,18 @@ public final class ColdStart {
      * @param retired the voters of which its state has settled that they count for nothing
      */
     public record Report(
-            long voter, State state, long epoch, long zxid, long acceptedEpoch, long cluster, List<Long> retired) {
+            long voter,
+            State state,
+            long epoch,
+            long zxid,
+            long acceptedEpoch,
+            long cluster,
+            List<Long> retired,
+            Lineage lineage) {
+        Report(long voter, State state, long epoch, long zxid, long acceptedEpoch, long cluster, List<Long> retired) {
+            this(voter, state, epoch, zxid, acceptedEpoch, cluster, retired, Lineage.NONE);
+        }
+
         public Report(long voter, State state, long epoch, long zxid, long acceptedEpoch, long cluster) {
             this(voter, state, epoch, zxid, acceptedEpoch, cluster, List.of());
         }
@@ -49,11 +60,11 @@ public final class ColdStart {
         }
 
         Report in(State other) {
-            return new Report(voter, other, epoch, zxid, acceptedEpoch, cluster, retired);
+            return new Report(voter, other, epoch, zxid, acceptedEpoch, cluster, retired, lineage);
         }
     }
 
-    private static final Comparator<Report> PROGRESS =
+    static final Comparator<Report> PROGRESS =
             Comparator.comparingLong(Report::epoch).thenComparingLong(Report::zxid);
     private static final Comparator<Report> RANK = PROGRESS.thenComparingLong(Report::voter);
 

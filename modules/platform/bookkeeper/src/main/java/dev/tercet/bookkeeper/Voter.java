@@ -200,7 +200,11 @@ final class Voter implements AutoCloseable {
             }
             long asked = restartsHeardOf();
             List<Reply> replies = ask(question, recognised, CompletableFuture.allOf(write, recognised));
-            List<Report> others = replies.stream().map(Reply::report).toList();
+            List<Report> heard = replies.stream().map(Reply::report).toList();
+            Forks forks = new Forks(
+                    voters.all().size(),
+                    Stream.concat(Stream.of(own), heard.stream()).toList());
+            List<Report> others = heard.stream().map(forks::judged).toList();
             boolean isVouchedFor = vouching.holds(replies.stream()
                     .map(reply -> reply.usedWords().getOrDefault(self.name(), ""))
                     .toList());
@@ -208,7 +212,9 @@ final class Voter implements AutoCloseable {
                 LOG.info("Voter {} joins a running quorum", self.name());
                 return Optional.empty();
             }
-            if (ColdStart.mayStart(voters.all().size(), own, others) && stopWaiting(own, asked)) {
+            if (!forks.holdBack(own)
+                    && ColdStart.mayStart(voters.all().size(), own, others)
+                    && stopWaiting(own, asked)) {
                 LOG.info("Voter {} starts without a leader, having heard from {} others", self.name(), others.size());
                 return Optional.of(others);
             }
@@ -224,8 +230,8 @@ final class Voter implements AutoCloseable {
                         "Voter {} cannot vote yet. It has not heard from {}, and has heard: {}. {}",
                         self.name(),
                         silent(others),
-                        Stream.concat(Stream.of(own), others.stream())
-                                .map(this::describe)
+                        forks.all().stream()
+                                .map(voter -> describe(voter) + describeForks(forks.forkedFrom(voter)))
                                 .collect(Collectors.joining("; ")),
                         vouching.advice());
             }
@@ -239,6 +245,15 @@ final class Voter implements AutoCloseable {
                 + (heard.zxid() > 0 && heard.cluster() > 0
                         ? " holds the registry of cluster " + ClusterId.toString(heard.cluster())
                         : " is empty or damaged");
+    }
+
+    private String describeForks(List<Report> forked) {
+        return forked.isEmpty()
+                ? ""
+                : ", but another past than "
+                        + forked.stream()
+                                .map(other -> voters.name(other.voter()))
+                                .toList() + " (empty storage/voter wherever an old copy has run)";
     }
 
     private List<String> silent(List<Report> others) {

@@ -3,6 +3,7 @@ package dev.tercet.bookkeeper;
 import dev.tercet.bookkeeper.ColdStart.Report;
 import dev.tercet.bookkeeper.ColdStart.State;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Registry;
@@ -10,11 +11,13 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -38,6 +41,8 @@ final class VoterServer implements AutoCloseable {
     private static final int JOIN_TICKS = 16;
     /** An election takes under a second, so after 3 s without a leader its connections are suspect. */
     private static final int REDIAL_TICKS = 12;
+    /** Once a second. */
+    private static final int BEAT_TICKS = 4;
     /** Once a minute. */
     private static final int PURGE_TICKS = 240;
     /** The fewest that ZooKeeper allows. */
@@ -66,6 +71,8 @@ final class VoterServer implements AutoCloseable {
     private final ZKDatabase database;
     private final QuorumPeer peer;
     private final RemainingMajority majority;
+    private final long token = new SecureRandom().nextLong();
+    private CompletableFuture<?> beating = CompletableFuture.completedFuture(true);
     private List<Topology.Node> voting;
     private volatile boolean started;
 
@@ -183,7 +190,8 @@ final class VoterServer implements AutoCloseable {
                     cluster == cluster() ? zxid : 0,
                     peer.getAcceptedEpoch(),
                     cluster,
-                    RetiredVoters.in(database.getDataTree()).settled());
+                    RetiredVoters.in(database.getDataTree()).settled(),
+                    Lineage.in(database.getDataTree()));
         } catch (IOException e) {
             throw new TercetException(ErrorCode.CORRUPT, "cannot read the voter's epoch: " + e.getMessage());
         }
@@ -203,6 +211,7 @@ final class VoterServer implements AutoCloseable {
             if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
                 new EarlierState(folder).markReplaced();
                 vouching.publish(ZooRegistry.in(database.getDataTree(), Vouching.key(self.name())), registry);
+                beatIfLeading(registry, tick);
             }
             leaderlessTicks = isLed() ? 0 : leaderlessTicks + 1;
             if (leaderlessTicks == REDIAL_TICKS) {
@@ -213,6 +222,15 @@ final class VoterServer implements AutoCloseable {
             if (tick % PURGE_TICKS == 0) {
                 PurgeTxnLog.purge(folder.toFile(), folder.toFile(), SNAPSHOTS_KEPT);
             }
+        }
+    }
+
+    /** A new leader hurries, so that even a short run leaves its trace in the {@link Lineage}. */
+    private void beatIfLeading(Registry registry, long tick) {
+        Registry.Document document = ZooRegistry.in(database.getDataTree(), Lineage.KEY);
+        Lineage lineage = Lineage.of(document);
+        if (peer.leader != null && beating.isDone() && (tick % BEAT_TICKS == 0 || !lineage.proves(token))) {
+            beating = registry.write(Lineage.KEY, Json.write(lineage.next(token)), document.version());
         }
     }
 

@@ -4,7 +4,6 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -251,7 +250,6 @@ class ColdStartFaultsTest {
     }
 
     @Test
-    @KnownBug(page = "old-copy-that-has-run", failsWith = "document 0 at node")
     void twoNewestDisksOutvoteAnOldCopyThatHasRun() throws Exception {
         cluster.start(0, 1, 2);
         assertNothingIsLost("the start");
@@ -261,6 +259,7 @@ class ColdStartFaultsTest {
         }
         cluster.start(0, 1, 2);
         save();
+        awaitBeats(3);
         assertNothingIsLost("a restart");
         cluster.stop(0, 1, 2);
         for (int node = 0; node < 3; node++) {
@@ -273,8 +272,8 @@ class ColdStartFaultsTest {
             Outcomes.await("the copy has run", () -> cluster.hasCopy(0) && cluster.hasCopy(1) && cluster.hasCopy(2));
             cluster.stop(0, 1, 2);
         }
-        Disks.replace(cluster.data(0).resolve("voter"), root.resolve("newest0/voter"));
-        Disks.replace(cluster.data(1).resolve("voter"), root.resolve("newest1/voter"));
+        Disks.replace(cluster.data(0), root.resolve("newest0"));
+        Disks.replace(cluster.data(1), root.resolve("newest1"));
         cluster.launch(0, 1, 2);
         assertNothingIsLost("two of the newest disks were put back");
     }
@@ -344,6 +343,17 @@ class ColdStartFaultsTest {
         cluster.awaitVoter(1);
         cluster.launch(2);
         assertNothingIsLost(fault);
+    }
+
+    /** Copies that are less than two beats old cannot be told from voters that merely lag. */
+    private void awaitBeats(int beats) throws Exception {
+        Registry registry = cluster.node(0).registry();
+        long before = Lineage.of(answer(() -> registry.read(Lineage.KEY))).lastBeat();
+        Outcomes.await(
+                "the lineage has grown",
+                () -> registry.read(Lineage.KEY)
+                        .handle((found, _) -> found != null && Lineage.of(found).lastBeat() >= before + beats)
+                        .join());
     }
 
     private void save() throws Exception {
