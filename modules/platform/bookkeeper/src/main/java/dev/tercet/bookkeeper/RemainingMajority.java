@@ -1,12 +1,15 @@
 package dev.tercet.bookkeeper;
 
+import dev.tercet.bookkeeper.ColdStart.Report;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
@@ -21,6 +24,7 @@ final class RemainingMajority extends QuorumMaj {
     private final QuorumPeer peer;
     private final ZKDatabase database;
     private volatile List<Long> ignoredUntilCaughtUp = List.of();
+    private volatile List<Long> restoredElsewhere = List.of();
 
     // These belong to the thread that calls maintain().
     private CompletableFuture<?> writing = CompletableFuture.completedFuture(true);
@@ -39,13 +43,35 @@ final class RemainingMajority extends QuorumMaj {
         ignoredUntilCaughtUp = voters;
     }
 
+    /**
+     * For a voter without a leader, which may have missed a restore. In elections, it then counts those whom the most
+     * advanced voter does not know as retired. A leader never goes by that.
+     */
+    void catchUpWith(Supplier<List<Report>> others) {
+        List<Long> ignored = RetiredVoters.in(database.getDataTree()).ignored();
+        if (ignored.isEmpty()) {
+            return;
+        }
+        List<Long> retired = others.get().stream()
+                .filter(other -> other.holdsStateOf(ClusterId.in(database.getDataTree())))
+                .filter(other -> other.zxid() > database.getDataTreeLastProcessedZxid())
+                .max(Comparator.comparingLong(Report::zxid))
+                .map(Report::retired)
+                .orElse(ignored);
+        restoredElsewhere =
+                ignored.stream().filter(voter -> !retired.contains(voter)).toList();
+    }
+
     @Override
     public boolean containsQuorum(Set<Long> acknowledged) {
         Set<Long> counted = new HashSet<>(acknowledged);
         ignoredUntilCaughtUp.forEach(counted::remove);
         // A voter's copy may be out of date, so it follows any leader that the others have chosen without it.
-        if (peer.leader != null || acknowledged.contains(peer.getMyId())) {
-            RetiredVoters.in(database.getDataTree()).ignored().forEach(counted::remove);
+        boolean isLeading = peer.leader != null;
+        if (isLeading || acknowledged.contains(peer.getMyId())) {
+            RetiredVoters.in(database.getDataTree()).ignored().stream()
+                    .filter(voter -> isLeading || !restoredElsewhere.contains(voter))
+                    .forEach(counted::remove);
         }
         return super.containsQuorum(counted);
     }
@@ -57,6 +83,7 @@ final class RemainingMajority extends QuorumMaj {
         }
         boolean mayHaveWidened = !ignoredUntilCaughtUp.isEmpty();
         ignoredUntilCaughtUp = List.of();
+        restoredElsewhere = List.of();
         Leader leader = peer.leader;
         if (leader == null) {
             return;

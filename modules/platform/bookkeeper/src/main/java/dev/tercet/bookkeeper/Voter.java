@@ -130,12 +130,13 @@ final class Voter implements AutoCloseable {
         }
         VoterServer server = null;
         try {
-            VoterServer loaded = loadWhenSafe();
+            Question question = new Question(self.name(), voters.id(self.name()), new Random().nextLong());
+            VoterServer loaded = loadWhenSafe(question);
             server = loaded;
             loaded.start();
             running = loaded;
             setReport(() -> loaded.report(identity.cluster()));
-            loaded.maintainUntilBroken(registry, vouching);
+            loaded.maintainUntilBroken(registry, vouching, () -> reportsOfOthers(question));
         } finally {
             // First, because a server that is stopping would describe itself to the others as empty.
             running = null;
@@ -147,12 +148,12 @@ final class Voter implements AutoCloseable {
     }
 
     /** Returns a server that is loaded and may start. Nothing on the disk is moved before that is sure. */
-    private VoterServer loadWhenSafe() throws IOException, InterruptedException {
+    private VoterServer loadWhenSafe(Question question) throws IOException, InterruptedException {
         EarlierState earlier = new EarlierState(folder);
         earlier.takeBackUnlessReplaced();
         Optional<Report> stored = inspect();
         Report own = stored.orElse(new Report(voters.id(self.name()), State.WAITING, 0, 0, 0, identity.cluster()));
-        Optional<List<Report>> coldStart = awaitPermission(own);
+        Optional<List<Report>> coldStart = awaitPermission(own, question);
         vouching.use();
         // With a running quorum, starting from nothing leaves behind any votes and writes that were never committed.
         if (stored.isEmpty() || coldStart.isEmpty()) {
@@ -189,9 +190,9 @@ final class Voter implements AutoCloseable {
     }
 
     /** Returns the reports that allow a cold start, or nothing if a quorum is running without this voter. */
-    private Optional<List<Report>> awaitPermission(Report own) throws IOException, InterruptedException {
+    private Optional<List<Report>> awaitPermission(Report own, Question question)
+            throws IOException, InterruptedException {
         setReport(() -> own);
-        Question question = new Question(self.name(), own.voter(), new Random().nextLong());
         CompletableFuture<Long> write = write();
         CompletableFuture<Void> recognised = new CompletableFuture<>();
         for (int round = 1; ; round++) {
@@ -271,6 +272,12 @@ final class Voter implements AutoCloseable {
     private CompletableFuture<Long> write() {
         long before = restartsHeardOf();
         return identity.recognise(registry).thenApply(_ -> before);
+    }
+
+    private List<Report> reportsOfOthers(Question question) {
+        return ask(question, new CompletableFuture<>(), new CompletableFuture<>()).stream()
+                .map(Reply::report)
+                .toList();
     }
 
     /** @param recognised is completed by the first reply */

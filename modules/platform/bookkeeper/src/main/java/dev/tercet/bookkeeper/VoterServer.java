@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -202,7 +203,8 @@ final class VoterServer implements AutoCloseable {
     }
 
     /** Also returns if this node turns out to be no voter. */
-    void maintainUntilBroken(Registry registry, Vouching vouching) throws IOException, InterruptedException {
+    void maintainUntilBroken(Registry registry, Vouching vouching, Supplier<List<Report>> others)
+            throws IOException, InterruptedException {
         int leaderlessTicks = 0;
         for (long tick = 0; !isBroken() && voters.includes(self.name()); tick++) {
             Thread.sleep(TICK_MILLIS);
@@ -217,6 +219,7 @@ final class VoterServer implements AutoCloseable {
             if (leaderlessTicks == REDIAL_TICKS) {
                 // Election connections have no timeout, and after an outage TCP may not resend for a minute.
                 peer.getQuorumCnxManager().softHalt();
+                majority.catchUpWith(others);
                 leaderlessTicks = 0;
             }
             if (tick % PURGE_TICKS == 0) {

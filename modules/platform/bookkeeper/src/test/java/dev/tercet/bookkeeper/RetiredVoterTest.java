@@ -23,6 +23,7 @@ class RetiredVoterTest {
 
     @AfterEach
     void stop() {
+        System.clearProperty(Vouching.PROPERTY);
         cluster.close();
     }
 
@@ -72,6 +73,30 @@ class RetiredVoterTest {
         awaitCopy(2);
         cluster.stop(1);
         put("key", new byte[] {7});
+    }
+
+    /** Starting on the operator's word puts the stale voter into the election as the end of a cut would. */
+    @Test
+    void aVoterThatMissedARestoreJoinsABareMajority(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(5, root, null);
+        cluster.start(0, 1, 2, 3, 4);
+        for (int node = 0; node < 5; node++) {
+            awaitCopy(node);
+        }
+        retire(List.of(4));
+        Outcomes.await(
+                "it knows of the retirement",
+                () -> !cluster.reportOf(3).retired().isEmpty());
+        cluster.stop(3);
+        retire(List.of());
+        put("key", new byte[] {7});
+        Outcomes.await(
+                "it knows of the restore", () -> cluster.reportOf(4).retired().isEmpty());
+        cluster.stop(1, 2);
+
+        System.setProperty(Vouching.PROPERTY, "true");
+        cluster.start(3);
+        assertThat(read(3, "key").bytes()).containsExactly(7);
     }
 
     @Test

@@ -159,11 +159,14 @@ final class TestCluster implements AutoCloseable {
     }
 
     ColdStart.State stateOf(int node) {
+        return reportOf(node).state();
+    }
+
+    ColdStart.Report reportOf(int node) {
         return new Calls("test")
                 .call(name(node), Voter.REPORT, new Voter.Question("test", 0, 0), 0)
                 .join()
-                .report()
-                .state();
+                .report();
     }
 
     boolean hasStarted(int node) {
