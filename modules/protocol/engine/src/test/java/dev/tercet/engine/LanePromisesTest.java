@@ -179,6 +179,32 @@ class LanePromisesTest {
         }
     }
 
+    @Test
+    void receiptsRegainTheirThirdCopyAfterARestart() {
+        try (Cluster cluster = new Cluster(
+                        5, Topologies.of(3, 2, Settings.DEFAULT.withParts(1, 1).withEpochs(500, 1)))
+                .startAll()) {
+            cluster.awaitWhole();
+            Machine spare = cluster.world.machine("a-1");
+            spare.kill();
+            cluster.world.runFor(5_000);
+            Ingest.Batch batch = new Ingest.Batch("p", 1, Edges.wrap(1_900_000, 1_800_001));
+            long stamp =
+                    cluster.call("a-2", engine -> engine.ingest().save(batch)).stamp();
+            cluster.world.runFor(5_000);
+            cluster.start(spare);
+            cluster.world.runFor(5_000);
+            cluster.awaitWhole();
+
+            Status.Buffer lane = cluster.status().buffers().getFirst();
+            assertThat(lane.node()).isEqualTo("a-2");
+            cluster.world.machine(lane.node()).kill();
+            cluster.world.machine(lane.partner()).kill();
+            cluster.world.runFor(8_000);
+            assertThat(save(cluster, 1)).as("the stamp of a resend").isEqualTo(stamp);
+        }
+    }
+
     private static long save(Cluster cluster, long sequence) {
         Ingest.Batch batch = new Ingest.Batch("p", sequence, Edges.wrap(1_900_000, 1_800_000 + sequence));
         return cluster.call("a-1", engine -> engine.ingest().save(batch)).stamp();

@@ -234,7 +234,7 @@ final class Leadership {
     /** Retries by itself, since a passing failure here would otherwise cost the lane a second failover. */
     private Receipts loadReceipts(LaneId id, Scope scope, CompletableFuture<ReplicatedLog> lane) {
         ReplicatedLog.Rolling rolling =
-                new ReplicatedLog.Rolling(tuning.receiptLedgerMillis, tuning.receiptLedgerBytes);
+                new ReplicatedLog.Rolling(tuning.receiptLedgerMillis, tuning.receiptLedgerBytes, true);
         Consumer<List<String>> waitingFor = waitReporter(id, id.receiptsKey());
         ReplicatedLog log = null;
         while (log == null) {

@@ -63,6 +63,10 @@ final class Bookies {
                         .toList());
     }
 
+    boolean couldAddSpare(List<Copy> copies) {
+        return copies.size() < 3 && best(List.of()).orElse(List.of()).size() > copies.size();
+    }
+
     /** A spare that lags is left out for a while. Unless it alone lags, the partner and the link to it are suspected. */
     void reportFailure(List<Copy> copies, List<String> laggards) {
         if (copies.size() > 2 && laggards.contains(copies.get(1).node())) {

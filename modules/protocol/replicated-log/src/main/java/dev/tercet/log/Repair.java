@@ -23,16 +23,18 @@ final class Repair {
     private final Platform platform;
     private final Bookies bookies;
     private final Catalog catalog;
+    private final boolean regainsSpares;
     /** The ledgers in which a scrub has found a damaged copy. */
     private final Set<Long> damaged = new TreeSet<>();
 
     /** The ledgers that have an entry of which no copy is left. */
     private final Set<Long> lost = new TreeSet<>();
 
-    Repair(Platform platform, Bookies bookies, Catalog catalog) {
+    Repair(Platform platform, Bookies bookies, Catalog catalog, boolean regainsSpares) {
         this.platform = platform;
         this.bookies = bookies;
         this.catalog = catalog;
+        this.regainsSpares = regainsSpares;
     }
 
     boolean isWhole() {
@@ -95,7 +97,11 @@ final class Repair {
     }
 
     private boolean isWhole(Segment segment) {
-        return bookies.areIntact(segment.copies()) && !isDamaged(segment);
+        return bookies.areIntact(segment.copies()) && !isDamaged(segment) && !wantsSpare(segment);
+    }
+
+    private boolean wantsSpare(Segment segment) {
+        return regainsSpares && bookies.couldAddSpare(segment.copies());
     }
 
     private void repair(Segment segment) {
@@ -108,10 +114,11 @@ final class Repair {
                 checked.add(present);
             }
         }
-        // A third copy is not worth sending the segment across a link again.
+        // In most logs, a third copy is not worth sending the segment across a link again.
         Segment rest = segment.movedTo(segment.ledger(), checked);
-        if (checked.size() < segment.copies().size()
-                && !(bookies.areAtTwoSites(rest.nodes()) && bookies.areIntact(checked))) {
+        if (wantsSpare(rest)
+                || (checked.size() < segment.copies().size()
+                        && !(bookies.areAtTwoSites(rest.nodes()) && bookies.areIntact(checked)))) {
             copyElsewhere(segment);
         } else if (!checked.equals(segment.copies())) {
             catalog.replace(segment, rest);

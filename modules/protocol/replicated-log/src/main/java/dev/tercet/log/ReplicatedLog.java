@@ -38,8 +38,16 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
     private static final int SEGMENTS_PER_DOUBLING = 16;
 
-    /** When a healthy ledger is closed, so that it can be trimmed. */
-    public record Rolling(long afterMillis, long afterBytes) {}
+    /**
+     * When a healthy ledger is closed, so that it can be trimmed.
+     *
+     * @param regainsSpares whether a closed one is copied again only to give it a spare, as suits a small log that is kept for long
+     */
+    public record Rolling(long afterMillis, long afterBytes, boolean regainsSpares) {
+        public Rolling(long afterMillis, long afterBytes) {
+            this(afterMillis, afterBytes, false);
+        }
+    }
 
     /**
      * @param mark the last that a takeover has found, or an earlier one has excused
@@ -89,7 +97,7 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
                 taken.writer(),
                 taken.segment(),
                 bookies.windowBytes(taken.segment().copies()));
-        repair = new Repair(platform, bookies, catalog);
+        repair = new Repair(platform, bookies, catalog, rolling.regainsSpares());
         LogTuning tuning = platform.tuning().log();
         openedMillis = scheduler.monotonicMillis();
         sweepAtMillis = openedMillis + tuning.sweepAfterMillis;
@@ -218,10 +226,6 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
         return bookies.areIntact(open.copies()) && !repair.isDamaged(open);
     }
 
-    private boolean couldGainSpare(Segment open) {
-        return bookies.best(List.of()).orElse(List.of()).size() > open.copies().size();
-    }
-
     private TercetException closed() {
         return new TercetException(ErrorCode.FENCED, "this node no longer writes " + key);
     }
@@ -274,7 +278,7 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
                 || repair.isDamaged(present)
                 || old
                 || large
-                || couldGainSpare(present)
+                || bookies.couldAddSpare(present.copies())
                 || (suspect && !bookies.best(List.of()).orElse(present.copies()).equals(present.copies()))) {
             move();
             if (suspect) {
