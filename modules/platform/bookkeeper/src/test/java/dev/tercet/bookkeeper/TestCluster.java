@@ -194,9 +194,20 @@ final class TestCluster implements AutoCloseable {
         return root.resolve(name(node));
     }
 
+    /** Begins again if a running node moves a file meanwhile, as a voter does while it joins. */
     void backUp(int node) throws IOException {
-        FileUtils.copyDirectory(
-                data(node).toFile(), root.resolve("backup" + node).toFile());
+        Path backup = root.resolve("backup" + node);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                FileUtils.copyDirectory(data(node).toFile(), backup.toFile());
+                return;
+            } catch (IOException | IllegalArgumentException moved) {
+                if (attempt == 20) {
+                    throw moved;
+                }
+                Folders.delete(backup);
+            }
+        }
     }
 
     void rollBack(int node) throws IOException {
