@@ -80,10 +80,8 @@ class RolledBackRegistryTest {
 
         assertThat(cluster.refusalOf(witness)).contains(REASON).doesNotContain("empty folder");
         world.runFor(3_000);
-        // The last of them may have lost the quorum before they could look.
         assertThat(misled)
-                .filteredOn(machine -> machine.haltReason().orElse("").contains("c-2 has found that " + REASON))
-                .hasSizeGreaterThanOrEqualTo(2);
+                .allMatch(machine -> machine.haltReason().orElse("").contains("c-2 has found that " + REASON));
         misled.forEach(cluster::start);
         world.runFor(5_000);
         assertThat(cluster.statusIfUp()).isEmpty();
