@@ -7,6 +7,7 @@ The same follows if running nodes see most clocks ahead by up to two hours for l
 
 **Cause.** To nodes that have just started, wrong clocks look the same as a long stop, and a seal cannot be taken back.
 
-**Still open.** Nothing was built. The nodes could wait for an operator whenever the time is hours past their last seal, but then every long power cut would need one. The remedy is to restore a backup from before the fault.
+**Still open.** Nothing was built. The nodes could wait for an operator whenever the time is hours past their last seal, but then every long power cut would need one. Where a machine has kept running, its monotonic clock could show the leap. But restarting all nodes is how an operator confirms [a true one](clock-leap-stopped-ingest.md), so that would need a new command.
+The remedy is to restore a backup from before the fault.
 
 **Test.** `ClockFaultTest.batchesAreTakenOnceClocksThatWereAheadAtAColdStartAreRight`, which is expected to fail.

@@ -8,5 +8,6 @@ With four sites of which one is retired, or five of which two are, three voters 
 
 **Still open.** Only the restart was mended, by a rule that makes quorums stricter and so cannot lose a write. A smaller quorum was not built.
 Two of the three remaining voters would be one, but so would the third together with the retired ones, if its disk came back from before the retirement. The rule for a start would have to exclude that for every mix of old disks.
+A restore would also have to add seats one at a time, since two of three voters and three of five need not share one. Neither was tried, because a mistake there would lose writes, and this stop loses none.
 
 **Test.** `RetiredVoterTest.aMajorityOfTheRemainingVotersIsAQuorum`, which is expected to fail.

@@ -7,5 +7,6 @@ While most voters are down, a lane used to go on taking batches for as long as i
 **Cause.** A writer may leave a copy behind only after it has said so in the registry. Otherwise that copy could later vouch for an end that is too early, and acknowledged batches would be lost.
 
 **Still open.** The third copy is kept, since the stop that it cures needed only one death and one restart.
+Noting the spare's departure in the ledger itself, and not in the registry, would not be safe. If the leader then died and its partner came back on an older disk, nothing would contradict a spare that had only been paused, and one old disk would lose batches.
 
 **Test.** `ReplicatedLogTest.thePresentLedgerGoesOnWhileTheRegistryIsAway` is unchanged, and is now expected to fail.
