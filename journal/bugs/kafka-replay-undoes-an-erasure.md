@@ -1,13 +1,18 @@
-# A replay from Kafka can bring an erased number back
+# A replay from Kafka brought an erased number back
 
-A source crashes, or loses a partition, after Tercet has acknowledged some messages and before their offsets are committed. They are read again and get a new stamp.
-If one of their numbers was erased in between, it is back, with those records' edges. Erasing it again mends that.
+A source crashed, or lost a partition, after Tercet had acknowledged some messages and before their offsets were committed. They were read again and got a new stamp.
+If one of their numbers had been erased in between, it was back, with those records' edges.
 
-**Found by** a tester, by reading the code. It has not been seen on real processes.
+**Found by** a tester, by reading the code.
 
-**Cause.** Batches are cut by timing and mix partitions, so a replay cannot have the names of the first sending.
+**Cause.** Batches were cut by timing and mixed partitions, so a replay could not have the names of the first sending.
 
-**Still open.** Naming each run's batches has ended [the same fault for retries](kafka-retry-undid-an-erasure.md), and repeating failed commits has made the window shorter.
-To close it, the bounds of each batch would have to be committed to Kafka before it is sent. That was not tried. A record that is simply late in the topic has the same effect, and no naming would help there.
+**Fix.** A batch now holds one partition's messages. Its name and its last offset are committed to Kafka, in the offset's metadata, before it is sent. Whoever reads those messages again cuts the same batch and sends it under the same name.
+A batch that is too costly goes in halves, and an empty batch takes its name first, so that a replay cannot save it whole. If the site has [forgotten](forgotten-batch-is-denied.md) the batch by the time of the replay, the source stops and names the remedy.
 
-**Test.** `ClusterDestinationTest.aReplayAfterACrashIsNotSavedAsASecondBatch`, which is expected to fail.
+A record that is first read after the erasure is no replay, and counts as any later record does.
+
+**Test.** `PollLoopTest.aReplayAfterACrashIsCutAndNamedAsTheFirstSendingWas` and `nothingIsSentUntilItsNameIsCommitted`, and the tests of replays in `ClusterDestinationTest`.
+
+**Cost.** Each batch waits for a commit, and nothing is sent while the group's coordinator is down. A source sends at most 50 small batches a second, so with 100 quiet partitions a message may wait for 2 s.
+A source that crashed and stayed down for over two hours may need an operator.

@@ -7,7 +7,7 @@ and saved it again with a stamp after the erasure.
 
 **Cause.** The source's batches had no name, so a retry was a second batch. Besides, a commit that failed was never tried again, so a quiet partition could be replayed much later.
 
-**Fix.** Each run names its batches, as the Java producer does. A failed commit is repeated within 10 s. [A replay after a crash](kafka-replay-undoes-an-erasure.md) is another matter.
+**Fix.** Each run names its batches, as the Java producer does. A failed commit is repeated. [A replay after a crash](kafka-replay-undoes-an-erasure.md) needed more.
 
 **Test.** `ClusterDestinationTest.aRetryIsNotSavedAsASecondBatch` and `PollLoopTest.aCommitThatFailedIsTriedAgainWithoutANewMessage`.
 

@@ -86,6 +86,11 @@ public final class TercetClient extends Requests {
         return nodes.all();
     }
 
+    /** The site that takes this client's batches. */
+    public String homeSite() {
+        return new TercetClient(homeNodes.all(), timeout, highest).status().site();
+    }
+
     /** The highest watermark seen, or 0. */
     public long watermark() {
         return highest.get();

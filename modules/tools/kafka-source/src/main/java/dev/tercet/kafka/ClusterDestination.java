@@ -5,46 +5,115 @@ import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * Saves batches in a cluster. One that is too costly goes in halves, each once T has passed the one before.
  *
- * <p>Batches are named, so that an attempt which arrives late keeps the first stamp, and cannot undo an erasure.
+ * <p>Batches and their halves are named after their {@link Slice}, so that a late attempt or a replay keeps the first
+ * stamp. An empty batch is saved under the name of one that goes in halves, so that it can never be saved whole as well.
  */
 final class ClusterDestination implements Destination {
     private static final long POLL_MILLIS = 200;
 
+    /** A site recognises a resend for at least this long. */
+    private static final long REMEMBERED_MILLIS = 3_600_000;
+
+    /** @param first how many of the slice's records come before it */
+    private record Piece(String producer, Slice slice, long first, Edges records) {
+        static Piece of(Slice slice, long first, Edges records) {
+            return new Piece(slice.producer() + "-" + first + "-" + records.size(), slice, first, records);
+        }
+
+        Piece part(int from, int to) {
+            Edges part = new Edges(to - from);
+            for (int i = from; i < to; i++) {
+                part.add(records.first(i), records.second(i));
+            }
+            return of(slice, first + from, part);
+        }
+    }
+
     private final TercetClient client;
-    // A fresh name, because a replay is cut into other batches, which would conflict under an old name's sequences.
-    private final String name = "kafka-" + UUID.randomUUID();
-    private final AtomicLong sequence = new AtomicLong();
 
     ClusterDestination(TercetClient client) {
         this.client = client;
     }
 
     @Override
-    public void save(Edges batch, Consumer<String> onRetry) {
-        saveInPieces(batch, onRetry);
+    public void save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
+        Piece whole = first == 0 ? new Piece(slice.producer(), slice, 0, batch) : Piece.of(slice, first, batch);
+        if (System.currentTimeMillis() - slice.cutMillis() > REMEMBERED_MILLIS) {
+            requireRemembered(whole);
+        }
+        saveInPieces(whole, onRetry);
     }
 
     /** Returns the stamp of the last piece. */
-    private long saveInPieces(Edges batch, Consumer<String> onRetry) {
+    private long saveInPieces(Piece piece, Consumer<String> onRetry) {
+        int size = piece.records.size();
         try {
-            return client.save(name, sequence.getAndIncrement(), batch, onRetry).stamp();
+            return send(piece, piece.records, onRetry);
         } catch (TercetException e) {
-            if (e.code() != ErrorCode.TOO_LARGE || batch.size() == 1) {
+            if (e.code() == ErrorCode.TOO_LARGE && size > 1) {
+                OptionalLong whole = ruleOutWhole(piece, onRetry);
+                if (whole.isPresent()) {
+                    return whole.getAsLong();
+                }
+            } else if (e.code() != ErrorCode.CONFLICT) {
                 throw e;
+            } else if (size == 1) {
+                // The messages were read differently before, as they are after a compaction or with other options.
+                return client.save("kafka-" + UUID.randomUUID(), 0, piece.records, onRetry)
+                        .stamp();
             }
         }
-        onRetry.accept("a batch is too costly, and is being sent in pieces");
-        int half = batch.size() / 2;
-        awaitCounted(saveInPieces(slice(batch, 0, half), onRetry));
-        return saveInPieces(slice(batch, half, batch.size()), onRetry);
+        onRetry.accept("a batch is being sent in pieces");
+        awaitCounted(saveInPieces(piece.part(0, size / 2), onRetry));
+        return saveInPieces(piece.part(size / 2, size), onRetry);
+    }
+
+    /** Returns a stamp if that comes too late, because the partition's last consumer has just saved the piece whole. */
+    private OptionalLong ruleOutWhole(Piece piece, Consumer<String> onRetry) {
+        return sendUnlessTaken(piece, new Edges(0), onRetry).isPresent()
+                ? OptionalLong.empty()
+                : sendUnlessTaken(piece, piece.records, onRetry);
+    }
+
+    private OptionalLong sendUnlessTaken(Piece piece, Edges records, Consumer<String> onRetry) {
+        try {
+            return OptionalLong.of(send(piece, records, onRetry));
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+            return OptionalLong.empty();
+        }
+    }
+
+    private long send(Piece piece, Edges records, Consumer<String> onRetry) {
+        return client.save(piece.producer, piece.slice.sequence(), records, onRetry)
+                .stamp();
+    }
+
+    private void requireRemembered(Piece piece) {
+        try {
+            client.stampOf(client.homeSite(), piece.producer, piece.slice.sequence());
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.HISTORY_GONE) {
+                throw e;
+            }
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE,
+                    "some messages were in flight at " + piece.slice.cutMillis() + ", and the cluster no longer knows"
+                            + " whether it saved them. Saving them again could bring back numbers that were erased"
+                            + " since. To go on, stop the group's sources, run kafka-consumer-groups.sh --reset-offsets"
+                            + " --to-current --execute for the group and the topic, start them, and then apply those"
+                            + " erasures again");
+        }
     }
 
     /** A producer's token may read the status, but not ask a question. Ingest goes on while T is frozen. */
@@ -59,13 +128,5 @@ final class ClusterDestination implements Destination {
                 throw new CancellationException("the source is stopping");
             }
         }
-    }
-
-    private static Edges slice(Edges batch, int from, int to) {
-        Edges slice = new Edges(to - from);
-        for (int i = from; i < to; i++) {
-            slice.add(batch.first(i), batch.second(i));
-        }
-        return slice;
     }
 }

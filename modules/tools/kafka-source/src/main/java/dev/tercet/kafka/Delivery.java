@@ -12,42 +12,42 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** The messages of one poll, on their way to Tercet and the dead-letter topic in a thread of their own. */
+/** The messages of one slice, on their way to Tercet and the dead-letter topic in a thread of their own. */
 final class Delivery {
     private static final int BATCH_RECORDS = 100_000;
 
     private record Totals(long records, Map<String, Long> reasons) {}
 
-    private final Map<TopicPartition, OffsetAndMetadata> nextOffsets;
+    final Partition.Cut cut;
     private final FutureTask<Totals> task;
     private volatile @Nullable String retryReason;
 
-    Delivery(
-            ConsumerRecords<byte[], byte[]> messages,
-            MessageFormat format,
-            Destination destination,
-            DeadLetters deadLetters) {
-        nextOffsets = new HashMap<>(messages.nextOffsets());
-        task = new FutureTask<>(() -> deliver(messages, format, destination, deadLetters));
+    private boolean isStarted;
+
+    Delivery(Partition.Cut cut, MessageFormat format, Destination destination, DeadLetters deadLetters) {
+        this.cut = cut;
+        task = new FutureTask<>(() -> deliver(format, destination, deadLetters));
+    }
+
+    /** Only once its slice is committed. */
+    void start() {
+        isStarted = true;
         Thread.startVirtualThread(task);
     }
 
-    private Totals deliver(
-            ConsumerRecords<byte[], byte[]> messages,
-            MessageFormat format,
-            Destination destination,
-            DeadLetters deadLetters)
+    boolean isStarted() {
+        return isStarted;
+    }
+
+    private Totals deliver(MessageFormat format, Destination destination, DeadLetters deadLetters)
             throws InterruptedException {
         List<DeadLetters.Sent> rejected = new ArrayList<>();
         Map<String, Long> reasons = new HashMap<>();
-        Edges batch = new Edges(messages.count());
+        Edges batch = new Edges(cut.messages().size());
         long records = 0;
-        for (ConsumerRecord<byte[], byte[]> message : messages) {
+        for (ConsumerRecord<byte[], byte[]> message : cut.messages()) {
             Edges parsed = new Edges(1);
             try {
                 parse(format, message.value(), parsed);
@@ -59,13 +59,13 @@ final class Delivery {
             for (int i = 0; i < parsed.size(); i++, records++) {
                 batch.add(parsed.first(i), parsed.second(i));
                 if (batch.size() == BATCH_RECORDS) {
-                    save(destination, batch);
+                    save(destination, records + 1 - BATCH_RECORDS, batch);
                     batch = new Edges(BATCH_RECORDS);
                 }
             }
         }
         if (batch.size() > 0) {
-            save(destination, batch);
+            save(destination, records - batch.size(), batch);
         }
         for (DeadLetters.Sent sent : rejected) {
             sent.await();
@@ -82,8 +82,8 @@ final class Delivery {
         }
     }
 
-    private void save(Destination destination, Edges batch) {
-        destination.save(batch, why -> retryReason = why);
+    private void save(Destination destination, long first, Edges batch) {
+        destination.save(cut.slice(), first, batch, why -> retryReason = why);
         retryReason = null;
     }
 
@@ -100,10 +100,6 @@ final class Delivery {
     /** Why Tercet has not taken the batch that is being retried, if there is one. */
     Optional<String> retryReason() {
         return Optional.ofNullable(retryReason);
-    }
-
-    Map<TopicPartition, OffsetAndMetadata> nextOffsets() {
-        return nextOffsets;
     }
 
     long records() {

@@ -3,11 +3,14 @@ package dev.tercet.kafka;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.PartitionInfo;
@@ -20,20 +23,25 @@ import org.slf4j.LoggerFactory;
 /**
  * The consumer group's offsets. Each says that one cluster has everything before it, so each is committed with that
  * cluster's name. A group that two clusters share would give each of them only a part of the topic.
+ *
+ * <p>An offset's metadata also lists the {@link Slice}s after it that may have been sent: {@code sending SLICES; MARK}.
  */
 final class GroupOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
     private static final String MARK = "tercet cluster ";
+    private static final Pattern METADATA = Pattern.compile("(?:sending ([^;]+); )?(" + MARK + ".*)");
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
     private static final Duration CHECK_EVERY = Duration.ofSeconds(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** Everything before the offset is acknowledged, and the slices follow it. */
+    record Position(OffsetAndMetadata next, List<Slice> slices) {}
 
     private final Consumer<?, ?> consumer;
     private final String mark;
     private final boolean mayBeginLate;
-    /** The last offset that was sent for each of this consumer's partitions. */
-    private final Map<TopicPartition, OffsetAndMetadata> latest = new HashMap<>();
-
-    private boolean hasFailedCommit;
+    private boolean isCommitting;
+    private long nextCommitNanos = System.nanoTime();
     private long nextCheckNanos = System.nanoTime();
 
     /** @param mayBeginLate whether a group without offsets may begin on a topic that has dropped messages */
@@ -46,6 +54,7 @@ final class GroupOffsets {
     /** A commit to a partition that has just changed hands would overwrite the other cluster's name. */
     void checkSoon() {
         nextCheckNanos = System.nanoTime();
+        nextCommitNanos = nextCheckNanos;
     }
 
     /** Fails with CONFLICT if the group feeds another cluster. Returns false while the brokers cannot say. */
@@ -59,12 +68,21 @@ final class GroupOffsets {
             return false;
         }
         nextCheckNanos = System.nanoTime() + CHECK_EVERY.toNanos();
-        // On a quiet partition no later commit would make up for it.
-        if (hasFailedCommit) {
-            hasFailedCommit = false;
-            commit(Map.copyOf(latest));
-        }
         return true;
+    }
+
+    /** What the partition's last consumer may have sent. It is empty while the brokers cannot say. */
+    Optional<List<Slice>> slicesOf(TopicPartition partition) {
+        OffsetAndMetadata offset;
+        try {
+            offset = consumer.committed(Set.of(partition), TIMEOUT).get(partition);
+        } catch (TimeoutException e) {
+            return Optional.empty();
+        }
+        requireOurs(partition, offset);
+        Matcher metadata = METADATA.matcher(offset == null ? "" : offset.metadata());
+        return Optional.of(
+                metadata.matches() && metadata.group(1) != null ? Slice.decode(metadata.group(1)) : List.of());
     }
 
     /** Kafka forgets the offsets of a group that is idle for a week, so a group without any may not be new. */
@@ -97,21 +115,30 @@ final class GroupOffsets {
                         + " and the topic");
     }
 
-    void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
-        Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>();
-        offsets.forEach((partition, next) ->
-                marked.put(partition, new OffsetAndMetadata(next.offset(), next.leaderEpoch(), mark)));
-        latest.putAll(offsets);
-        consumer.commitAsync(marked, (_, failure) -> {
-            if (failure != null) {
-                hasFailedCommit = true;
-                LOG.warn("Offsets were not committed, and will be tried again: {}", failure.toString());
-            }
-        });
+    /** Commits go one at a time, so that an older one cannot overwrite a newer. */
+    boolean canCommit() {
+        return !isCommitting && System.nanoTime() - nextCommitNanos >= 0;
     }
 
-    void giveUp(Collection<TopicPartition> partitions) {
-        latest.keySet().removeAll(partitions);
+    /** @param onSuccess runs in a later call to the consumer, or at once */
+    void commit(Map<TopicPartition, Position> positions, Runnable onSuccess) {
+        Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>();
+        positions.forEach((partition, position) -> {
+            String sending = position.slices.isEmpty() ? "" : "sending " + Slice.encode(position.slices) + "; ";
+            marked.put(
+                    partition,
+                    new OffsetAndMetadata(position.next.offset(), position.next.leaderEpoch(), sending + mark));
+        });
+        isCommitting = true;
+        consumer.commitAsync(marked, (_, failure) -> {
+            isCommitting = false;
+            if (failure == null) {
+                onSuccess.run();
+            } else {
+                nextCommitNanos = System.nanoTime() + RETRY_AFTER.toNanos();
+                LOG.warn("Nothing more is sent until offsets can be committed: {}", failure.toString());
+            }
+        });
     }
 
     private Set<TopicPartition> allPartitions() {
@@ -125,12 +152,11 @@ final class GroupOffsets {
     }
 
     private void requireOurs(TopicPartition partition, @Nullable OffsetAndMetadata offset) {
-        if (offset != null
-                && offset.metadata().startsWith(MARK)
-                && !offset.metadata().equals(mark)) {
+        Matcher metadata = METADATA.matcher(offset == null ? "" : offset.metadata());
+        if (metadata.matches() && !metadata.group(2).equals(mark)) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
-                    "this group has sent messages of " + partition + " to another cluster (" + offset.metadata()
+                    "this group has sent messages of " + partition + " to another cluster (" + metadata.group(2)
                             + "), so this one lacks them. Give each cluster a --group of its own. After a restore, set"
                             + " the group's offsets back to before the backup, with kafka-consumer-groups.sh"
                             + " --reset-offsets");

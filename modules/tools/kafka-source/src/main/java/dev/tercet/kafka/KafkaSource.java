@@ -16,7 +16,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * Feeds a cluster from Kafka topics.
  *
  * <p>An offset is committed only when every message before it is acknowledged by Tercet or by the dead-letter topic, so
- * a crash repeats messages and loses none.
+ * a crash loses none. Those that are read again keep their first stamp: see {@link Slice}.
  */
 public final class KafkaSource {
     private static final Duration FOR_EVER = Duration.ofDays(365_000);
@@ -81,6 +81,7 @@ public final class KafkaSource {
             while (!stopping) {
                 progress = loop.step();
             }
+            progress = loop.finish();
         } catch (KafkaException e) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST,

@@ -1,10 +1,14 @@
 package dev.tercet.kafka;
 
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -18,12 +22,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls Kafka, delivers the messages of several polls at once, and commits their offsets in order. While Tercet refuses
- * a batch, it pauses its partitions. One thread runs it.
+ * Polls Kafka, cuts each partition into {@link Slice}s, delivers several at once, and commits their offsets in order.
+ * While Tercet refuses a batch, it pauses its partitions. One thread runs it.
  */
 final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PollLoop.class);
-    private static final int POLLS_IN_FLIGHT = 16;
+    /** The names of this many fill half of the 4 kB that Kafka allows beside an offset. */
+    private static final int SLICES_IN_FLIGHT = 32;
+
+    /** Each slice costs the cluster a receipt, so small ones take turns. */
+    private static final Duration BETWEEN_SMALL_SLICES = Duration.ofMillis(20);
+
+    private static final Duration FINISH_WITHIN = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(20);
 
     private final Consumer<byte[], byte[]> consumer;
@@ -33,6 +43,18 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private final DeadLetters deadLetters;
     private final Deque<Delivery> deliveries = new ArrayDeque<>();
     private final Map<String, Long> reasons = new HashMap<>();
+
+    /** The one that was cut longest ago comes first. */
+    private final Map<TopicPartition, Partition> partitions = new LinkedHashMap<>();
+
+    /** The partitions whose position is not known to be committed, each with the number of its last change. */
+    private final Map<Partition, Long> uncommitted = new HashMap<>();
+
+    private final String producer = "kafka-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+    private long nextSequence;
+    private long changes;
+    private long nextSmallSliceNanos = System.nanoTime();
+    private boolean isFinishing;
     private long acknowledgedRecords;
     private boolean paused;
 
@@ -52,31 +74,43 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     /** One round. Throws if a delivery has failed for good. */
     KafkaSource.Progress step() {
         // A paused consumer still polls, so it keeps its partitions however long Tercet refuses.
-        var messages = poll();
-        // A transaction's marker moves the offset without a message. Left uncommitted, it would later pass for a loss.
-        if (!messages.isEmpty() || !messages.nextOffsets().isEmpty()) {
-            deliveries.add(new Delivery(messages, format, destination, deadLetters));
-        }
+        take(poll());
         if (group.areOurs()) {
-            commitAcknowledged();
+            acknowledge();
+            if (!isFinishing) {
+                cutSlices();
+            }
+            commit();
         }
         applyBackpressure();
         long rejected = reasons.values().stream().mapToLong(Long::longValue).sum();
         return new KafkaSource.Progress(acknowledgedRecords, rejected, Map.copyOf(reasons), paused);
     }
 
+    /** Gives what is in flight a moment to end, so that the next start has nothing to send again. */
+    KafkaSource.Progress finish() {
+        isFinishing = true;
+        long deadlineNanos = System.nanoTime() + FINISH_WITHIN.toNanos();
+        KafkaSource.Progress progress;
+        do {
+            progress = step();
+        } while (!(deliveries.isEmpty() && uncommitted.isEmpty()) && System.nanoTime() - deadlineNanos < 0);
+        return progress;
+    }
+
     @Override
-    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        LOG.info("Reading {}", partitions);
+    public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
+        LOG.info("Reading {}", assigned);
         group.checkSoon();
         applyBackpressure();
     }
 
     /** The next consumer of these partitions starts from the last commit, and a late commit of ours must not move it. */
     @Override
-    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        deliveries.forEach(delivery -> delivery.nextOffsets().keySet().removeAll(partitions));
-        group.giveUp(partitions);
+    public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
+        partitions.keySet().removeAll(revoked);
+        uncommitted.keySet().removeIf(partition -> !isOurs(partition));
+        deliveries.removeIf(delivery -> !delivery.isStarted() && !isOurs(delivery.cut.partition()));
     }
 
     /** What is still in flight is not committed, and is read again at the next start. */
@@ -98,17 +132,86 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         }
     }
 
-    private void commitAcknowledged() {
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    private void take(ConsumerRecords<byte[], byte[]> polled) {
+        Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>(polled.nextOffsets());
+        // An interceptor may have left them out.
+        polled.partitions()
+                .forEach(name -> nextOffsets.computeIfAbsent(
+                        name,
+                        _ -> new OffsetAndMetadata(
+                                polled.records(name).getLast().offset() + 1)));
+        nextOffsets.forEach((name, next) -> {
+            var messages = polled.records(name);
+            long first =
+                    messages.isEmpty() ? next.offset() : messages.getFirst().offset();
+            partitions.computeIfAbsent(name, _ -> new Partition(name, first)).add(messages, next);
+        });
+    }
+
+    private void acknowledge() {
         while (!deliveries.isEmpty() && deliveries.getFirst().isAcknowledged()) {
             Delivery delivery = deliveries.removeFirst();
-            offsets.putAll(delivery.nextOffsets());
+            delivery.cut.partition().acknowledge(delivery.cut);
+            noteChange(delivery.cut.partition());
             acknowledgedRecords += delivery.records();
             delivery.reasons().forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
         }
-        if (!offsets.isEmpty()) {
-            group.commit(offsets);
+    }
+
+    private void cutSlices() {
+        for (Partition partition : List.copyOf(partitions.values())) {
+            if (!partition.knowsItsPast()) {
+                group.slicesOf(partition.name).ifPresent(partition::inherit);
+                if (!partition.knowsItsPast()) {
+                    return;
+                }
+            }
+            while (deliveries.size() < SLICES_IN_FLIGHT
+                    && partition.canBeCut()
+                    && (partition.isLarge() || takeTurn())) {
+                Partition.Cut cut =
+                        partition.cut(end -> new Slice(producer, nextSequence++, end, System.currentTimeMillis()));
+                deliveries.add(new Delivery(cut, format, destination, deadLetters));
+                noteChange(partition);
+                partitions.remove(partition.name);
+                partitions.put(partition.name, partition);
+            }
         }
+    }
+
+    private boolean takeTurn() {
+        if (System.nanoTime() - nextSmallSliceNanos < 0) {
+            return false;
+        }
+        nextSmallSliceNanos = System.nanoTime() + BETWEEN_SMALL_SLICES.toNanos();
+        return true;
+    }
+
+    /** Also starts the deliveries, once their slices are committed. */
+    private void commit() {
+        if (uncommitted.isEmpty() || !group.canCommit()) {
+            return;
+        }
+        long through = changes;
+        List<Delivery> named =
+                deliveries.stream().filter(delivery -> !delivery.isStarted()).toList();
+        Map<TopicPartition, GroupOffsets.Position> positions = new HashMap<>();
+        uncommitted.keySet().forEach(partition -> positions.put(partition.name, partition.position()));
+        group.commit(positions, () -> {
+            uncommitted.values().removeIf(change -> change <= through);
+            named.stream().filter(deliveries::contains).forEach(Delivery::start);
+        });
+    }
+
+    private void noteChange(Partition partition) {
+        if (isOurs(partition)) {
+            uncommitted.put(partition, ++changes);
+        }
+    }
+
+    /** One that was taken away and given back has been begun anew. */
+    private boolean isOurs(Partition partition) {
+        return partition.equals(partitions.get(partition.name));
     }
 
     private void applyBackpressure() {
@@ -119,7 +222,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             paused = retryReason.isPresent();
             LOG.info(retryReason.map(why -> "Pausing: " + why).orElse("Resuming"));
         }
-        if (paused || deliveries.size() >= POLLS_IN_FLIGHT) {
+        if (paused || deliveries.size() >= SLICES_IN_FLIGHT) {
             consumer.pause(consumer.assignment());
         } else {
             consumer.resume(consumer.paused());

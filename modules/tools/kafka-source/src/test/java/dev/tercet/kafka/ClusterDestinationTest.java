@@ -1,11 +1,11 @@
 package dev.tercet.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tercet.client.TercetClient;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Edges;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,7 +27,9 @@ class ClusterDestinationTest {
     private final List<String> saved = new CopyOnWriteArrayList<>();
     private final AtomicLong watermark = new AtomicLong();
 
-    private final Set<String> receipts = ConcurrentHashMap.newKeySet();
+    private final Map<String, ByteBuffer> receipts = new ConcurrentHashMap<>();
+    private final Slice slice = new Slice("kafka-1", 7, 3, System.currentTimeMillis());
+    private volatile int mostRecords = 1;
     private volatile boolean losesNextReply;
     private HttpServer node;
 
@@ -44,23 +46,45 @@ class ClusterDestinationTest {
 
     @Test
     void aBatchThatIsTooCostlyIsSentInPiecesEachAfterTheOneBeforeIsCounted() {
-        newSource().save(Edges.wrap(1, 2, 3, 4, 5, 6), _ -> {});
+        newSource().save(slice, 0, Edges.wrap(1, 2, 3, 4, 5, 6), _ -> {});
         assertThat(saved).containsExactly("1,2 at T = 0", "3,4 at T = 2", "5,6 at T = 4");
     }
 
     @Test
     void aRetryIsNotSavedAsASecondBatch() {
         losesNextReply = true;
-        newSource().save(Edges.wrap(1, 2), _ -> {});
+        newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {});
         assertThat(saved).hasSize(1);
     }
 
     @Test
-    @KnownBug(page = "kafka-replay-undoes-an-erasure", failsWith = "copies that were saved")
     void aReplayAfterACrashIsNotSavedAsASecondBatch() {
-        newSource().save(Edges.wrap(1, 2), _ -> {});
-        newSource().save(Edges.wrap(1, 2), _ -> {});
+        newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {});
+        newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {});
         assertThat(saved).as("the copies that were saved").hasSize(1);
+    }
+
+    @Test
+    void aBatchThatWentInPiecesIsNotSavedWholeByAReplay() {
+        newSource().save(slice, 0, Edges.wrap(1, 2, 3, 4), _ -> {});
+        mostRecords = 2;
+        newSource().save(slice, 0, Edges.wrap(1, 2, 3, 4), _ -> {});
+        assertThat(saved).hasSize(2);
+    }
+
+    @Test
+    void aReplayThatIsReadDifferentlyIsNotDropped() {
+        newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {});
+        newSource().save(slice, 0, Edges.wrap(3, 4), _ -> {});
+        assertThat(saved).hasSize(2);
+    }
+
+    @Test
+    void aReplayThatTheClusterCanNoLongerRecogniseEndsTheSource() {
+        Slice old = new Slice("kafka-1", 7, 3, 0);
+        assertThatThrownBy(() -> newSource().save(old, 0, Edges.wrap(1, 2), _ -> {}))
+                .hasMessageContaining("--to-current");
+        assertThat(saved).isEmpty();
     }
 
     private Destination newSource() {
@@ -71,14 +95,21 @@ class ClusterDestinationTest {
     private void serve(HttpExchange exchange) throws IOException {
         ByteBuffer body =
                 ByteBuffer.wrap(exchange.getRequestBody().readAllBytes()).order(ByteOrder.LITTLE_ENDIAN);
-        if (exchange.getRequestMethod().equals("GET")) {
-            reply(exchange, 200, "{'state': 'fresh', 'watermark': " + watermark.incrementAndGet() + "}");
-        } else if (body.remaining() > 2 * Long.BYTES) {
+        String name = exchange.getRequestURI().getQuery();
+        if (exchange.getRequestURI().getPath().equals("/v1/batches/oslo/kafka-1/7")) {
+            reply(exchange, 410, "{'code': 'history_gone'}");
+        } else if (exchange.getRequestMethod().equals("GET")) {
+            reply(
+                    exchange,
+                    200,
+                    "{'site': 'oslo', 'state': 'fresh', 'watermark': " + watermark.incrementAndGet() + "}");
+        } else if (!receipts.getOrDefault(name, body).equals(body)) {
+            reply(exchange, 409, "{'code': 'conflict', 'outcome': 'refused'}");
+        } else if (body.remaining() > mostRecords * 2 * Long.BYTES) {
             reply(exchange, 413, "{'code': 'too_large', 'outcome': 'refused'}");
         } else {
-            String name = exchange.getRequestURI().getQuery();
-            if (name == null || receipts.add(name)) {
-                saved.add(body.getLong() + "," + body.getLong() + " at T = " + watermark);
+            if (receipts.putIfAbsent(name, body) == null && body.hasRemaining()) {
+                saved.add(body.getLong(0) + "," + body.getLong(Long.BYTES) + " at T = " + watermark);
             }
             int status = losesNextReply ? 504 : 200;
             losesNextReply = false;

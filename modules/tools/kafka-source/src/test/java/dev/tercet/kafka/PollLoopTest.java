@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,6 +70,7 @@ class PollLoopTest {
 
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final List<String> saved = new CopyOnWriteArrayList<>();
+    private final Set<String> receipts = new HashSet<>();
     private PollLoop loop = loop("production");
     private long nextOffset;
 
@@ -241,12 +243,54 @@ class PollLoopTest {
 
     @Test
     void aCommitThatFailedIsTriedAgainWithoutANewMessage() throws InterruptedException {
+        poll(SLOW + ",1");
         commitsFail = true;
-        poll("1,2");
+        release.complete(null);
         stepUntil(progress -> progress.records() == 1);
         commitsFail = false;
         loop.onPartitionsAssigned(List.of());
         loop.step();
+        assertThat(committed()).isEqualTo(1);
+    }
+
+    @Test
+    void nothingIsSentUntilItsNameIsCommitted() throws InterruptedException {
+        commitsFail = true;
+        poll("1,2");
+        AtomicInteger steps = new AtomicInteger();
+        stepUntil(_ -> steps.incrementAndGet() == 50);
+        assertThat(saved).isEmpty();
+        commitsFail = false;
+        loop.onPartitionsAssigned(List.of());
+        stepUntil(progress -> progress.records() == 1);
+    }
+
+    @Test
+    void aReplayAfterACrashIsCutAndNamedAsTheFirstSendingWas() throws InterruptedException {
+        poll(SLOW + ",1");
+        poll("1,2", "3,4");
+        stepUntil(_ -> saved.size() == 2);
+        release.complete(null);
+        loop.close();
+
+        for (List<String> firstPoll : List.of(List.of(SLOW + ",1", "1,2"), List.of(SLOW + ",1"))) {
+            loop = loop("production");
+            nextOffset = committed();
+            consumer.seek(CALLS, nextOffset);
+            // This source is gone too before it has read all that the first one sent.
+            poll(firstPoll.toArray(String[]::new));
+        }
+        poll("1,2", "3,4", "5,6");
+        stepUntil(progress -> progress.records() == 4);
+        assertThat(saved).containsExactlyInAnyOrder(SLOW + ",1", "1,2", "3,4", "5,6");
+        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS))
+                .isEqualTo(new OffsetAndMetadata(4, "tercet cluster production"));
+    }
+
+    @Test
+    void aSourceThatIsStoppedLeavesNothingToSendAgain() {
+        poll("1,2");
+        loop.finish();
         assertThat(committed()).isEqualTo(1);
     }
 
@@ -259,15 +303,19 @@ class PollLoopTest {
                 new DeadLetters(dead, "calls.dead"));
     }
 
-    private void save(Edges batch, Consumer<String> onRetry) {
+    private void save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
         if (batch.first(0) == REFUSED) {
             onRetry.accept("the buffers are full");
         }
         if (batch.first(0) >= SLOW) {
             release.join();
         }
-        for (int i = 0; i < batch.size(); i++) {
-            saved.add(batch.first(i) + "," + batch.second(i));
+        synchronized (receipts) {
+            if (receipts.add(slice.producer() + "/" + slice.sequence() + "/" + first)) {
+                for (int i = 0; i < batch.size(); i++) {
+                    saved.add(batch.first(i) + "," + batch.second(i));
+                }
+            }
         }
     }
 
