@@ -1,13 +1,14 @@
-# A drill's backup is the newest until the real cluster takes its next
+# A restore took a drill's backup for the newest
 
-A cluster is restored from the newest backup for a drill, and backs up to the same place before the real cluster does. A restore without `--watermark` then takes the drill's graph.
-It prints both clusters' names, and the watermark that chooses the other. No backup is harmed.
+A cluster was restored from the newest backup for a drill, and backed up to the same place before the real cluster did. A restore without `--watermark` then took the drill's graph, and only printed a note.
 
 **Found by** a code review.
 
-**Cause.** Until the real cluster stores another backup, the place looks just as it would if the drill were the successor of a lost cluster.
+**Cause.** Until the real cluster stores another backup, the place looks just as it would if the drill were the successor of a lost cluster. The restore guessed that it was.
 
-**Still open.** [Every case that the place can show is refused](drill-backup-passed-for-the-newest.md). The rest needs the operator to say, once, that a restored cluster takes the place over.
-That was not done, because a successor's scheduled backups would fail until somebody had said so.
+**Fix.** A restore no longer guesses. It takes the newest backup unasked only if that is of the cluster with the oldest backup in the place. Otherwise it refuses, and gives the `--watermark` of each cluster's newest.
+Refusing the drill's backup instead would also have failed a successor's scheduled backups, [which must go on](drill-backup-passed-for-the-newest.md).
 
-**Test.** `BackupTest.aDrillsFirstBackupIsNotTakenForTheNewest`, which is expected to fail.
+**Test.** `BackupTest.aDrillsFirstBackupIsNotTakenForTheNewest` and `aSuccessorIsRestoredUnaskedOnceItsPredecessorsBackupsAreGone`.
+
+**Cost.** Restoring a successor needs `--watermark` for as long as its predecessor's backups are in the same place.

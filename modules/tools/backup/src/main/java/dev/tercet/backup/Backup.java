@@ -5,10 +5,13 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,15 @@ public final class Backup {
         return new Backup(location, chain);
     }
 
+    /** As {@link #open}, but it chooses the newest only if that cannot be a drill's. */
+    public static Backup toRestore(Location location, @Nullable Long watermark) {
+        Backup backup = open(location, watermark);
+        if (watermark == null) {
+            backup.requireNoRival();
+        }
+        return backup;
+    }
+
     /**
      * Only backups whose command failed because they were from the future are passed over, since they would hide every
      * later one. A partial or damaged backup is chosen and then refused, so that an older one is never taken in its place.
@@ -65,6 +77,30 @@ public final class Backup {
                             + " leapt, so choose a backup with --watermark");
         }
         return newest;
+    }
+
+    /**
+     * Fails with CONFLICT if a cluster that came to the place earlier has backups there. Nothing in the place can tell
+     * whether this one's cluster has replaced that one, or is only a drill beside it.
+     */
+    private void requireNoRival() {
+        List<Manifest> named = watermarks(location).stream()
+                .filter(watermark -> watermark <= manifest().watermark())
+                .flatMap(watermark -> Manifest.find(location, watermark).stream())
+                .filter(found -> found.cluster() != null)
+                .toList();
+        if (manifest().cluster() == null
+                || manifest().cluster().equals(named.getFirst().cluster())) {
+            return;
+        }
+        Map<String, Long> newestOfEach = new LinkedHashMap<>();
+        named.reversed().forEach(found -> newestOfEach.putIfAbsent(found.cluster(), found.watermark()));
+        throw new TercetException(
+                ErrorCode.CONFLICT,
+                "this place has backups of several clusters, and the newest may be only a drill's. Choose one: "
+                        + newestOfEach.entrySet().stream()
+                                .map(newest -> "--watermark " + newest.getValue() + " for cluster " + newest.getKey())
+                                .collect(Collectors.joining(", or ")));
     }
 
     /** The newest earlier backup in the place that is of another cluster, such as the one that this was restored from. */

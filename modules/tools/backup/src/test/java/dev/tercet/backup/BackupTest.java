@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Operations;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -321,15 +320,30 @@ class BackupTest {
     }
 
     @Test
-    @KnownBug(page = "drill-backup-is-newest-for-a-while", failsWith = "the cluster that a plain restore takes")
     void aDrillsFirstBackupIsNotTakenForTheNewest() {
         graph.grow(1_000);
         graph.backUp(location, 100, scratch);
+        Operations.Identity production = graph.cluster;
         graph.cluster = new Operations.Identity("drill", 100);
         graph.backUp(location, 2_000, scratch);
-        assertThat(Backup.open(location, null).manifest().cluster())
-                .as("the cluster that a plain restore takes")
-                .isEqualTo("first");
+        assertThatThrownBy(() -> Backup.toRestore(location, null))
+                .hasMessageContaining("--watermark 2000 for cluster drill, or --watermark 100 for cluster first");
+        assertThat(Backup.toRestore(location, 100L).manifest().cluster()).isEqualTo("first");
+        assertThat(Backup.toRestore(location, 2_000L).manifest().cluster()).isEqualTo("drill");
+
+        graph.cluster = production;
+        graph.backUp(location, 3_000, scratch);
+        assertThat(Backup.toRestore(location, null).manifest().watermark()).isEqualTo(3_000);
+    }
+
+    @Test
+    void aSuccessorIsRestoredUnaskedOnceItsPredecessorsBackupsAreGone() throws IOException {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        graph.cluster = new Operations.Identity("successor", 100);
+        graph.backUp(location, 2_000, scratch);
+        Files.move(folder.resolve("100"), scratch.resolve("100"));
+        assertThat(Backup.toRestore(location, null).manifest().watermark()).isEqualTo(2_000);
     }
 
     @Test

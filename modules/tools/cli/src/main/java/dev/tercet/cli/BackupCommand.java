@@ -111,7 +111,7 @@ final class BackupCommand implements Callable<Void> {
                     Long watermark,
             @Mixin Output out) {
         try (Location location = Location.of(from)) {
-            Backup backup = open(location, watermark, out);
+            Backup backup = explained(Backup.open(location, watermark), location, watermark, out);
             showing(out, backup::verify);
             Result result = Result.of(backup);
             out.print(result, () -> "Every file is intact. The " + result.text());
@@ -128,9 +128,12 @@ final class BackupCommand implements Callable<Void> {
         }
     }
 
+    static Backup toRestore(Location location, @Nullable Long watermark, Output output) {
+        return explained(Backup.toRestore(location, watermark), location, watermark, output);
+    }
+
     /** Says so if the newest backup is not the one with the highest watermark. */
-    static Backup open(Location location, @Nullable Long watermark, Output output) {
-        Backup backup = Backup.open(location, watermark);
+    private static Backup explained(Backup backup, Location location, @Nullable Long watermark, Output output) {
         List<Long> later = Backup.watermarks(location).stream()
                 .filter(other -> other > backup.manifest().watermark())
                 .toList();

@@ -37,7 +37,7 @@ final class LocalRestore {
         return (topology, dataFolders) -> {
             if (from != null) {
                 try (Location location = Location.of(from)) {
-                    Backup backup = BackupCommand.open(location, watermark, output);
+                    Backup backup = BackupCommand.toRestore(location, watermark, output);
                     output.note("Restoring the backup at "
                             + Words.watermark(backup.manifest().watermark()) + "...");
                     long seed = new SecureRandom().nextLong();

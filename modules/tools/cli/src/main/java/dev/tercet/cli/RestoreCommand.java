@@ -66,7 +66,7 @@ final class RestoreCommand implements Callable<Void> {
         }
         Topology topology = TopologyFile.read(config);
         try (Location location = Location.of(from)) {
-            Backup backup = BackupCommand.open(location, watermark, output);
+            Backup backup = BackupCommand.toRestore(location, watermark, output);
             fill(
                     new Restore(backup, topology, Long.parseUnsignedLong(digits, 16), scratch.folder()),
                     Map.of(name, data),
