@@ -40,7 +40,7 @@ public interface Ingest {
         checkRoom(producer, sequence);
     }
 
-    /** Fails with NOT_FOUND if the batch is not saved. */
+    /** Fails with NOT_FOUND if the batch is not saved, and with HISTORY_GONE if its site may have forgotten it. */
     long stampOf(String site, String producer, long sequence);
 
     /** The same, on behalf of a batch that has already used some of its time. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
@@ -12,7 +13,9 @@ import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +43,6 @@ class LanePromisesTest {
 
     /** A long stop is the quick way to make a site forget. Two hours of running do the same. */
     @Test
-    @KnownBug(page = "forgotten-batch-is-denied", failsWith = "has not saved batch 1")
     void aLookUpDoesNotDenyABatchThatItsSiteHasForgotten() {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
             cluster.awaitWhole();
@@ -52,6 +54,17 @@ class LanePromisesTest {
             Throwable reply = catchThrowable(
                     () -> cluster.call("a-1", engine -> engine.ingest().stampOf("a", "p", 1)));
             assertThat(String.valueOf(reply)).doesNotContain("has not saved");
+
+            // The next leaders no longer find the receipt in its log.
+            for (int start = 0; start < 2; start++) {
+                cluster.world.machines().forEach(Machine::losePower);
+                cluster.world.runFor(100 * 86_400_000L);
+                cluster.startAll().awaitWhole();
+                cluster.world.runFor(10_000);
+                assertThat(refusalOfLookUp(cluster, "p", 1)).isEqualTo(ErrorCode.HISTORY_GONE);
+                assertThat(refusalOfLookUp(cluster, "p", 2)).isEqualTo(ErrorCode.NOT_FOUND);
+                assertThat(refusalOfLookUp(cluster, "q", 1)).isEqualTo(ErrorCode.NOT_FOUND);
+            }
         }
     }
 
@@ -72,6 +85,13 @@ class LanePromisesTest {
             cluster.world.runFor(5_000);
             assertThatCode(cluster::saveOneBatch).doesNotThrowAnyException();
         }
+    }
+
+    private static ErrorCode refusalOfLookUp(Cluster cluster, String producer, long sequence) {
+        return catchThrowableOfType(
+                        TercetException.class,
+                        () -> cluster.call("b-1", engine -> engine.ingest().stampOf("a", producer, sequence)))
+                .code();
     }
 
     private static Settings withBacklogMb(long backlogMb) {

@@ -12,6 +12,9 @@ import java.security.NoSuchAlgorithmException;
  * @param batch different for each of the producer's sequences
  */
 record BatchId(long producer, long batch) {
+    /** Stands for the sequence of a batch that nobody can look up, or that an earlier release saved. */
+    static final long NO_SEQUENCE = -1;
+
     /** Multiplying by an odd number maps different sequences to different values. */
     private static final long ODD = 0x9E3779B97F4A7C15L;
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what became of a batch, by asking the leader of its lane at whichever site that is. */
 final class BatchLookup {
-    record Question(LaneId lane, BatchId batch) {}
+    record Question(LaneId lane, BatchId batch, long sequence) {}
 
     /** @param stamp null if the batch is not saved */
     record Answer(@Nullable Long stamp) {}
@@ -50,7 +50,7 @@ final class BatchLookup {
                 record.topology().site(site),
                 BatchId.laneOf(producer, sequence, record.settings().lanesPerSite()));
         Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis - spentMillis);
-        Long stamp = ask(new Question(id, BatchId.of(producer, sequence)), deadline).stamp;
+        Long stamp = ask(new Question(id, BatchId.of(producer, sequence), sequence), deadline).stamp;
         if (stamp == null) {
             throw new TercetException(
                     ErrorCode.NOT_FOUND, site + " has not saved batch " + sequence + " of " + producer);
@@ -69,6 +69,9 @@ final class BatchLookup {
                             crossSite.call(leader.get(), STAMP_OF, question, deadline.remainingMillis()));
                 }
             } catch (TercetException failure) {
+                if (failure.code() == ErrorCode.HISTORY_GONE) {
+                    throw failure;
+                }
                 trouble = failure.getMessage();
             }
             scheduler.sleep(tuning.deadlines().pollMillis);
@@ -97,7 +100,7 @@ final class BatchLookup {
     /** After a retirement "not saved" must be final, so only the survivor that has fenced the lane may say it. */
     private Answer answer(Question question) {
         Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis);
-        Long stamp = leadership.lane(question.lane).stampOf(question.batch, deadline);
+        Long stamp = leadership.lane(question.lane).stampOf(question.batch, question.sequence, deadline);
         if (stamp == null && question.lane.site() == state.site()) {
             leadership.confirmNotRetired();
         }

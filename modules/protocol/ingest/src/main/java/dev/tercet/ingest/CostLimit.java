@@ -73,7 +73,8 @@ final class CostLimit {
             scheduler.await(platform.scope().async(() -> stamps.applyAsLong(batch)), deadline.remainingMillis());
             return true;
         } catch (TercetException failure) {
-            if (failure.code() == ErrorCode.NOT_FOUND) {
+            // One that is forgotten would be saved anew.
+            if (failure.code() == ErrorCode.NOT_FOUND || failure.code() == ErrorCode.HISTORY_GONE) {
                 return false;
             }
             throw new TercetException(

@@ -198,7 +198,7 @@ final class Lane {
 
     /** Null if the batch is not saved, and this node was still the leader after the question came. */
     @Nullable
-    Long stampOf(BatchId batch, Deadline deadline) {
+    Long stampOf(BatchId batch, long sequence, Deadline deadline) {
         awaitReceipts(deadline);
         if (receipts().find(batch).isEmpty()) {
             scheduler.await(stamper.barrier(), deadline.remainingMillis());
@@ -206,6 +206,12 @@ final class Lane {
         Optional<ReceiptTable.Receipt> receipt = receipts().find(batch);
         if (receipt.isEmpty() && !receipts().isComplete()) {
             throw new TercetException(ErrorCode.NOT_READY, "all copies of some receipts of its lane are lost");
+        }
+        if (receipt.isEmpty() && receipts().mayHaveForgotten(batch, sequence)) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE,
+                    "lane " + name + " cannot tell, because it may have forgotten this batch; a receipt is kept for"
+                            + " two hours. To be sure that it is saved, send it again");
         }
         return receipt.map(found -> settings.stampOf(found.epoch())).orElse(null);
     }

@@ -6,7 +6,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deduplicates resends. It is a ring of receipts in the order of their epochs, 50 bytes each with the index.
+ * Deduplicates resends. It is a ring of receipts in the order of their epochs, 58 bytes each with the index.
  *
  * <p>Receipts are numbered from 1. Each names the one before it in its hash bucket, so forgetting the oldest needs no
  * unlinking: a chain simply ends at a number that is too low.
@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReceiptTable {
     /** @param sender see {@link BatchId#senderOf} */
-    record Receipt(BatchId id, long contentHash, long epoch, char sender) {}
+    record Receipt(BatchId id, long contentHash, long epoch, char sender, long sequence) {}
 
     private static final int PRODUCER = 0;
     private static final int BATCH = 1;
     private static final int CONTENT_HASH = 2;
     private static final int EPOCH = 3;
     private static final int PREVIOUS = 4;
-    private static final int FIELDS = 5;
+    private static final int SEQUENCE = 5;
+    private static final int FIELDS = 6;
 
     private static final int SHARE_OF_FREE_ROOM = 8;
     private static final int SENDERS_SHARE_OF_FREE_ROOM = 2 * SHARE_OF_FREE_ROOM;
@@ -34,6 +35,8 @@ final class ReceiptTable {
     private final int[] sizeByProducer = new int[1 << Character.SIZE];
 
     private final int[] sizeBySender = new int[1 << Character.SIZE];
+    final ForgottenBatches forgotten = new ForgottenBatches();
+
     private final int capacity;
     private final long salt;
     private long[] buckets = new long[64];
@@ -101,6 +104,7 @@ final class ReceiptTable {
         ring[cell + BATCH] = receipt.id().batch();
         ring[cell + CONTENT_HASH] = receipt.contentHash();
         ring[cell + EPOCH] = receipt.epoch();
+        ring[cell + SEQUENCE] = receipt.sequence();
         senders[cell / FIELDS] = receipt.sender();
         count(end, 1);
         link(end++);
@@ -108,6 +112,7 @@ final class ReceiptTable {
 
     void forgetBelow(long epoch) {
         while (oldest < end && ring[cell(oldest) + EPOCH] < epoch) {
+            forgotten.add(ring[cell(oldest) + PRODUCER], ring[cell(oldest) + SEQUENCE]);
             count(oldest++, -1);
         }
     }
@@ -124,7 +129,8 @@ final class ReceiptTable {
                 new BatchId(ring[cell + PRODUCER], ring[cell + BATCH]),
                 ring[cell + CONTENT_HASH],
                 ring[cell + EPOCH],
-                senders[cell / FIELDS]);
+                senders[cell / FIELDS],
+                ring[cell + SEQUENCE]);
     }
 
     private void link(long number) {

@@ -33,16 +33,17 @@ import org.slf4j.LoggerFactory;
  * about them. Such a <i>pause</i> shows as a leap between two marks, so every later leader sees it too.
  *
  * <pre>
- * record = version (1 byte) | (id (16) | content hash (8) | sender (2) | epoch (6))*
+ * record = version (1 byte) | (id (16) | content hash (8) | sender (2) | epoch (6) | sequence (8))*
+ *        | {@link ForgottenBatches}, written anew before each trimming
  *        | nothing, which says that receipts through the record's mark are lost
  * </pre>
  *
- * <p>Version 1 had no sender, and zeros in its place.
+ * <p>Version 2 had no sequence. Version 1 had no sender either, and zeros in its place.
  */
 final class Receipts {
     private static final Logger LOG = LoggerFactory.getLogger(Receipts.class);
-    private static final byte VERSION = 2;
-    private static final int RECEIPT_BYTES = 32;
+    private static final byte VERSION = 3;
+    private static final int RECEIPT_BYTES = 40;
     private static final int EPOCH_BITS = 48;
 
     private record Pause(long from, long to) {}
@@ -59,6 +60,7 @@ final class Receipts {
     private final List<Pause> pauses = new ArrayList<>();
     private final long firstMark;
     private long lostThrough = ReplicatedLog.NO_MARK;
+    private long trimmedBelow = ReplicatedLog.NO_MARK;
     private long firstUnsaved;
     private long savedThrough = ReplicatedLog.NO_MARK;
     private long savedMillis;
@@ -92,6 +94,8 @@ final class Receipts {
         readAll(log.read(ReplicatedLog.NO_MARK), record -> {
             if (record.bytes().length == 0) {
                 noteLoss(record.mark());
+            } else if (record.bytes()[0] == ForgottenBatches.KIND) {
+                table.forgotten.addAll(record.bytes());
             } else {
                 decode(record.bytes()).forEach(this::add);
             }
@@ -130,7 +134,7 @@ final class Receipts {
     void add(StoredBatch batch, long epoch) {
         BatchId id = batch.id();
         if (id != null) {
-            add(new ReceiptTable.Receipt(id, batch.contentHash(), epoch, batch.sender()));
+            add(new ReceiptTable.Receipt(id, batch.contentHash(), epoch, batch.sender(), batch.sequence()));
         }
     }
 
@@ -149,6 +153,11 @@ final class Receipts {
     /** False while a batch without a receipt may have been saved nonetheless. */
     boolean isComplete() {
         return lostThrough == ReplicatedLog.NO_MARK;
+    }
+
+    /** Whether a batch without a receipt may have had one that has expired. */
+    boolean mayHaveForgotten(BatchId id, long sequence) {
+        return table.forgotten.mayInclude(id.producer(), sequence);
     }
 
     boolean isRedundant() {
@@ -204,7 +213,19 @@ final class Receipts {
             lostThrough = ReplicatedLog.NO_MARK;
         }
         // A receipt can be one epoch ahead of its record's mark, and the last record is needed for its mark.
-        log.trimBelow(Math.min(epoch - 1, savedThrough));
+        trimBelow(Math.min(epoch - 1, savedThrough));
+    }
+
+    /** The next leader must know what has been forgotten, so that is saved before its receipts leave the log. */
+    private void trimBelow(long mark) {
+        if (!table.forgotten.isEmpty()) {
+            if (mark - trimmedBelow < tuning.trimReceiptsMillis / settings.epochMs()) {
+                return;
+            }
+            scheduler.await(log.append(log.mark(), table.forgotten.encode()));
+        }
+        trimmedBelow = mark;
+        log.trimBelow(mark);
     }
 
     private void add(ReceiptTable.Receipt receipt) {
@@ -255,14 +276,17 @@ final class Receipts {
             out.putLong(receipt.id().producer())
                     .putLong(receipt.id().batch())
                     .putLong(receipt.contentHash())
-                    .putLong((long) receipt.sender() << EPOCH_BITS | receipt.epoch());
+                    .putLong((long) receipt.sender() << EPOCH_BITS | receipt.epoch())
+                    .putLong(receipt.sequence());
         }
         return out.array();
     }
 
     static List<ReceiptTable.Receipt> decode(byte[] record) {
         ByteBuffer in = ByteBuffer.wrap(record);
-        if (record.length % RECEIPT_BYTES != 1 || record[0] < 1 || in.get() > VERSION) {
+        byte version = in.hasRemaining() ? in.get() : 0;
+        int receiptBytes = version == VERSION ? RECEIPT_BYTES : RECEIPT_BYTES - Long.BYTES;
+        if (version < 1 || version > VERSION || in.remaining() % receiptBytes != 0) {
             throw new TercetException(ErrorCode.CORRUPT, "not a list of receipts of a version up to " + VERSION);
         }
         List<ReceiptTable.Receipt> receipts = new ArrayList<>();
@@ -271,7 +295,11 @@ final class Receipts {
             long contentHash = in.getLong();
             long senderAndEpoch = in.getLong();
             receipts.add(new ReceiptTable.Receipt(
-                    id, contentHash, senderAndEpoch & (1L << EPOCH_BITS) - 1, (char) (senderAndEpoch >>> EPOCH_BITS)));
+                    id,
+                    contentHash,
+                    senderAndEpoch & (1L << EPOCH_BITS) - 1,
+                    (char) (senderAndEpoch >>> EPOCH_BITS),
+                    version == VERSION ? in.getLong() : BatchId.NO_SEQUENCE));
         }
         return receipts;
     }

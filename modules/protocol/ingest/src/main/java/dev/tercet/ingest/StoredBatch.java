@@ -20,58 +20,78 @@ import org.jspecify.annotations.Nullable;
  * an epoch seals all earlier ones. A record without bytes is only a seal.
  *
  * <pre>
- * record = version (1 byte) | named (1) | id (16) | content hash (8) | records (4) | edges or erasures, as Sections
+ * record = version (1 byte) | named (1) | id (16) | content hash (8) | records (4) | sequence (8)
+ *        | edges or erasures, as Sections
  * </pre>
+ *
+ * <p>Version 1 has no sequence, and is still written for batches that need none.
  *
  * @param id null for a batch without a producer
  * @param records how many were sent, loops and repeats included
  * @param sender see {@link BatchId#senderOf}. Only the batch's receipt stores it
  */
-record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] bytes, char sender) {
+record StoredBatch(@Nullable BatchId id, long sequence, long contentHash, int records, byte[] bytes, char sender) {
     static final byte[] SEAL = {};
-    private static final byte VERSION = 1;
+    private static final byte VERSION = 2;
+    private static final byte WITHOUT_SEQUENCE = 1;
     private static final int HEADER_BYTES = 30;
 
     static StoredBatch encode(Ingest.Batch batch, EdgeCodec codec, long seed) {
         BatchId id = batch.producer() == null ? null : BatchId.of(batch.producer(), batch.sequence());
         long contentHash = id == null ? 0 : hash(batch.records(), seed);
-        return of(id, contentHash, batch.records().size(), codec.encode(batch.records()))
+        long sequence = id == null ? BatchId.NO_SEQUENCE : batch.sequence();
+        return of(id, sequence, contentHash, batch.records().size(), codec.encode(batch.records()))
                 .from(BatchId.senderOf(batch.token()));
     }
 
-    private static StoredBatch of(@Nullable BatchId id, long contentHash, int records, byte[] edges) {
-        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + edges.length).put(VERSION);
+    private static StoredBatch of(@Nullable BatchId id, long sequence, long contentHash, int records, byte[] edges) {
+        byte version = sequence == BatchId.NO_SEQUENCE ? WITHOUT_SEQUENCE : VERSION;
+        ByteBuffer out =
+                ByteBuffer.allocate(headerBytes(version) + edges.length).put(version);
         out.put((byte) (id == null ? 0 : 1))
                 .putLong(id == null ? 0 : id.producer())
                 .putLong(id == null ? 0 : id.batch());
-        out.putLong(contentHash).putInt(records).put(edges);
-        return new StoredBatch(id, contentHash, records, out.array(), (char) 0);
+        out.putLong(contentHash).putInt(records);
+        if (version == VERSION) {
+            out.putLong(sequence);
+        }
+        return new StoredBatch(
+                id, sequence, contentHash, records, out.put(edges).array(), (char) 0);
     }
 
     static StoredBatch of(BatchId id, List<Erasure> erasures, long seed) {
         byte[] section = Erasure.encode(erasures);
         Edges content = new Edges(erasures.size());
         erasures.forEach(erasure -> content.add(erasure.number(), -erasure.steps()));
-        return of(id, hash(content, seed), 0, section);
+        return of(id, BatchId.NO_SEQUENCE, hash(content, seed), 0, section);
     }
 
     StoredBatch withSmallHeap() {
-        return of(id, contentHash, records, Sections.select(List.of(edges(), SmallHeap.section()), Sections.ALL))
+        return of(
+                        id,
+                        sequence,
+                        contentHash,
+                        records,
+                        Sections.select(List.of(edges(), SmallHeap.section()), Sections.ALL))
                 .from(sender);
     }
 
     StoredBatch from(char knownSender) {
-        return new StoredBatch(id, contentHash, records, bytes, knownSender);
+        return new StoredBatch(id, sequence, contentHash, records, bytes, knownSender);
     }
 
     static StoredBatch decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        if (bytes.length < HEADER_BYTES || in.get() != VERSION) {
-            throw new TercetException(ErrorCode.CORRUPT, "not a batch of version " + VERSION);
+        byte version = in.hasRemaining() ? in.get() : 0;
+        if (version < WITHOUT_SEQUENCE || version > VERSION || bytes.length < headerBytes(version)) {
+            throw new TercetException(ErrorCode.CORRUPT, "not a batch of a version up to " + VERSION);
         }
         boolean named = in.get() != 0;
         BatchId id = new BatchId(in.getLong(), in.getLong());
-        return new StoredBatch(named ? id : null, in.getLong(), in.getInt(), bytes, (char) 0);
+        long contentHash = in.getLong();
+        int records = in.getInt();
+        long sequence = version == VERSION ? in.getLong() : BatchId.NO_SEQUENCE;
+        return new StoredBatch(named ? id : null, sequence, contentHash, records, bytes, (char) 0);
     }
 
     static boolean isSeal(LogRecord record) {
@@ -87,7 +107,11 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
     }
 
     byte[] edges() {
-        return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+        return Arrays.copyOfRange(bytes, headerBytes(bytes[0]), bytes.length);
+    }
+
+    private static int headerBytes(byte version) {
+        return HEADER_BYTES + (version == VERSION ? Long.BYTES : 0);
     }
 
     /** Hashes the records as they were sent, so another order or direction counts as other content. */

@@ -28,7 +28,7 @@ class FormatsTest {
         for (long epoch = 0; epoch < 20_000; epoch++) {
             BatchId id = BatchId.of("p", random.nextInt(5_000));
             assertThat(table.find(id)).isEqualTo(model.get(id));
-            model.put(id, new ReceiptTable.Receipt(id, random.nextLong(), epoch, (char) (7 * epoch)));
+            model.put(id, new ReceiptTable.Receipt(id, random.nextLong(), epoch, (char) (7 * epoch), 3 * epoch));
             table.add(model.get(id));
             if (random.nextInt(500) == 0) {
                 long kept = epoch - random.nextInt(3_000);

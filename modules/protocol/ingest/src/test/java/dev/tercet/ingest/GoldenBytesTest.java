@@ -25,21 +25,40 @@ class GoldenBytesTest {
         StoredBatch batch = StoredBatch.encode(new Ingest.Batch("p", 7, Edges.wrap(11, 22, 13, 12)), codec, 5);
         assertThat(StoredBatch.decode(golden(
                         batch.bytes(),
-                        "0101b58f6c00ee71076ebedc2275f9f5c559c5d8a2b212cefca400000002000000000811241800041100000100"
-                                + "00000911241600108b000000")))
+                        "0201b58f6c00ee71076ebedc2275f9f5c559c5d8a2b212cefca4000000020000000000000007"
+                                + "00000000081124180004110000010000000911241600108b000000")))
                 .usingRecursiveComparison()
                 .isEqualTo(batch);
+        StoredBatch version1 = StoredBatch.decode(HexFormat.of()
+                .parseHex("0101b58f6c00ee71076ebedc2275f9f5c559c5d8a2b212cefca400000002000000000811241800041100000100"
+                        + "00000911241600108b000000"));
+        assertThat(version1)
+                .usingRecursiveComparison()
+                .ignoringFields("bytes", "sequence")
+                .isEqualTo(batch);
+        assertThat(version1.edges()).isEqualTo(batch.edges());
     }
 
     @Test
     void receipts() {
-        List<ReceiptTable.Receipt> receipts = List.of(new ReceiptTable.Receipt(ID, 3, 4, (char) 0xf005));
+        List<ReceiptTable.Receipt> receipts = List.of(new ReceiptTable.Receipt(ID, 3, 4, (char) 0xf005, 7));
         assertThat(Receipts.decode(golden(
                         Receipts.encode(receipts),
-                        "02b58f6c00ee71076ebedc2275f9f5c5590000000000000003f005000000000004")))
+                        "03b58f6c00ee71076ebedc2275f9f5c5590000000000000003f0050000000000040000000000000007")))
                 .isEqualTo(receipts);
+        byte[] version2 = HexFormat.of().parseHex("02b58f6c00ee71076ebedc2275f9f5c5590000000000000003f005000000000004");
+        assertThat(Receipts.decode(version2))
+                .containsExactly(new ReceiptTable.Receipt(ID, 3, 4, (char) 0xf005, BatchId.NO_SEQUENCE));
         byte[] version1 = HexFormat.of().parseHex("01b58f6c00ee71076ebedc2275f9f5c55900000000000000030000000000000004");
-        assertThat(Receipts.decode(version1)).containsExactly(new ReceiptTable.Receipt(ID, 3, 4, (char) 0));
+        assertThat(Receipts.decode(version1))
+                .containsExactly(new ReceiptTable.Receipt(ID, 3, 4, (char) 0, BatchId.NO_SEQUENCE));
+    }
+
+    @Test
+    void forgottenBatches() {
+        ForgottenBatches forgotten = new ForgottenBatches();
+        forgotten.add(ID.producer(), 7);
+        golden(forgotten.encode(), "40076eb58f6c00ee71076e0000000000000007");
     }
 
     @Test
@@ -81,9 +100,9 @@ class GoldenBytesTest {
                 new BatchRouter.RoomCheck(LANE, null, 5),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368f66d6c696b656c795265636f72647305ff");
         message(
-                new BatchLookup.Question(LANE, ID),
+                new BatchLookup.Question(LANE, ID, 7),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368bf6870726f64756365723b4a7093ff118ef8"
-                        + "916562617463683b4123dd8a060a3aa6ffff");
+                        + "916562617463683b4123dd8a060a3aa6ff6873657175656e636507ff");
         message(new BatchLookup.Answer(null), "bf657374616d70f6ff");
     }
 

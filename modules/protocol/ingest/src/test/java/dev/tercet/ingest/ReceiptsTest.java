@@ -17,6 +17,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -70,7 +71,7 @@ class ReceiptsTest {
         List<BatchId> ids = LongStream.range(0, 10_000)
                 .mapToObj(step -> BatchId.of("p", step * inverse))
                 .toList();
-        ids.forEach(id -> table.add(new ReceiptTable.Receipt(id, 0, 1, (char) 0)));
+        ids.forEach(id -> table.add(new ReceiptTable.Receipt(id, 0, 1, (char) 0, 0)));
         assertThat(ids.stream().mapToInt(table::chainOf).max().orElseThrow()).isLessThan(16);
     }
 
@@ -176,6 +177,19 @@ class ReceiptsTest {
         }
     }
 
+    @Test
+    void noForgottenBatchIsDeniedHoweverManyProducersThereWere() {
+        ForgottenBatches forgotten = new ForgottenBatches();
+        List<Long> producers = new SplittableRandom(1).longs(200_000).boxed().toList();
+        producers.forEach(producer -> forgotten.add(producer, producer >>> 54));
+        ForgottenBatches read = new ForgottenBatches();
+        read.addAll(forgotten.encode());
+        assertThat(forgotten.encode()).hasSizeLessThan(1_200_000);
+        assertThat(producers)
+                .allMatch(producer -> read.mayInclude(producer, producer >>> 54))
+                .noneMatch(producer -> read.mayInclude(producer, 1_024));
+    }
+
     private static int fill(ReceiptTable table, String producer, long epoch) {
         return fill(table, producer, sequence -> BatchId.of(producer, sequence), epoch);
     }
@@ -184,7 +198,7 @@ class ReceiptsTest {
         char sender = BatchId.senderOf(token);
         int sequence = 0;
         for (BatchId id = ids.apply(0); table.hasRoomFor(id, sender); id = ids.apply(++sequence)) {
-            table.add(new ReceiptTable.Receipt(id, 0, epoch, sender));
+            table.add(new ReceiptTable.Receipt(id, 0, epoch, sender, sequence));
         }
         return sequence;
     }

@@ -143,7 +143,7 @@ final class IngestEndpoints {
         }
     }
 
-    /** Overload is what leaves outcomes unknown, so look-ups have their own quota. Their replies are 200, 404 or 503. */
+    /** Overload is what leaves outcomes unknown, so look-ups have their own quota. Their replies are 200, 404, 410 or 503. */
     private Saved lookUp(Exchange exchange) {
         Parameters given = exchange.parameters();
         try (Quota.Share _ = lookUps.take(exchange.token().id(), 1)) {

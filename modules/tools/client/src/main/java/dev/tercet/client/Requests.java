@@ -144,7 +144,7 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return get("/v1/status", Status.class);
     }
 
-    /** The stamp of a saved batch; empty if it is not saved. */
+    /** The stamp of a saved batch; empty if it is not saved. Fails with HISTORY_GONE if its site may have forgotten it. */
     public OptionalLong stampOf(String site, String producer, long sequence) {
         try {
             String target = "/v1/batches/" + encoded(site) + "/" + encoded(producer) + "/" + sequence;

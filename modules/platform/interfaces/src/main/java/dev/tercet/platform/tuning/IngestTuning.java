@@ -92,11 +92,14 @@ public final class IngestTuning extends DerivedSection {
     /** Receipts are small and live for hours, so their ledgers are long. */
     public final long receiptLedgerMillis = 1_800_000;
 
-    /** A ledger of receipts is closed sooner at this size, which is 260,000 receipts. */
+    /** A ledger of receipts is closed sooner at this size, which is 210,000 receipts. */
     public final long receiptLedgerBytes = 8 << 20;
 
     /** Resends keep their stamp for at least an hour. Receipts are kept until T has passed them by twice that. */
     public final long keepReceiptsMillis = 2 * 3_600_000;
+
+    /** The receipts' log is trimmed in steps of this length, since each costs a record of up to 1.2 MB. */
+    public final long trimReceiptsMillis = 600_000;
 
     /** No stop or outage keeps a receipt for longer, so that nothing stays for ever in a cluster that seldom runs. */
     public final long maxReceiptAgeMillis = 90 * 86_400_000L;
@@ -104,7 +107,7 @@ public final class IngestTuning extends DerivedSection {
     /** A longer time between two records of receipts does not count towards their age. A failover is much shorter. */
     public final long receiptsPauseMillis = 12 * idleReceiptsMillis;
 
-    /** The receipts that one lane keeps: about 100 MB, or 270 batches a second. */
+    /** The receipts that one lane keeps: about 120 MB, or 270 batches a second. */
     public final int maxReceipts = 2_000_000;
 
     IngestTuning(Draw draw, Deadlines deadlines) {
