@@ -1,12 +1,14 @@
-# An erasure that was lost with its lane stays listed as done
+# An erasure that was lost with its lane stayed listed as done
 
-An erasure is acknowledged, every copy of its lane's end is lost, and an operator runs `tercet accept-loss`. The subscriber is still in the graph, but `tercet erasures` counts the erasure as done. Erasing the number again works.
+An erasure was acknowledged, every copy of its lane's end was lost, and an operator ran `tercet accept-loss`. The subscriber was still in the graph, but `tercet erasures` counted the erasure as done.
 
 **Found by** a tester, on real processes.
 
-**Cause.** Accepting a loss voids the lane's receipts, but not the registry's list of erasures.
+**Cause.** Accepting a loss voided the lane's receipts, but not the registry's list of erasures, which did not say which lane had saved each.
 
-**Still open.** The command and the runbook now say that the list is no proof for the lost stamps. The list does not say which lane saved an erasure, so those that were lost cannot be told from other lanes' with the same stamps.
-Dropping them all would let a restore undo the good ones. Repeating them all would erase later records of their numbers, and the list has only fingerprints. A cure needs the lane in each entry of the list.
+**Fix.** Each entry names its lane. Whoever reads the list holds it against the lanes' accepted losses, so no crash can come between the two. A lost erasure is given under `lost` instead of `erasures`.
+`tercet erasures` counts it until the number is erased again, and still exports it, so that a restore carries it out. An entry of format 5 has no lane, and counts as lost if any lane has lost its stamp.
 
-**Test.** `LostLaneRecordsTest.anErasureThatIsGivenUpIsNotListedAsDone` is expected to fail.
+**Test.** `LostLaneRecordsTest.anErasureThatIsGivenUpIsNotListedAsDone`, `ErasureListTest.onlyTheErasuresOfTheLaneThatLostThemAreLost` and `ErasureFileTest.aLostErasureIsExportedAndCountedUntilItIsMadeAgain`.
+
+**Cost.** Each entry is about 20 bytes longer, and reading a page also reads each lane's document in the registry.

@@ -1,11 +1,13 @@
 package dev.tercet.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.RetentionPolicy;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** How operators make the cluster forget: by erasure, and by retention. Calls block, and fail with a TercetException. */
@@ -22,12 +24,24 @@ public interface Privacy {
     /** Numbers that were erased together, each as its {@link #fingerprint}. */
     record Order(long stamp, long done, List<String> fingerprints) {}
 
-    /** @param complete false once the list has been so full that its oldest orders were dropped */
+    /**
+     * @param complete false once the list has been so full that its oldest orders were dropped
+     * @param lost orders that were acknowledged, but given up with their lane's records, and so never carried out
+     */
     record OrderPage(
             String salt,
             boolean complete,
             List<Order> erasures,
-            @Nullable String next) {}
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Order> lost,
+            @Nullable String next) {
+        public OrderPage {
+            lost = Objects.requireNonNullElse(lost, List.of());
+        }
+
+        public OrderPage(String salt, boolean complete, List<Order> erasures, @Nullable String next) {
+            this(salt, complete, erasures, List.of(), next);
+        }
+    }
 
     /** @param through it has nothing of a number whose erasure was done by this stamp; 0 if that is not known */
     record Holder(String node, String what, long through) {}

@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import dev.tercet.api.Privacy;
+import dev.tercet.log.Loss;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,17 @@ import org.jspecify.annotations.Nullable;
 final class ErasureList {
     private static final String KEY = "erasures";
 
+    /** @param lane the key of the lane that saved it, which earlier releases did not note */
+    record Entry(
+            long stamp,
+            long done,
+            List<String> fingerprints,
+            @Nullable String lane) {
+        Privacy.Order order() {
+            return new Privacy.Order(stamp, done, fingerprints);
+        }
+    }
+
     /**
      * @param number how many pages came before it
      * @param interrupted only the newest page says
@@ -36,7 +49,7 @@ final class ErasureList {
     record Page(
             String salt,
             long number,
-            List<Privacy.Order> orders,
+            List<Entry> orders,
             @Nullable Interrupted interrupted) {
         Page with(@Nullable Interrupted other) {
             return new Page(salt, number, orders, other);
@@ -85,13 +98,13 @@ final class ErasureList {
     }
 
     /** For an order whose numbers have left the alerts. */
-    void addFinished(Privacy.Order order) {
-        add(order, false);
+    void addFinished(Privacy.Order order, String lane) {
+        add(order, lane, false);
     }
 
     /** For erasures that a lane has saved. Unless they are listed already, the alerts may have missed them too. */
-    void addIfMissing(List<Erasure> erasures, long epoch) {
-        add(orderOf(salt(), erasures, settings.stampOf(epoch)), true);
+    void addIfMissing(List<Erasure> erasures, long epoch, String lane) {
+        add(orderOf(salt(), erasures, settings.stampOf(epoch)), lane, true);
     }
 
     Optional<Interrupted> interrupted() {
@@ -116,7 +129,7 @@ final class ErasureList {
         if (scheduler.await(registry.read(KEY)).version() != Registry.ABSENT) {
             Privacy.OrderPage page = null;
             do {
-                page = page(stamp, page == null ? null : page.next());
+                page = page(stamp, page == null ? null : page.next(), Map.of());
                 orders.addAll(page.erasures());
             } while (page.next() != null);
         }
@@ -131,7 +144,8 @@ final class ErasureList {
         }
     }
 
-    Privacy.OrderPage page(long since, @Nullable String cursor) {
+    /** @param losses each lane's, by its key */
+    Privacy.OrderPage page(long since, @Nullable String cursor, Map<String, List<Loss>> losses) {
         String salt = salt();
         Page newest = pageOf(scheduler.await(registry.read(KEY)));
         long oldest = oldestBeside(newest);
@@ -140,21 +154,35 @@ final class ErasureList {
         }
         long number = Math.clamp(cursor == null ? 0 : Long.parseLong(cursor), oldest, newest.number);
         Page page = number == newest.number ? newest : pageOf(scheduler.await(registry.read(keyOf(number))));
+        Map<Boolean, List<Privacy.Order>> byLoss = page.orders.stream()
+                .filter(entry -> entry.done > since)
+                .collect(Collectors.partitioningBy(
+                        entry -> isLost(entry, losses), Collectors.mapping(Entry::order, Collectors.toList())));
         return new Privacy.OrderPage(
                 salt,
                 oldest == 0,
-                page.orders.stream().filter(order -> order.done() > since).toList(),
+                byLoss.getOrDefault(false, List.of()),
+                byLoss.getOrDefault(true, List.of()),
                 number == newest.number ? null : Long.toString(number + 1));
     }
 
-    private void add(Privacy.Order order, boolean wasInterrupted) {
+    /** An entry without a lane may have been any lane's. */
+    private boolean isLost(Entry entry, Map<String, List<Loss>> losses) {
+        long epoch = settings.epochAt(entry.stamp);
+        return losses.entrySet().stream()
+                .filter(lane -> entry.lane == null || entry.lane.equals(lane.getKey()))
+                .flatMap(lane -> lane.getValue().stream())
+                .anyMatch(loss -> epoch > loss.after() && epoch <= loss.through());
+    }
+
+    private void add(Privacy.Order order, String lane, boolean wasInterrupted) {
         while (true) {
             Registry.Document document = scheduler.await(registry.read(KEY));
             Page newest = pageOf(document);
             if (isListed(order, newest)) {
                 return;
             }
-            Page next = followedBy(newest, order);
+            Page next = followedBy(newest, new Entry(order.stamp(), order.done(), order.fingerprints(), lane));
             if (wasInterrupted) {
                 next = next.with(covering(newest.interrupted, order.done(), document.version()));
             }
@@ -167,7 +195,7 @@ final class ErasureList {
         }
     }
 
-    private Page followedBy(Page page, Privacy.Order order) {
+    private Page followedBy(Page page, Entry order) {
         return isFull(page)
                 ? new Page(page.salt, page.number + 1, List.of(order), page.interrupted)
                 : new Page(
@@ -185,7 +213,7 @@ final class ErasureList {
 
     /** Orders come nearly by stamp, so it looks back only as far as the first full page that is all older. */
     private boolean isListed(Privacy.Order order, Page newest) {
-        for (Page page = newest; !page.orders.contains(order); ) {
+        for (Page page = newest; page.orders.stream().map(Entry::order).noneMatch(order::equals); ) {
             boolean isOlder = page.orders.stream().allMatch(other -> other.stamp() < order.stamp());
             if (page.number == oldestBeside(newest) || isOlder && page.number < newest.number) {
                 return false;

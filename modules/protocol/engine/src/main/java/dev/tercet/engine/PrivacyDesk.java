@@ -13,7 +13,7 @@ record PrivacyDesk(Eraser eraser, Purges purges, RetentionChanges changes, Leaps
 
     @Override
     public OrderPage erasures(long since, @Nullable String cursor) {
-        return eraser.list().page(since, cursor);
+        return eraser.list().page(since, cursor, eraser.lanes().acceptedLosses());
     }
 
     @Override

@@ -122,7 +122,6 @@ class LostLaneRecordsTest {
     }
 
     @Test
-    @KnownBug(page = "lost-erasure-stays-listed", failsWith = "the listed erasures of a subscriber who is still there")
     void anErasureThatIsGivenUpIsNotListedAsDone() {
         try (Cluster cluster = started(5, 1)) {
             save(cluster, 1);
@@ -148,6 +147,9 @@ class LostLaneRecordsTest {
                             .erasures())
                     .as("the listed erasures of a subscriber who is %s", contacts > 0 ? "still there" : "gone")
                     .hasSize(contacts > 0 ? 0 : 1);
+            assertThat(cluster.call("b-1", engine -> engine.privacy().erasures(0, null))
+                            .lost())
+                    .hasSize(contacts > 0 ? 1 : 0);
         }
     }
 

@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in ingest: it leads some lanes, and passes each batch and look-up to the leader of its lane. */
@@ -46,7 +45,15 @@ public final class Lanes implements Ingest {
     private final BatchLookup lookup;
     private final CostGate costs;
     private Function<List<Long>, Map<Long, Long>> contacts = _ -> Map.of();
-    private ObjLongConsumer<List<Erasure>> erasureLister = (_, _) -> {};
+    private ErasureLister erasureLister = (_, _, _) -> {};
+
+    /** Returns once the erasures are listed. */
+    public interface ErasureLister {
+        void list(List<Erasure> erasures, long epoch, String lane);
+    }
+
+    /** @param lane the key of the lane that has saved them */
+    public record Erased(long stamp, String lane) {}
 
     public Lanes(Platform platform, Membership membership, Feeds feeds) {
         this.platform = platform;
@@ -78,7 +85,8 @@ public final class Lanes implements Ingest {
                         id,
                         log,
                         permitted,
-                        new SavedErasures(platform, erasureLister)));
+                        new SavedErasures(
+                                platform, (erasures, epoch) -> erasureLister.list(erasures, epoch, id.logKey()))));
         router = new BatchRouter(platform, state, peers, network, health, leadership);
         lookup = new BatchLookup(platform, state, peers, crossSite, leadership);
         String site = state.record().topology().sites().get(state.site()).name();
@@ -98,7 +106,7 @@ public final class Lanes implements Ingest {
     }
 
     /** It is given every saved erasure with its epoch, at least once, until it returns. Set it before {@link #start}. */
-    public void listErasuresWith(ObjLongConsumer<List<Erasure>> lister) {
+    public void listErasuresWith(ErasureLister lister) {
         erasureLister = lister;
     }
 
@@ -154,8 +162,21 @@ public final class Lanes implements Ingest {
     }
 
     /** Saves the erasures as a batch that has no records. */
-    public Receipt erase(String producer, long sequence, List<Erasure> erasures) {
-        return router.erase(producer, sequence, erasures);
+    public Erased erase(String producer, long sequence, List<Erasure> erasures) {
+        LaneId lane = new LaneId(
+                state.site(),
+                BatchId.laneOf(producer, sequence, state.record().settings().lanesPerSite()));
+        return new Erased(router.erase(producer, sequence, erasures).stamp(), lane.logKey());
+    }
+
+    /** What operators have given up, by the lanes' keys. */
+    public Map<String, List<Loss>> acceptedLosses() {
+        Map<String, CompletableFuture<List<Loss>>> reads = new TreeMap<>();
+        LaneId.all(state.record())
+                .forEach(id -> reads.put(id.logKey(), ReplicatedLog.lossesOf(platform.registry(), id.logKey())));
+        Map<String, List<Loss>> accepted = new TreeMap<>();
+        reads.forEach((lane, read) -> accepted.put(lane, platform.scheduler().await(read)));
+        return accepted;
     }
 
     /** See {@link Operations#acceptLoss}. */

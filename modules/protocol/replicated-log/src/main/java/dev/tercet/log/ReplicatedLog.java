@@ -6,8 +6,10 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.Wire;
 import dev.tercet.platform.tuning.LogTuning;
 import java.util.List;
 import java.util.Optional;
@@ -159,6 +161,14 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
         catalog.drop(segmentNumber);
         catalog.save();
         return Optional.of(loss);
+    }
+
+    /** Reads a log's {@link #losses} without taking it over. */
+    public static CompletableFuture<List<Loss>> lossesOf(Registry registry, String key) {
+        return registry.read(key)
+                .thenApply(stored -> stored.version() == Registry.ABSENT
+                        ? List.of()
+                        : Wire.decode(stored.bytes(), Catalog.Document.class).losses());
     }
 
     @Override

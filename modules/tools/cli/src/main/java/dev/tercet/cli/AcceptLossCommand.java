@@ -33,7 +33,7 @@ final class AcceptLossCommand implements Runnable {
                 lost,
                 () -> "Lane " + lane + " goes on. Its batches and erasures with stamps after " + lost.after()
                         + ", through " + lost.through() + ", are lost: send them again."
-                        + " The list of erasures still shows the lost ones as done."
+                        + " `tercet erasures` counts the erasures among them."
                         + " See tercet status too, since more of the lane may be lost.");
     }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** An exported list of erasures. Once its cluster is lost it is the only copy, so no export may take anything out of it. */
@@ -25,7 +26,11 @@ record ErasureFile(Path path) {
         return list;
     }
 
-    void add(Privacy.OrderPage list) throws IOException {
+    /** Lost erasures go in with the others, since a restore should carry them out too. */
+    void add(Privacy.OrderPage listed) throws IOException {
+        List<Privacy.Order> orders = Stream.concat(listed.erasures().stream(), listed.lost().stream())
+                .toList();
+        Privacy.OrderPage list = new Privacy.OrderPage(listed.salt(), listed.complete(), orders, null);
         byte[] json = Json.write(Files.exists(path) && Files.size(path) > 0 ? joined(read(), list) : list);
         Path draft =
                 Files.createTempFile(path.toAbsolutePath().resolveSibling(""), path.getFileName() + ".", ".partial");

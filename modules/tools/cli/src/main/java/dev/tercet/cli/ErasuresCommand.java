@@ -7,7 +7,10 @@ import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,9 +25,17 @@ final class ErasuresCommand implements Callable<Integer> {
             "Surges and rings can name an erased number until their windows have passed its erasure, and so can questions about earlier times.\n"
                     + "The audit logs, backups and exports keep the numbers. Notes lose them as they are usually written, but keep names.";
 
-    /** @param due when the last of those that are left should be gone, or null if none is left */
+    /**
+     * @param lost how many were given up with a lane's records, and have not been made again
+     * @param due when the last of those that are left should be gone, or null if none is left
+     */
     private record Result(
-            long erased, long purged, @Nullable Long due, long purgedThrough, List<Privacy.Holder> holders) {}
+            long erased,
+            long purged,
+            long lost,
+            @Nullable Long due,
+            long purgedThrough,
+            List<Privacy.Holder> holders) {}
 
     @Option(
             names = "--subscriber",
@@ -66,6 +77,7 @@ final class ErasuresCommand implements Callable<Integer> {
         Result result = new Result(
                 count(orders),
                 count(orders) - count(left),
+                stillLost(list).size(),
                 due,
                 purge.purgedThrough(),
                 left.isEmpty() ? List.of() : purge.holders());
@@ -75,6 +87,11 @@ final class ErasuresCommand implements Callable<Integer> {
 
     private static List<Privacy.Order> ordersOf(long number, Privacy.OrderPage list) {
         String fingerprint = Privacy.fingerprint(list.salt(), number);
+        if (stillLost(list).contains(fingerprint)) {
+            throw new TercetException(
+                    ErrorCode.NOT_FOUND,
+                    "the last erasure of " + number + " was lost with its lane's records; erase it again");
+        }
         List<Privacy.Order> orders = list.erasures().stream()
                 .filter(order -> order.fingerprints().contains(fingerprint))
                 .map(order -> new Privacy.Order(order.stamp(), order.done(), List.of(fingerprint)))
@@ -85,6 +102,17 @@ final class ErasuresCommand implements Callable<Integer> {
         return orders;
     }
 
+    /** The fingerprints whose last erasure was lost. */
+    static Set<String> stillLost(Privacy.OrderPage list) {
+        Map<String, Long> lost = new HashMap<>();
+        list.lost().forEach(order -> order.fingerprints().forEach(one -> lost.merge(one, order.stamp(), Math::max)));
+        list.erasures()
+                .forEach(order -> order.fingerprints()
+                        .forEach(one ->
+                                lost.computeIfPresent(one, (_, stamp) -> order.stamp() >= stamp ? null : stamp)));
+        return lost.keySet();
+    }
+
     private static long count(List<Privacy.Order> orders) {
         return orders.stream().mapToLong(order -> order.fingerprints().size()).sum();
     }
@@ -92,6 +120,10 @@ final class ErasuresCommand implements Callable<Integer> {
     private static String describe(Result result) {
         String summary = "Erasures: " + Words.number(result.erased)
                 + ". Gone from every node's graph, tallies, lanes and alerts: " + Words.number(result.purged) + ".\n"
+                + (result.lost == 0
+                        ? ""
+                        : "Lost with a lane's records, and to be made again: " + Words.number(result.lost)
+                                + ". --subscriber says whether a number is among them.\n")
                 + WHAT_STAYS;
         if (result.due == null) {
             return summary;

@@ -44,6 +44,19 @@ class ErasureFileTest {
         }
     }
 
+    @Test
+    void aLostErasureIsExportedAndCountedUntilItIsMadeAgain() throws IOException {
+        List<Privacy.Order> lost = List.of(new Privacy.Order(5, 5, List.of("a", "b")));
+        List<Privacy.Order> done =
+                List.of(new Privacy.Order(3, 3, List.of("a")), new Privacy.Order(9, 9, List.of("b")));
+        Privacy.OrderPage list = new Privacy.OrderPage("salt", true, done, lost, null);
+        assertThat(ErasuresCommand.stillLost(list)).containsExactly("a");
+
+        ErasureFile file = new ErasureFile(folder.resolve("erasures.json"));
+        file.add(list);
+        assertThat(file.read().erasures()).containsAll(lost).containsAll(done);
+    }
+
     private static Privacy.OrderPage list(String salt, boolean complete, long... stamps) {
         List<Privacy.Order> orders = LongStream.of(stamps)
                 .mapToObj(stamp -> new Privacy.Order(stamp, stamp, List.of(Privacy.fingerprint(salt, stamp))))

@@ -223,11 +223,13 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     public Privacy.OrderPage allErasures() {
         Privacy.OrderPage page = erasures(0, null);
         List<Privacy.Order> orders = new ArrayList<>(page.erasures());
+        List<Privacy.Order> lost = new ArrayList<>(page.lost());
         while (page.next() != null) {
             page = erasures(0, page.next());
             orders.addAll(page.erasures());
+            lost.addAll(page.lost());
         }
-        return new Privacy.OrderPage(page.salt(), page.complete(), orders, null);
+        return new Privacy.OrderPage(page.salt(), page.complete(), orders, lost, null);
     }
 
     public Privacy.Purge purge() {
