@@ -62,6 +62,11 @@ final class Exchange {
         body.checkAfterEachRead(check);
     }
 
+    /** For a request that has waited since its last check. */
+    void requireStillAllowed() {
+        stillAllowed.run();
+    }
+
     void readParameters(Map<String, String> pathValues) {
         try {
             parameters = new Parameters(pathValues, Request.extractQueryParameters(request, StandardCharsets.UTF_8));

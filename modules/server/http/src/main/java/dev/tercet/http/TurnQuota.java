@@ -50,6 +50,7 @@ final class TurnQuota {
                 if (waits && exchange.hasClientGone()) {
                     throw new TercetException(ErrorCode.NO_REPLY, "the client closed its connection");
                 }
+                exchange.requireStillAllowed();
                 return question.get();
             } finally {
                 turns.release(taken);

@@ -58,6 +58,29 @@ class LimitsOnStrangersTest extends Served {
     }
 
     @Test
+    void aChangeWithoutABodyIsNotMadeIfItsTokenWasRevokedWhileItWaited() throws Exception {
+        restartWith(PATIENT);
+        makeTheListLong();
+        TokenIssuer.Issued issued = issuer.issue("nils", Role.ANALYST);
+        String request = Wiretap.head("DELETE /v1/lists/watch/5", issued.token());
+        try (Wiretap waiting = connect()) {
+            try (Wiretap first = connect();
+                    Wiretap second = connect();
+                    Wiretap third = connect();
+                    Wiretap fourth = connect()) {
+                for (Wiretap slow : List.of(first, second, third, fourth)) {
+                    assertThat(slow.send(request).replyHead().status()).isEqualTo(200);
+                }
+                waiting.send(request);
+                awaitQuota("alerts", 5.0 / PATIENT.questions(), 1);
+                revoke(issued);
+            }
+            assertThat(waiting.replyHead().status()).isEqualTo(401);
+        }
+        assertThat(cluster.alerts.listings).hasValue(4);
+    }
+
+    @Test
     void unreadAnswersHoldOnlyTheirTokensShare() throws Exception {
         restartWith(PATIENT);
         makeTheListLong();
