@@ -6,6 +6,6 @@ A caller without a token asked for `/openapi.json` on many connections, and read
 
 **Cause.** All callers without a token had one share of the quota for unread replies, and one of them could take all of it.
 
-**Fix.** One address may hold only half of that share. Strangers at two or more addresses can [still fill it together](strangers-block-scrapes-together.md), but they cannot take the room of callers with a token.
+**Fix.** One address may hold only half of that share. Strangers at two or more addresses [needed another fix](strangers-block-scrapes-together.md).
 
 **Test.** `LimitsOnStrangersTest.aStrangersUnreadRepliesLeaveRoomForScrapesFromElsewhere`.

@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import org.eclipse.jetty.io.EndPoint;
 import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
@@ -34,17 +35,14 @@ final class Exchange {
     private final Response response;
     private final Body body;
     private final Quota replies;
-    private final Quota repliesToStrangers;
+    private final RepliesToStrangers repliesToStrangers;
     private Runnable stillAllowed = () -> {};
     private Parameters parameters = new Parameters(Map.of(), new Fields(true));
     private @Nullable Token token;
     private boolean mayBeSaved;
 
-    /**
-     * @param replies the heap for the answers that clients have yet to read
-     * @param repliesToStrangers divides by address the one share of that heap which callers without a token have
-     */
-    Exchange(Request request, Response response, Body body, Quota replies, Quota repliesToStrangers) {
+    /** @param replies the heap for the answers that clients have yet to read */
+    Exchange(Request request, Response response, Body body, Quota replies, RepliesToStrangers repliesToStrangers) {
         this.request = request;
         this.response = response;
         this.body = body;
@@ -162,11 +160,17 @@ final class Exchange {
             send(mediaType, bytes);
             return;
         }
-        long most = (token == null ? repliesToStrangers : replies).mostForOne();
-        long heapBytes = Math.min(most, (long) HEAP_PER_REPLY_BYTE * bytes.length);
-        try (Quota.Share _ = repliesToStrangers.take(client(), token == null ? heapBytes : 0);
-                Quota.Share _ = replies.take(token == null ? "anonymous" : token.id(), heapBytes)) {
-            send(mediaType, bytes);
+        long heapBytes = (long) HEAP_PER_REPLY_BYTE * bytes.length;
+        if (token == null) {
+            EndPoint connection = request.getConnectionMetaData().getConnection().getEndPoint();
+            Runnable cutOff = () -> connection.close(new IOException("the reply was not read in time"));
+            try (RepliesToStrangers.Unread _ = repliesToStrangers.begin(client(), heapBytes, cutOff)) {
+                send(mediaType, bytes);
+            }
+        } else {
+            try (Quota.Share _ = replies.take(token.id(), Math.min(replies.mostForOne(), heapBytes))) {
+                send(mediaType, bytes);
+            }
         }
     }
 

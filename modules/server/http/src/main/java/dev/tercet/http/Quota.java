@@ -55,10 +55,21 @@ final class Quota {
         return (double) used / capacity;
     }
 
+    /** Fails with BUFFERS_FULL if the amount does not fit into the holder's own half. */
+    synchronized void requireRoomOf(String holder, long amount) {
+        if (usedByHolder.getOrDefault(holder, 0L) + amount > mostForOne()) {
+            throw full();
+        }
+    }
+
+    private TercetException full() {
+        return new TercetException(ErrorCode.BUFFERS_FULL, "this node has no room for more " + what + " just now");
+    }
+
     private synchronized void change(String holder, long amount) {
         long own = usedByHolder.getOrDefault(holder, 0L) + amount;
         if (own > mostForOne() || used + amount > capacity) {
-            throw new TercetException(ErrorCode.BUFFERS_FULL, "this node has no room for more " + what + " just now");
+            throw full();
         }
         used += amount;
         usedByHolder.compute(holder, (_, _) -> own == 0 ? null : own);

@@ -29,7 +29,7 @@ final class Router extends Handler.Abstract {
     private final Connections connections;
     private final Limits limits;
     private final Quota replies;
-    private final Quota repliesToStrangers;
+    private final RepliesToStrangers repliesToStrangers;
 
     Router(List<Route> routes, Gate gate, AuditCounts audit, Metrics metrics, Connections connections, Limits limits) {
         this.routes = routes;
@@ -39,7 +39,7 @@ final class Router extends Handler.Abstract {
         this.connections = connections;
         this.limits = limits;
         this.replies = metrics.quota("replies", limits.replyBytes());
-        this.repliesToStrangers = new Quota("replies", replies.mostForOne());
+        this.repliesToStrangers = new RepliesToStrangers(replies);
     }
 
     @Override

@@ -115,7 +115,6 @@ class LimitsOnStrangersTest extends Served {
     }
 
     @Test
-    @KnownBug(page = "strangers-block-scrapes-together", failsWith = "the monitor's scrape")
     void soDoThoseOfStrangersAtSeveralAddresses() throws Exception {
         restartWith(PATIENT);
         server.exposeExpiry("n".repeat(12 << 20), Instant.EPOCH);
@@ -127,6 +126,10 @@ class LimitsOnStrangersTest extends Served {
             assertThat(scrapeFrom("127.0.0.77", callers))
                     .as("the monitor's scrape")
                     .isEqualTo("HTTP/1.1 200");
+            callers.getFirst().setSoTimeout(30_000);
+            assertThat(callers.getFirst().getInputStream().readNBytes(12 << 20).length)
+                    .as("what is left of the oldest stranger's reply")
+                    .isLessThan(12 << 20);
         } finally {
             for (Socket caller : callers) {
                 caller.close();
