@@ -12,13 +12,24 @@ public interface Operations {
     /**
      * @param name tells this cluster from every other, also from one that is restored from it
      * @param firstStamp the watermark of the backup that it was restored from, rounded down to an epoch, or else 0
+     * @param version of the cluster's record, as this node knows it; earlier releases did not say
      */
-    record Identity(String name, long firstStamp) {}
+    record Identity(String name, long firstStamp, @Nullable Integer version) {
+        public Identity(String name, long firstStamp) {
+            this(name, firstStamp, null);
+        }
+    }
 
     /** The batches of a lane with stamps after the one, through the other, are in no count. */
     record LostStamps(long after, long through) {}
 
     Identity identity();
+
+    /**
+     * The same operations, except that a change of the sites or the plan fails with NOT_READY if an operator has made
+     * another since that {@link Identity#version}.
+     */
+    Operations havingSeen(int version);
 
     /** From what this node has heard; it never waits. */
     Status status();

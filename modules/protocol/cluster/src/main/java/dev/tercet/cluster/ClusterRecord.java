@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * @param lives by site: how often it has been retired. A node must stop if this has changed since it joined.
  * @param layout where the replicas are now
  * @param rules oldest first, with consecutive numbers
+ * @param lastOrder the version in which an operator last changed the sites or the plan
  */
 public record ClusterRecord(
         int format,
@@ -44,7 +45,8 @@ public record ClusterRecord(
         Pending pending,
         List<Revocation> revocations,
         List<Rules> rules,
-        Territory territory) {
+        Territory territory,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int lastOrder) {
     public static final String KEY = Registry.CLUSTER_RECORD;
     public static final int FORMAT = Build.FORMAT;
 
@@ -114,7 +116,7 @@ public record ClusterRecord(
                         RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1),
                         Assignment.of(layout.plan()),
                         topology.sites().size())),
-                Territory.founding(topology));
+                Territory.founding(topology), 0);
     }
 
     /** The next version, like the other changes below. So one write takes one of these calls. */
@@ -139,7 +141,7 @@ public record ClusterRecord(
                 nowPending.withInvited(invited),
                 revocations,
                 rules,
-                territory);
+                territory, lastOrder);
     }
 
     public ClusterRecord with(Layout newLayout) {
@@ -165,13 +167,19 @@ public record ClusterRecord(
                 pending,
                 revocations,
                 rules,
-                other);
+                other, lastOrder);
     }
 
     /** The next version, which builds of an older format refuse. */
     public ClusterRecord inThisFormat() {
         ObjectNode fields = Json.MAPPER.valueToTree(this);
         return Json.MAPPER.convertValue(fields.put("format", FORMAT).put("version", version + 1), ClusterRecord.class);
+    }
+
+    /** The same version, marked as an operator's change. */
+    public ClusterRecord asAnOrder() {
+        ObjectNode fields = Json.MAPPER.valueToTree(this);
+        return Json.MAPPER.convertValue(fields.put("last_order", version), ClusterRecord.class);
     }
 
     public ClusterRecord joinedBy(int site) {
@@ -196,7 +204,7 @@ public record ClusterRecord(
                 pending,
                 all,
                 rules,
-                territory);
+                territory, lastOrder);
     }
 
     /**
@@ -223,7 +231,7 @@ public record ClusterRecord(
                 pending,
                 revocations,
                 all,
-                territory);
+                territory, lastOrder);
     }
 
     /** Fails with NOT_READY if they begin something, and have no epoch yet. That lasts for a moment. */

@@ -64,12 +64,33 @@ final class ControlPlane implements Operations {
         platform.scope().spawn("token watch", revocations::follow);
     }
 
+    private ControlPlane(ControlPlane other, PlanChanges changes) {
+        this.state = other.state;
+        this.clock = other.clock;
+        this.lanes = other.lanes;
+        this.redundancy = other.redundancy;
+        this.page = other.page;
+        this.moves = other.moves;
+        this.disputes = other.disputes;
+        this.peers = other.peers;
+        this.lateMillis = other.lateMillis;
+        this.newRulesMillis = other.newRulesMillis;
+        this.tokens = other.tokens;
+        this.revocations = other.revocations;
+        this.changes = changes;
+    }
+
+    @Override
+    public Operations havingSeen(int version) {
+        return new ControlPlane(this, changes.havingSeen(version));
+    }
+
     @Override
     public Identity identity() {
         ClusterRecord record = state.record();
         // A fingerprint, so that the name does not give the seed away.
         return new Identity(
-                Privacy.fingerprint("cluster", record.seed()), record.settings().stampOf(record.firstEpoch()));
+                Privacy.fingerprint("cluster", record.seed()), record.settings().stampOf(record.firstEpoch()), record.version());
     }
 
     @Override

@@ -34,8 +34,14 @@ final class PlanChanges {
     private final ClusterState state;
     private final Goals goals;
     private final ClassSizes sizes;
+    private final int seenVersion;
 
     PlanChanges(Scheduler scheduler, ClusterState state, RecordEditor editor, Goals goals, ClassSizes sizes) {
+        this(scheduler, state, editor, goals, sizes, Integer.MAX_VALUE);
+    }
+
+    private PlanChanges(Scheduler scheduler, ClusterState state, RecordEditor editor, Goals goals, ClassSizes sizes, int seenVersion) {
+        this.seenVersion = seenVersion;
         this.state = state;
         this.sizes = sizes;
         this.scheduler = scheduler;
@@ -43,9 +49,14 @@ final class PlanChanges {
         this.goals = goals;
     }
 
+    /** See {@link RecordEditor#order}. */
+    PlanChanges havingSeen(int version) {
+        return new PlanChanges(scheduler, state, editor, goals, sizes, version);
+    }
+
     /** The site's replicas leave the layout at once, so T waits for no copying. */
     ClusterRecord retire(String siteName, Copies copies) {
-        ClusterRecord changed = editor.change(record -> {
+        ClusterRecord changed = editor.order(seenVersion, record -> {
             Topology topology = record.topology();
             int site = topology.site(siteName);
             if (record.isRetired(site)) {
@@ -72,7 +83,7 @@ final class PlanChanges {
     }
 
     ClusterRecord restore(String siteName) {
-        return editor.change(record -> {
+        return editor.order(seenVersion, record -> {
             int site = record.topology().site(siteName);
             List<Integer> retired =
                     record.retired().stream().filter(other -> other != site).toList();
@@ -89,13 +100,13 @@ final class PlanChanges {
      * @param measured records by site and class
      */
     ClusterRecord replan(long[][] measured) {
-        return editor.change(record -> fitting(withBetterSites(record, record.retired(), traffic(record, measured))));
+        return editor.order(seenVersion, record -> fitting(withBetterSites(record, record.retired(), traffic(record, measured))));
     }
 
     /** The same, and chooses the triples' owners too. */
     ClusterRecord reassign(long[][] measured) {
         double[] edges = sizes.edgesByClass();
-        return editor.change(record -> {
+        return editor.order(seenVersion, record -> {
             Plan plan = scheduler.offload(() -> Planner.withBetterOwners(
                     record.layout().plan(),
                     record.territory().seats(),
@@ -116,7 +127,7 @@ final class PlanChanges {
     /** @param named from the regions of triples, with commas between them, to the names of duties */
     ClusterRecord assign(Map<String, String> named) {
         double[] edges = sizes.edgesByClass();
-        return editor.change(record -> {
+        return editor.order(seenVersion, record -> {
             Topology topology = record.topology();
             List<Integer> owners = new ArrayList<>(record.layout().plan().owners());
             new TreeMap<>(named)
@@ -126,13 +137,13 @@ final class PlanChanges {
     }
 
     ClusterRecord keepOwners() {
-        return editor.change(
+        return editor.order(seenVersion, 
                 record -> withOwners(record, record.newestRules().assignment().owners()));
     }
 
     /** The region's duty moves as files, just as it does when its site is restored. */
     ClusterRecord moveRegion(String regionName, String siteName) {
-        return editor.change(record -> {
+        return editor.order(seenVersion, record -> {
             Topology topology = record.topology();
             Territory territory =
                     record.territory().withSeat(regionOf(topology, regionName), liveSite(record, siteName));
@@ -153,7 +164,7 @@ final class PlanChanges {
 
     /** Adopts the configuration's nodes, addresses, links and settings. No duty changes its sites. */
     ClusterRecord adopt(Topology wanted) {
-        return editor.change(record -> {
+        return editor.order(seenVersion, record -> {
             TopologyChange change = TopologyChange.of(
                     record.topology(), record.newestRules().retention().seconds(), wanted);
             Pending pending = record.pending().withLeaving(change.leaving());

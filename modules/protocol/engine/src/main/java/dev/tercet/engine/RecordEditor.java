@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import dev.tercet.model.TercetException;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Json;
@@ -18,6 +20,23 @@ final class RecordEditor {
         this.scheduler = platform.scheduler();
         this.registry = platform.registry();
         this.state = state;
+    }
+
+    /**
+     * Makes an operator's change. A request may have waited in a paused node, and must not undo what operators have done
+     * since. So it fails with NOT_READY if they have changed anything after the version that its sender had seen.
+     */
+    ClusterRecord order(int seenVersion, UnaryOperator<ClusterRecord> edit) {
+        return change(present -> {
+            if (present.lastOrder() > seenVersion) {
+                state.learn(present);
+                throw new TercetException(
+                        ErrorCode.NOT_READY,
+                        "an operator has changed the cluster since version " + seenVersion + "; look at it again");
+            }
+            ClusterRecord next = edit.apply(present);
+            return next.version() == present.version() ? next : next.asAnOrder();
+        });
     }
 
     /** Applies the edit to the latest record, and again if that has changed. An edit may return its argument. */

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Status, health, and the changes that operators make. */
 final class OperatorEndpoints {
     private static final int MAX_TOPOLOGY_BYTES = 1 << 20;
+    private static final String SEEN = "seen_version";
     private static final Logger LOG = LoggerFactory.getLogger(OperatorEndpoints.class);
 
     private final Operations operations;
@@ -39,12 +40,12 @@ final class OperatorEndpoints {
         return List.of(
                 Route.get("/v1/status", this::status, Role.values()),
                 Route.get("/v1/cluster", exchange -> exchange.reply(operations.identity()), Role.values()),
-                Route.post("/v1/sites/{site}/retire", this::retire),
-                Route.post("/v1/sites/{site}/restore", this::restore),
-                Route.post("/v1/replan", this::replan),
-                Route.post("/v1/triples", this::reassign),
-                Route.post("/v1/triples/cancel", this::cancelReassignment),
-                Route.post("/v1/sites/{site}/regions/{region}", this::moveRegion),
+                Route.post("/v1/sites/{site}/retire", this::retire).taking(SEEN),
+                Route.post("/v1/sites/{site}/restore", this::restore).taking(SEEN),
+                Route.post("/v1/replan", this::replan).taking(SEEN),
+                Route.post("/v1/triples", this::reassign).taking(SEEN),
+                Route.post("/v1/triples/cancel", this::cancelReassignment).taking(SEEN),
+                Route.post("/v1/sites/{site}/regions/{region}", this::moveRegion).taking(SEEN),
                 Route.post("/v1/dispute/end", this::endDispute),
                 Route.post("/v1/sites/{site}/lanes/{lane}/accept-loss", this::acceptLoss),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
@@ -68,14 +69,14 @@ final class OperatorEndpoints {
     private void retire(Exchange exchange) throws IOException {
         String site = exchange.parameters().name("site");
         note(exchange, "retire", site);
-        operations.retire(site);
+        orders(exchange).retire(site);
         exchange.reply(Map.of("site", site, "retired", true));
     }
 
     private void restore(Exchange exchange) throws IOException {
         String site = exchange.parameters().name("site");
         note(exchange, "restore", site);
-        operations.restore(site);
+        orders(exchange).restore(site);
         exchange.reply(Map.of("site", site, "retired", false));
     }
 
@@ -86,13 +87,13 @@ final class OperatorEndpoints {
         }
         Topology topology = json.length == 0 ? null : TopologyFile.parse(json);
         note(exchange, "replan", topology == null ? "the present topology" : "a new topology");
-        exchange.reply(Map.of("moves", operations.replan(topology)));
+        exchange.reply(Map.of("moves", orders(exchange).replan(topology)));
     }
 
     private void reassign(Exchange exchange) throws IOException {
         Map<String, String> owners = ownersIn(exchange.body().readNBytes(MAX_TOPOLOGY_BYTES));
         note(exchange, "reassign", owners.isEmpty() ? "the triples" : owners.size() + " triples");
-        exchange.reply(Map.of("moves", operations.reassign(owners)));
+        exchange.reply(Map.of("moves", orders(exchange).reassign(owners)));
     }
 
     private static Map<String, String> ownersIn(byte[] json) {
@@ -108,14 +109,14 @@ final class OperatorEndpoints {
 
     private void cancelReassignment(Exchange exchange) throws IOException {
         note(exchange, "cancel-reassignment", "the triples");
-        exchange.reply(Map.of("moves", operations.cancelReassignment()));
+        exchange.reply(Map.of("moves", orders(exchange).cancelReassignment()));
     }
 
     private void moveRegion(Exchange exchange) throws IOException {
         String site = exchange.parameters().name("site");
         String region = exchange.parameters().name("region");
         note(exchange, "move-region", region + " to " + site);
-        exchange.reply(Map.of("moves", operations.moveRegion(region, site)));
+        exchange.reply(Map.of("moves", orders(exchange).moveRegion(region, site)));
     }
 
     private void endDispute(Exchange exchange) throws IOException {
@@ -142,6 +143,11 @@ final class OperatorEndpoints {
         try (InputStream in = OperatorEndpoints.class.getResourceAsStream("openapi.json")) {
             exchange.reply(Exchange.JSON, in.readAllBytes());
         }
+    }
+
+    private Operations orders(Exchange exchange) {
+        Parameters given = exchange.parameters();
+        return given.has(SEEN) ? operations.havingSeen((int) given.integer(SEEN, 0, Integer.MAX_VALUE)) : operations;
     }
 
     private void note(Exchange exchange, String action, String subject) {

@@ -201,7 +201,15 @@ final class FakeCluster implements Ingest, Answers, Operations {
 
     @Override
     public Identity identity() {
-        return new Identity("c1", 0);
+        return new Identity("c1", 0, 3);
+    }
+
+    @Override
+    public Operations havingSeen(int version) {
+        if (version < 3) {
+            throw new TercetException(ErrorCode.NOT_READY, "an operator has changed the cluster");
+        }
+        return this;
     }
 
     @Override

@@ -165,6 +165,15 @@ class LimitsOnStrangersTest extends Served {
     }
 
     @Test
+    void everyChangeOfThePlanCanSayWhatItsSenderHasSeen() throws IOException {
+        for (String route : List.of(
+                "sites/oslo/retire", "sites/oslo/restore", "replan", "triples", "triples/cancel", "sites/oslo/regions/oslo")) {
+            assertThat(call("POST /v1/" + route + "?seen_version=2", operator).status()).as(route).isEqualTo(503);
+            assertThat(call("POST /v1/" + route + "?seen_version=3", operator).status()).as(route).isEqualTo(200);
+        }
+    }
+
+    @Test
     void aBodyInABrokenEncodingGetsAnError() throws IOException {
         byte[] body = "\0\0\u00ff\u00fe{}".getBytes(StandardCharsets.ISO_8859_1);
         for (String route : List.of("PATCH /v1/alerts/7", "POST /v1/edges", "POST /v1/replan")) {

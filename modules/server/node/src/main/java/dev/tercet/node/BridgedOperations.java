@@ -10,7 +10,16 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Operations} for HTTP threads. */
-record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) implements Operations {
+record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int seenVersion) implements Operations {
+    BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) {
+        this(bridge, amendStatus, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public Operations havingSeen(int version) {
+        return new BridgedOperations(bridge, amendStatus, version);
+    }
+
     @Override
     public Identity identity() {
         return bridge.call(backend -> backend.operations().identity());
@@ -28,32 +37,32 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) imple
 
     @Override
     public void retire(String site) {
-        bridge.run(backend -> backend.operations().retire(site));
+        bridge.run(backend -> backend.operations().havingSeen(seenVersion).retire(site));
     }
 
     @Override
     public void restore(String site) {
-        bridge.run(backend -> backend.operations().restore(site));
+        bridge.run(backend -> backend.operations().havingSeen(seenVersion).restore(site));
     }
 
     @Override
     public int replan(@Nullable Topology topology) {
-        return bridge.call(backend -> backend.operations().replan(topology));
+        return bridge.call(backend -> backend.operations().havingSeen(seenVersion).replan(topology));
     }
 
     @Override
     public int reassign(Map<String, String> owners) {
-        return bridge.call(backend -> backend.operations().reassign(owners));
+        return bridge.call(backend -> backend.operations().havingSeen(seenVersion).reassign(owners));
     }
 
     @Override
     public int cancelReassignment() {
-        return bridge.call(backend -> backend.operations().cancelReassignment());
+        return bridge.call(backend -> backend.operations().havingSeen(seenVersion).cancelReassignment());
     }
 
     @Override
     public int moveRegion(String region, String site) {
-        return bridge.call(backend -> backend.operations().moveRegion(region, site));
+        return bridge.call(backend -> backend.operations().havingSeen(seenVersion).moveRegion(region, site));
     }
 
     @Override

@@ -37,6 +37,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
 
     abstract byte[] change(String method, String target, byte[] json);
 
+    /** Changes the sites or the plan. */
+    byte[] order(String path, byte[] json) {
+        return post(path, json);
+    }
+
     private byte[] post(String target, byte[] json) {
         return change("POST", target, json);
     }
@@ -158,11 +163,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     }
 
     public void retire(String site) {
-        post("/v1/sites/" + encoded(site) + "/retire", new byte[0]);
+        order("/v1/sites/" + encoded(site) + "/retire", new byte[0]);
     }
 
     public void restore(String site) {
-        post("/v1/sites/" + encoded(site) + "/restore", new byte[0]);
+        order("/v1/sites/" + encoded(site) + "/restore", new byte[0]);
     }
 
     /**
@@ -171,24 +176,24 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
      * @param topology null to keep the present one
      */
     public int replan(@Nullable Topology topology) {
-        byte[] reply = post("/v1/replan", topology == null ? new byte[0] : Json.write(topology));
+        byte[] reply = order("/v1/replan", topology == null ? new byte[0] : Json.write(topology));
         return Json.read(reply, Replanned.class).moves;
     }
 
     /** See {@link Operations#reassign}. */
     public int reassign(Map<String, String> owners) {
-        return Json.read(post("/v1/triples", Json.write(Map.of("owners", owners))), Replanned.class).moves;
+        return Json.read(order("/v1/triples", Json.write(Map.of("owners", owners))), Replanned.class).moves;
     }
 
     /** See {@link Operations#moveRegion}. */
     public int moveRegion(String region, String site) {
-        byte[] reply = post("/v1/sites/" + encoded(site) + "/regions/" + encoded(region), new byte[0]);
+        byte[] reply = order("/v1/sites/" + encoded(site) + "/regions/" + encoded(region), new byte[0]);
         return Json.read(reply, Replanned.class).moves;
     }
 
     /** See {@link Operations#cancelReassignment}. */
     public int cancelReassignment() {
-        return Json.read(post("/v1/triples/cancel", new byte[0]), Replanned.class).moves;
+        return Json.read(order("/v1/triples/cancel", new byte[0]), Replanned.class).moves;
     }
 
     /** See {@link Operations#endDispute}. */

@@ -170,14 +170,28 @@ public final class TercetClient extends Requests {
         return failingOver(node -> node.get(target, type), null);
     }
 
-    /** Fails with IN_DOUBT if any attempt may have been carried out. */
+    /** Each attempt says what it has seen, so that an abandoned one is refused once another change has been made. */
+    @Override
+    byte[] order(String path, byte[] json) {
+        return change("POST", json, false, node -> {
+            Integer version = node.identity().version();
+            return version == null ? path : path + "?seen_version=" + version;
+        });
+    }
+
     @Override
     byte[] change(String method, String target, byte[] json) {
         // An abandoned attempt may be carried out later, and would then take later records or undo a later setting.
         boolean isHarmfulTwice = method.equals("PUT") || target.startsWith("/v1/erasures?");
+        return change(method, json, isHarmfulTwice, _ -> target);
+    }
+
+    /** Fails with IN_DOUBT if any attempt may have been carried out. */
+    private byte[] change(String method, byte[] json, boolean isHarmfulTwice, Function<NodeClient, String> targetAt) {
         AtomicReference<TercetException> doubt = new AtomicReference<>();
         Function<NodeClient, Optional<byte[]>> attempt = node -> {
             node.requireLive();
+            String target = targetAt.apply(node);
             try {
                 return Optional.of(node.sendChange(method, target, json));
             } catch (TercetException e) {

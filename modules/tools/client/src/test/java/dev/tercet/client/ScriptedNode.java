@@ -48,6 +48,12 @@ final class ScriptedNode implements AutoCloseable {
                 exchange.getResponseBody().write(livez.getBytes(StandardCharsets.UTF_8));
             }
         });
+        server.createContext("/v1/cluster", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write("{\"name\": \"c\", \"version\": 4}".getBytes(StandardCharsets.UTF_8));
+            }
+        });
         server.start();
     }
 

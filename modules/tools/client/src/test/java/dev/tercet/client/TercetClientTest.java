@@ -286,6 +286,16 @@ class TercetClientTest {
     }
 
     @Test
+    void aChangeOfThePlanSaysWhatItHasSeen() throws IOException {
+        ScriptedNode oslo = node(ok("{\"moves\": 0}"));
+        TercetClient client = client(oslo.at("oslo"));
+        client.retire("lagos");
+        client.restore("lagos");
+        client.replan(null);
+        assertThat(oslo.targets()).hasSize(3).allMatch(target -> target.endsWith("?seen_version=4"));
+    }
+
+    @Test
     void aChangeIsInDoubtIfAndOnlyIfItWasSentAndGotNoAnswer() throws IOException {
         ScriptedNode oslo = node(new Reply(504, "<html>a proxy</html>"), problem(ErrorCode.UNAUTHENTICATED, null));
         assertFails(() -> client(oslo.at("oslo")).erase(List.of(1L)), ErrorCode.IN_DOUBT);

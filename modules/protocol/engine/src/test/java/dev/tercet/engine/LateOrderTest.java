@@ -1,0 +1,42 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Settings;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** An operator's request waits in a paused node, while the same command succeeds at another. */
+class LateOrderTest {
+    private static final Settings ONE_LANE = Settings.DEFAULT.withParts(1, 1).withEpochs(500, 1);
+
+    @Test
+    void aLateRetirementDoesNotUndoTheRestoreThatFollowedIt() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            int seen = version(cluster);
+            cluster.world.machines(2).forEach(Machine::wipe);
+            cluster.world.runFor(5_000);
+            cluster.operate(operations -> operations.havingSeen(seen).retire("c"));
+            int retired = version(cluster);
+            cluster.awaitWhole();
+            assertThat(version(cluster)).as("the version after the cluster's own changes").isGreaterThan(retired);
+            cluster.operate(operations -> operations.havingSeen(retired).restore("c"));
+
+            assertThatThrownBy(() -> cluster.call("b-1", engine -> {
+                        engine.operations().havingSeen(seen).retire("c");
+                        return true;
+                    }))
+                    .hasMessageContaining("an operator has changed the cluster");
+            assertThat(cluster.status().sites()).noneMatch(Status.Site::retired);
+        }
+    }
+
+    private static int version(Cluster cluster) {
+        return Objects.requireNonNull(cluster.call("a-1", engine -> engine.operations().identity()).version());
+    }
+}
