@@ -36,12 +36,11 @@ record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, Er
                 "erasure-" + Long.toHexString(platform.scheduler().random().nextLong());
         List<Erasure> erasures =
                 numbers.stream().map(number -> new Erasure(number, steps)).toList();
-        Lanes.Erased saved = lanes.erase(producer, 0, erasures);
-        Privacy.Order order = list.orderOf(salt, erasures, saved.stamp());
+        Privacy.Order order = list.orderOf(salt, erasures, lanes.erase(producer, 0, erasures).stamp());
         long savedMillis = platform.scheduler().monotonicMillis();
         try {
             alerts.forget(numbers, order.done());
-            list.addFinished(order, saved.lane());
+            list.addFinished(order, lanes.laneOf(producer, 0));
         } catch (TercetException e) {
             throw new TercetException(
                     ErrorCode.IN_DOUBT,

@@ -52,9 +52,6 @@ public final class Lanes implements Ingest {
         void list(List<Erasure> erasures, long epoch, String lane);
     }
 
-    /** @param lane the key of the lane that has saved them */
-    public record Erased(long stamp, String lane) {}
-
     public Lanes(Platform platform, Membership membership, Feeds feeds) {
         this.platform = platform;
         this.state = membership.state();
@@ -162,11 +159,14 @@ public final class Lanes implements Ingest {
     }
 
     /** Saves the erasures as a batch that has no records. */
-    public Erased erase(String producer, long sequence, List<Erasure> erasures) {
-        LaneId lane = new LaneId(
-                state.site(),
-                BatchId.laneOf(producer, sequence, state.record().settings().lanesPerSite()));
-        return new Erased(router.erase(producer, sequence, erasures).stamp(), lane.logKey());
+    public Receipt erase(String producer, long sequence, List<Erasure> erasures) {
+        return router.erase(producer, sequence, erasures);
+    }
+
+    /** The key of the lane that takes this batch at this site. */
+    public String laneOf(String producer, long sequence) {
+        int index = BatchId.laneOf(producer, sequence, state.record().settings().lanesPerSite());
+        return new LaneId(state.site(), index).logKey();
     }
 
     /** What operators have given up, by the lanes' keys. */
