@@ -170,7 +170,10 @@ final class StatusPage {
                                 .map(graph -> "part " + state.record().nameOf(graph.part())))
                 .toList();
         long lagMillis = report.tallies().stream()
-                .mapToLong(tally -> now - state.record().settings().stampOf(tally.applied()))
+                // An empty tally is about to be copied from one that is no older than the archive.
+                .mapToLong(tally -> tally.applied() > state.record().origin() ? tally.applied() : state.progress().archived())
+                .filter(epoch -> epoch > state.record().origin())
+                .map(epoch -> now - state.record().settings().stampOf(epoch))
                 .max()
                 .orElse(0);
         return new Status.Node(

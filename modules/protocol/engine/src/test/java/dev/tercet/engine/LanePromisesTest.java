@@ -135,6 +135,20 @@ class LanePromisesTest {
         cluster.world.cutLink(0, cluster.world.machine(lane.partner()).site());
     }
 
+    @Test
+    void aTallyThatIsStillEmptyAfterARetirementIsNotDecadesBehind() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machines(3).forEach(Machine::losePower);
+            cluster.world.runFor(5_000);
+            cluster.operate(operations -> operations.retire("d"));
+            for (int look = 0; look < 100; look++) {
+                assertThat(cluster.status().nodes()).allMatch(node -> node.lagMs() < 3_600_000);
+                cluster.world.runFor(100);
+            }
+        }
+    }
+
     /** What is not counted during the outage has to be counted after a retirement, before T can be fresh. */
     @Test
     void theOthersCountOnWhileTheSiteThatSealsARetiredSitesLanesIsDown() {
