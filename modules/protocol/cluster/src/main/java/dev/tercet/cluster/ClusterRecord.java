@@ -116,7 +116,8 @@ public record ClusterRecord(
                         RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1),
                         Assignment.of(layout.plan()),
                         topology.sites().size())),
-                Territory.founding(topology), 0);
+                Territory.founding(topology),
+                0);
     }
 
     /** The next version, like the other changes below. So one write takes one of these calls. */
@@ -141,7 +142,8 @@ public record ClusterRecord(
                 nowPending.withInvited(invited),
                 revocations,
                 rules,
-                territory, lastOrder);
+                territory,
+                lastOrder);
     }
 
     public ClusterRecord with(Layout newLayout) {
@@ -167,7 +169,8 @@ public record ClusterRecord(
                 pending,
                 revocations,
                 rules,
-                other, lastOrder);
+                other,
+                lastOrder);
     }
 
     /** The next version, which builds of an older format refuse. */
@@ -204,7 +207,8 @@ public record ClusterRecord(
                 pending,
                 all,
                 rules,
-                territory, lastOrder);
+                territory,
+                lastOrder);
     }
 
     /**
@@ -231,7 +235,8 @@ public record ClusterRecord(
                 pending,
                 revocations,
                 all,
-                territory, lastOrder);
+                territory,
+                lastOrder);
     }
 
     /** Fails with NOT_READY if they begin something, and have no epoch yet. That lasts for a moment. */

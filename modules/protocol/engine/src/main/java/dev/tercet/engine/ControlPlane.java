@@ -90,7 +90,9 @@ final class ControlPlane implements Operations {
         ClusterRecord record = state.record();
         // A fingerprint, so that the name does not give the seed away.
         return new Identity(
-                Privacy.fingerprint("cluster", record.seed()), record.settings().stampOf(record.firstEpoch()), record.version());
+                Privacy.fingerprint("cluster", record.seed()),
+                record.settings().stampOf(record.firstEpoch()),
+                record.version());
     }
 
     @Override

@@ -36,7 +36,8 @@ record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, Er
                 "erasure-" + Long.toHexString(platform.scheduler().random().nextLong());
         List<Erasure> erasures =
                 numbers.stream().map(number -> new Erasure(number, steps)).toList();
-        Privacy.Order order = list.orderOf(salt, erasures, lanes.erase(producer, 0, erasures).stamp());
+        Privacy.Order order =
+                list.orderOf(salt, erasures, lanes.erase(producer, 0, erasures).stamp());
         long savedMillis = platform.scheduler().monotonicMillis();
         try {
             alerts.forget(numbers, order.done());

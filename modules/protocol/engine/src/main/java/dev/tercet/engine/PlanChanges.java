@@ -40,7 +40,13 @@ final class PlanChanges {
         this(scheduler, state, editor, goals, sizes, Integer.MAX_VALUE);
     }
 
-    private PlanChanges(Scheduler scheduler, ClusterState state, RecordEditor editor, Goals goals, ClassSizes sizes, int seenVersion) {
+    private PlanChanges(
+            Scheduler scheduler,
+            ClusterState state,
+            RecordEditor editor,
+            Goals goals,
+            ClassSizes sizes,
+            int seenVersion) {
         this.seenVersion = seenVersion;
         this.state = state;
         this.sizes = sizes;
@@ -100,7 +106,8 @@ final class PlanChanges {
      * @param measured records by site and class
      */
     ClusterRecord replan(long[][] measured) {
-        return editor.order(seenVersion, record -> fitting(withBetterSites(record, record.retired(), traffic(record, measured))));
+        return editor.order(
+                seenVersion, record -> fitting(withBetterSites(record, record.retired(), traffic(record, measured))));
     }
 
     /** The same, and chooses the triples' owners too. */
@@ -137,7 +144,8 @@ final class PlanChanges {
     }
 
     ClusterRecord keepOwners() {
-        return editor.order(seenVersion, 
+        return editor.order(
+                seenVersion,
                 record -> withOwners(record, record.newestRules().assignment().owners()));
     }
 

@@ -1,10 +1,10 @@
 package dev.tercet.engine;
 
-import dev.tercet.model.TercetException;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;

@@ -171,7 +171,9 @@ final class StatusPage {
                 .toList();
         long lagMillis = report.tallies().stream()
                 // An empty tally is about to be copied from one that is no older than the archive.
-                .mapToLong(tally -> tally.applied() > state.record().origin() ? tally.applied() : state.progress().archived())
+                .mapToLong(tally -> tally.applied() > state.record().origin()
+                        ? tally.applied()
+                        : state.progress().archived())
                 .filter(epoch -> epoch > state.record().origin())
                 .map(epoch -> now - state.record().settings().stampOf(epoch))
                 .max()

@@ -24,7 +24,9 @@ class LateOrderTest {
             cluster.operate(operations -> operations.havingSeen(seen).retire("c"));
             int retired = version(cluster);
             cluster.awaitWhole();
-            assertThat(version(cluster)).as("the version after the cluster's own changes").isGreaterThan(retired);
+            assertThat(version(cluster))
+                    .as("the version after the cluster's own changes")
+                    .isGreaterThan(retired);
             cluster.operate(operations -> operations.havingSeen(retired).restore("c"));
 
             assertThatThrownBy(() -> cluster.call("b-1", engine -> {
@@ -37,6 +39,7 @@ class LateOrderTest {
     }
 
     private static int version(Cluster cluster) {
-        return Objects.requireNonNull(cluster.call("a-1", engine -> engine.operations().identity()).version());
+        return Objects.requireNonNull(
+                cluster.call("a-1", engine -> engine.operations().identity()).version());
     }
 }

@@ -177,7 +177,8 @@ final class Cluster implements AutoCloseable {
                 record.pending(),
                 List.of(),
                 record.rules(),
-                record.territory(), record.lastOrder()));
+                record.territory(),
+                record.lastOrder()));
         nodes.forEach((name, node) -> {
             if (!retired.contains(world.machine(name).site())) {
                 node.membership.state().learn(record);

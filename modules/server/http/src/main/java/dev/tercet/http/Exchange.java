@@ -1,6 +1,5 @@
 package dev.tercet.http;
 
-import org.eclipse.jetty.io.EndPoint;
 import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
@@ -162,7 +162,8 @@ final class Exchange {
         }
         long heapBytes = (long) HEAP_PER_REPLY_BYTE * bytes.length;
         if (token == null) {
-            EndPoint connection = request.getConnectionMetaData().getConnection().getEndPoint();
+            EndPoint connection =
+                    request.getConnectionMetaData().getConnection().getEndPoint();
             Runnable cutOff = () -> connection.close(new IOException("the reply was not read in time"));
             try (RepliesToStrangers.Unread _ = repliesToStrangers.begin(client(), heapBytes, cutOff)) {
                 send(mediaType, bytes);

@@ -45,7 +45,8 @@ final class OperatorEndpoints {
                 Route.post("/v1/replan", this::replan).taking(SEEN),
                 Route.post("/v1/triples", this::reassign).taking(SEEN),
                 Route.post("/v1/triples/cancel", this::cancelReassignment).taking(SEEN),
-                Route.post("/v1/sites/{site}/regions/{region}", this::moveRegion).taking(SEEN),
+                Route.post("/v1/sites/{site}/regions/{region}", this::moveRegion)
+                        .taking(SEEN),
                 Route.post("/v1/dispute/end", this::endDispute),
                 Route.post("/v1/sites/{site}/lanes/{lane}/accept-loss", this::acceptLoss),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Role;
-import dev.tercet.fakes.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -167,9 +166,18 @@ class LimitsOnStrangersTest extends Served {
     @Test
     void everyChangeOfThePlanCanSayWhatItsSenderHasSeen() throws IOException {
         for (String route : List.of(
-                "sites/oslo/retire", "sites/oslo/restore", "replan", "triples", "triples/cancel", "sites/oslo/regions/oslo")) {
-            assertThat(call("POST /v1/" + route + "?seen_version=2", operator).status()).as(route).isEqualTo(503);
-            assertThat(call("POST /v1/" + route + "?seen_version=3", operator).status()).as(route).isEqualTo(200);
+                "sites/oslo/retire",
+                "sites/oslo/restore",
+                "replan",
+                "triples",
+                "triples/cancel",
+                "sites/oslo/regions/oslo")) {
+            assertThat(call("POST /v1/" + route + "?seen_version=2", operator).status())
+                    .as(route)
+                    .isEqualTo(503);
+            assertThat(call("POST /v1/" + route + "?seen_version=3", operator).status())
+                    .as(route)
+                    .isEqualTo(200);
         }
     }
 

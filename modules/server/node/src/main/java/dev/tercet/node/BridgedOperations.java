@@ -47,22 +47,26 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
 
     @Override
     public int replan(@Nullable Topology topology) {
-        return bridge.call(backend -> backend.operations().havingSeen(seenVersion).replan(topology));
+        return bridge.call(
+                backend -> backend.operations().havingSeen(seenVersion).replan(topology));
     }
 
     @Override
     public int reassign(Map<String, String> owners) {
-        return bridge.call(backend -> backend.operations().havingSeen(seenVersion).reassign(owners));
+        return bridge.call(
+                backend -> backend.operations().havingSeen(seenVersion).reassign(owners));
     }
 
     @Override
     public int cancelReassignment() {
-        return bridge.call(backend -> backend.operations().havingSeen(seenVersion).cancelReassignment());
+        return bridge.call(
+                backend -> backend.operations().havingSeen(seenVersion).cancelReassignment());
     }
 
     @Override
     public int moveRegion(String region, String site) {
-        return bridge.call(backend -> backend.operations().havingSeen(seenVersion).moveRegion(region, site));
+        return bridge.call(
+                backend -> backend.operations().havingSeen(seenVersion).moveRegion(region, site));
     }
 
     @Override
