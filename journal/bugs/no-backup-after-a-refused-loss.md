@@ -1,12 +1,13 @@
-# No backup can be taken once a lane's loss cannot be accepted
+# No backup could be taken once a lane's loss could not be accepted
 
-Every copy of a lane's end is lost, and `tercet accept-loss` refuses and names a restore. Counts are still answered, but `tercet backup` waits for two minutes and fails with "the graph ... is catching up".
-So the operator can restore only an earlier backup, although all but the last seconds are on the disks.
+Every copy of a lane's end was lost, and `tercet accept-loss` refused and named a restore. Counts were still answered, but `tercet backup` waited for two minutes and failed with "the graph ... is catching up".
+So the operator could restore only an earlier backup, although all but the last seconds were on the disks.
 
 **Found by** a tester, on real processes.
 
-**Cause.** With one node a site, the lane's two nodes also hold both replicas of a duty, which forgets its last seconds when they stop. A backup reads the edges at T, and that duty can never reach T again.
+**Cause.** With one node a site, the lane's two nodes also hold both replicas of a duty, which forgets its last seconds when they stop. A backup read the edges at T, and that duty could never reach T again.
 
-**Still open.** The refusal and the runbook used to advise that backup, and no longer do. A cure would take the backup at the last stamp that every duty has counted. The command has no way to choose a stamp, and none was built.
+**Fix.** While status shows lost records and a duty that is behind T, the backup is taken at the last stamp that every duty has counted, and stays there. The command says so.
+If that duty's disks went back by more than `history_s`, the other duties can no longer show their edges at that stamp, and only an earlier backup helps.
 
-**Test.** `LostLaneRecordsTest.theEdgesCanBeBackedUpWhenALossCannotBeAccepted` is expected to fail.
+**Test.** `LostLaneRecordsTest.theEdgesCanBeBackedUpWhenALossCannotBeAccepted`.

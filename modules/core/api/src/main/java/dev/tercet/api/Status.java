@@ -1,5 +1,6 @@
 package dev.tercet.api;
 
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
@@ -63,6 +64,9 @@ public record Status(
         /** The name of the cause of kind clock that {@link Privacy#acceptLeap} ends. */
         public static final String LEAP = "leap";
 
+        /** How the detail begins if every copy of some of a lane's records is lost. */
+        public static final String LOST_RECORDS = "has lost the end of the log of ";
+
         public Cause(String kind, String name, String detail) {
             this(kind, name, detail, null);
         }
@@ -93,6 +97,18 @@ public record Status(
             @Nullable String waitsFor) {
         public static final String LANES = "lanes";
         public static final String TRIPLES = "triples";
+    }
+
+    /**
+     * The newest moment at which all edges can be read, if that is before T for good. A duty that has forgotten its last
+     * epochs cannot count them again once a lane has lost their records.
+     */
+    public Optional<Moment> lastReadableBeforeT() {
+        long counted = sites.stream().mapToLong(Site::counted).min().orElse(watermark);
+        boolean hasLostRecords = heldBackBy.stream().anyMatch(cause -> cause.detail.startsWith(Cause.LOST_RECORDS));
+        return hasLostRecords && counted > 0 && counted < watermark
+                ? Optional.of(Moment.asOf(counted))
+                : Optional.empty();
     }
 
     /** @param regions those whose home it is */

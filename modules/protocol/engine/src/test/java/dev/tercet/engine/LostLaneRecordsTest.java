@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.Answers;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -154,7 +156,6 @@ class LostLaneRecordsTest {
     }
 
     @Test
-    @KnownBug(page = "no-backup-after-a-refused-loss", failsWith = "reading the edges for a backup")
     void theEdgesCanBeBackedUpWhenALossCannotBeAccepted() {
         try (Cluster cluster = started(3, 1)) {
             cluster.fill(3);
@@ -169,19 +170,22 @@ class LostLaneRecordsTest {
             assertThatThrownBy(() -> awaitAndAcceptLoss(cluster)).hasMessageContaining("restore a backup");
             assertThat(edges(cluster)).isPositive();
 
+            Moment moment = cluster.status().lastReadableBeforeT().orElse(Moment.LATEST);
+            List<long[]> rows = new ArrayList<>();
             assertThatCode(() -> {
                         String cursor = null;
                         do {
                             String from = cursor;
-                            cursor = cluster.call(
-                                            "a-1",
-                                            engine -> engine.answers()
-                                                    .export(ExportTable.EDGES, 100_000, from, Moment.LATEST))
-                                    .next();
+                            Answers.ExportPage page = cluster.call("a-1", engine -> engine.answers().export(ExportTable.EDGES, 100_000, from, moment));
+                            rows.addAll(List.of(page.rows()));
+                            cursor = page.next();
                         } while (cursor != null);
                     })
                     .as("reading the edges for a backup")
                     .doesNotThrowAnyException();
+            assertThat((long) rows.size())
+                    .isPositive()
+                    .isEqualTo(cluster.call("a-1", engine -> engine.answers().count(moment)).edges());
         }
     }
 

@@ -44,12 +44,12 @@ public final class ClusterReader {
     }
 
     /**
-     * Returns the watermark at which the writer now has everything. It is not before {@code start}.
+     * Returns the watermark at which the writer now has everything. It is not before {@code start}, nor after its {@code at}.
      *
      * @param retentionS the cluster's, or 0 if its edges have no ages
      */
     public long into(BackupWriter writer, Moment start, long retentionS) {
-        Answers.Count whole = readEdges(clients.getFirst().count(start), writer::toggleEdge);
+        Answers.Count whole = readEdges(clients.getFirst().count(start), start.at() != null, writer::toggleEdge);
 
         progress.begin("reading subscribers", 2 * whole.edges());
         List<Share> subscribers = shares(ExportTable.SUBSCRIBERS, row -> {
@@ -72,7 +72,7 @@ public final class ClusterReader {
      */
     public Answers.Count edgesInto(PairSink sink, Answers.Count start, Path scratch) {
         try (Sorter sorter = new Sorter(scratch)) {
-            Answers.Count whole = readEdges(start, sorter);
+            Answers.Count whole = readEdges(start, false, sorter);
             progress.begin("writing edges", whole.edges());
             long edges = 0;
             for (Pairs sorted = sorter.sorted(); sorted.next(); edges++) {
@@ -87,14 +87,14 @@ public final class ClusterReader {
     }
 
     /** @param toggle is given an edge again whenever it has arrived or left since it was last given */
-    private Answers.Count readEdges(Answers.Count start, PairSink toggle) {
+    private Answers.Count readEdges(Answers.Count start, boolean staysThere, PairSink toggle) {
         Answers.Count whole = start;
         progress.begin("reading edges", whole.edges());
         List<Share> edges = shares(ExportTable.EDGES, row -> {
             toggle.add(row[0], row[1]);
             progress.advance(1);
         });
-        while (!round(edges, whole.watermark(), PAGES_A_ROUND)) {
+        while (!round(edges, whole.watermark(), staysThere ? Integer.MAX_VALUE : PAGES_A_ROUND)) {
             whole = clients.getFirst().count(Moment.atLeast(whole.watermark()));
         }
         edges.forEach(Share::finish);
