@@ -160,6 +160,15 @@ public interface Alerts {
     /** Sends every later alert there, or nowhere if it is null. */
     WebhookStatus setWebhook(@Nullable Webhook webhook);
 
+    /**
+     * Comes before a backfill is saved, and returns a ticket. Until that is given to {@link #endBackfill}, alerts about the
+     * stamps that the batch can get say that they may be false.
+     */
+    long beginBackfill();
+
+    /** For a batch that is marked, or surely not saved. */
+    void endBackfill(long ticket);
+
     /** Says that these records, which were saved with this stamp, are old ones, so that they raise no alert. */
     void markBackfill(long stamp, Edges records);
 

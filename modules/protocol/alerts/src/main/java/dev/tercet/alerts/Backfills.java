@@ -1,5 +1,11 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.Alerts;
+import dev.tercet.model.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
@@ -30,6 +36,7 @@ import org.slf4j.LoggerFactory;
  * Tells old records from live ones. An edge carries only its stamp, which it may share with any producer's. So the
  * registry says which process took backfills at which stamps, and that process is asked about the edges. An edge is old only
  * if that process says so. If it no longer can, a false alert is better than a hidden ring, and the alert says so.
+ * The registry is told before a batch is saved, since the process may die before it learns the stamp.
  */
 final class Backfills {
     private static final Logger LOG = LoggerFactory.getLogger(Backfills.class);
@@ -47,6 +54,10 @@ final class Backfills {
         boolean covers(long stamp) {
             return from <= stamp && stamp <= through;
         }
+
+        boolean covers(Span other) {
+            return Objects.equals(loader, other.loader) && covers(other.from) && covers(other.through);
+        }
     }
 
     /** @param spans by their ends, oldest first */
@@ -60,11 +71,11 @@ final class Backfills {
                     .filter(span -> span.covers(stamp));
         }
 
-        Spans with(Loader loader, List<Long> stamps) {
+        Spans with(Loader loader, List<Span> more) {
             List<Span> joined = new ArrayList<>();
             Stream.concat(
                             spans.stream().filter(span -> loader.equals(span.loader)),
-                            stamps.stream().map(stamp -> new Span(stamp, stamp, loader)))
+                            more.stream())
                     .sorted(Comparator.comparingLong(Span::from))
                     .forEach(span -> {
                         boolean joins = !joined.isEmpty() && span.from <= joined.getLast().through + JOIN_MILLIS;
@@ -79,10 +90,10 @@ final class Backfills {
 
     record Question(Loader loader, List<Link> links) {}
 
-    /** @param old a bit for each edge that was asked about */
-    record Reply(byte[] old, long forgottenThrough) {}
+    /** Both have a bit for each edge that was asked about. */
+    record Reply(byte[] old, byte[] unsettled, long forgottenThrough) {}
 
-    private static final Reply FORGOTTEN = new Reply(new byte[0], Long.MAX_VALUE);
+    private static final Reply FORGOTTEN = new Reply(new byte[0], new byte[0], Long.MAX_VALUE);
     private static final Rpc<Question, Reply> ASK = new Rpc<>("alerts.backfilled", Question.class, Reply.class);
 
     private final Platform platform;
@@ -92,7 +103,13 @@ final class Backfills {
     private final Turns turns;
     private final BackfilledEdges taken;
     private final Mutex takenLock;
-    private final NavigableSet<Long> waiting = new TreeSet<>();
+    private final AlertTuning tuning;
+    private final long stampRangeMillis;
+    private final List<Span> waiting = new ArrayList<>();
+
+    /** How many batches may be saved without a mark, by the second at which the range of their stamps begins. */
+    private final NavigableMap<Long, Integer> unsettled = new TreeMap<>();
+
     private Spans saved = Spans.NONE;
     private @Nullable Loader self;
 
@@ -101,6 +118,8 @@ final class Backfills {
         this.scheduler = platform.scheduler();
         this.membership = membership;
         this.document = new Document<>(platform, "alerts-backfills", Spans.class, Spans.NONE);
+        this.tuning = platform.tuning().alerts();
+        this.stampRangeMillis = JOIN_MILLIS + platform.tuning().ingest().replyMillis + 2 * tuning.stampErrorMillis;
         this.turns = new Turns(platform);
         this.taken = new BackfilledEdges(
                 platform.disk(),
@@ -110,26 +129,59 @@ final class Backfills {
         membership.network().serve(ASK, this::answer);
     }
 
-    /** All the batches that are waiting share one write. */
+    /** See {@link Alerts#beginBackfill}. */
+    long begin() {
+        if (!membership.clock().isKnown()) {
+            throw new TercetException(ErrorCode.NOT_READY, "the sites have not agreed on the time yet");
+        }
+        long from = Math.floorDiv(membership.clock().nowMillis() - tuning.stampErrorMillis, JOIN_MILLIS) * JOIN_MILLIS;
+        announce(new Span(from, from + stampRangeMillis, self()), tuning.backfillAheadMillis);
+        unsettled.merge(from, 1, Integer::sum);
+        return from;
+    }
+
+    void end(long ticket) {
+        unsettled.computeIfPresent(ticket, (_, batches) -> batches == 1 ? null : batches - 1);
+    }
+
     void mark(long stamp, Edges records) {
         if (records.size() == 0) {
             return;
         }
         int[] fingerprints = scheduler.offload(() -> BackfilledEdges.fingerprints(records));
         takenLock.run(() -> scheduler.offload(() -> taken.add(stamp, fingerprints)));
-        Loader loader = self();
-        waiting.add(stamp);
-        try {
-            turns.run(() -> {
-                if (saved.at(stamp).noneMatch(span -> loader.equals(span.loader))) {
-                    saved = document.change(spans -> spans.with(
-                            loader,
-                            Stream.concat(waiting.stream(), Stream.of(stamp)).toList()));
-                }
-            });
-        } finally {
-            waiting.remove(stamp);
+        announce(new Span(stamp, stamp, self()), 0);
+    }
+
+    /** All the batches that are waiting share one write, which goes on if they give up. */
+    private void announce(Span needed, long aheadMillis) {
+        if (isSaved(needed)) {
+            return;
         }
+        Span wanted = new Span(needed.from, needed.through + aheadMillis, needed.loader);
+        CompletableFuture<Boolean> written = platform.scope().async(() -> {
+            waiting.add(wanted);
+            try {
+                turns.run(() -> {
+                    if (!isSaved(needed)) {
+                        saved = document.change(spans -> spans.with(self(), List.copyOf(waiting)));
+                    }
+                });
+                return true;
+            } finally {
+                waiting.remove(wanted);
+            }
+        });
+        try {
+            scheduler.await(written, tuning.backfillRegistryMillis);
+        } catch (TercetException e) {
+            throw new TercetException(
+                    ErrorCode.NO_QUORUM, "a backfill needs the registry, which has not confirmed: " + e.getMessage());
+        }
+    }
+
+    private boolean isSaved(Span needed) {
+        return saved.at(needed.through).anyMatch(span -> span.covers(needed));
     }
 
     /** Frees the memory of backfills that no scan can date any more. */
@@ -137,6 +189,7 @@ final class Backfills {
         ClusterState state = membership.state();
         int reachS = state.record().settings().historyS() + platform.tuning().alerts().lookBackS;
         long stamp = state.watermarkMillis() - 1_000L * reachS;
+        unsettled.headMap(stamp - stampRangeMillis).clear();
         if (self != null) {
             takenLock.run(() -> scheduler.offload(() -> taken.forgetThrough(stamp)));
         }
@@ -161,6 +214,7 @@ final class Backfills {
             scheduler.offload(() -> byLoader(spans, links)).forEach((loader, some) -> {
                 Reply reply = loader.map(known -> ask(known, some)).orElse(FORGOTTEN);
                 BitSet.valueOf(reply.old).stream().mapToObj(some::get).forEach(old::add);
+                BitSet.valueOf(reply.unsettled).stream().mapToObj(some::get).forEach(doubtful::add);
                 some.stream()
                         .filter(link -> link.stamp() <= reply.forgottenThrough)
                         .forEach(doubtful::add);
@@ -207,7 +261,14 @@ final class Backfills {
         if (!question.loader.equals(self)) {
             return FORGOTTEN;
         }
+        NavigableSet<Long> starts = new TreeSet<>(unsettled.keySet());
         return takenLock.get(() -> scheduler.offload(() -> {
+            BitSet doubtful = new BitSet();
+            for (int i = 0; i < question.links.size(); i++) {
+                long stamp = question.links.get(i).stamp();
+                Long from = starts.floor(stamp);
+                doubtful.set(i, from != null && stamp <= from + stampRangeMillis);
+            }
             BitSet old = new BitSet();
             try {
                 IntStream.range(0, question.links.size()).forEach(i -> old.set(i, taken.has(question.links.get(i))));
@@ -215,7 +276,7 @@ final class Backfills {
                 LOG.warn("The edges of a backfill are lost, and may raise alerts: {}", damaged.getMessage());
                 return FORGOTTEN;
             }
-            return new Reply(old.toByteArray(), taken.forgottenThrough());
+            return new Reply(old.toByteArray(), doubtful.toByteArray(), taken.forgottenThrough());
         }));
     }
 

@@ -138,6 +138,16 @@ final class Inbox implements Alerts {
     }
 
     @Override
+    public long beginBackfill() {
+        return backfills.begin();
+    }
+
+    @Override
+    public void endBackfill(long ticket) {
+        backfills.end(ticket);
+    }
+
+    @Override
     public void markBackfill(long stamp, Edges records) {
         backfills.mark(stamp, records);
     }

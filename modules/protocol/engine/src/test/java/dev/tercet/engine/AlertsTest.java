@@ -535,6 +535,32 @@ class AlertsTest {
         assertThat(list("a-1")).hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBackfillThatIsSavedButNeverMarkedRaisesOnlyAlertsThatSayTheyMayBeFalse(boolean dies) {
+        start(14);
+        ask("c-2", Alerts::beginBackfill);
+        save(clique(ring(0, 12)));
+        if (dies) {
+            world.machine("c-2").kill();
+        }
+        world.runFor(2 * SCANNED_MILLIS);
+        raise(1);
+
+        assertThat(list("a-1"))
+                .hasSize(2)
+                .filteredOn(alert -> alert.reason().endsWith("from a backfill at that time."))
+                .map(Alerts.Alert::members)
+                .containsExactly(ring(0, 12));
+    }
+
+    @Test
+    void withoutAQuorumABackfillIsRefusedInTime() {
+        start(14);
+        world.cutSite(2);
+        assertThatThrownBy(() -> ask("c-2", Alerts::beginBackfill)).hasMessageContaining("needs the registry");
+    }
+
     /** With tiny sizes, two batches fill a scratch file, and a hundred are more than a node keeps. */
     @ParameterizedTest
     @ValueSource(ints = {3, 100})

@@ -83,20 +83,31 @@ final class IngestEndpoints {
                     sequence,
                     format.read(exchange.body(), share::take),
                     exchange.token().id());
-            Ingest.Receipt receipt = save(exchange, batch);
-            if (isBackfill) {
-                // If this fails the outcome is unknown, so the producer sends the batch again and it is marked then.
-                alerts.markBackfill(receipt.stamp(), batch.records());
-                audit.backfilled(exchange.token(), exchange.client(), receipt.records());
-            }
-            return receipt;
+            long readNanos = System.nanoTime();
+            LongSupplier spentMillis = () -> (System.nanoTime() - readNanos) / 1_000_000;
+            return isBackfill ? backfill(exchange, batch, spentMillis) : save(exchange, batch, spentMillis);
         }
     }
 
-    /** The quota, the look-up for a resend and the lane share one deadline, which begins here. */
-    private Ingest.Receipt save(Exchange exchange, Ingest.Batch batch) {
-        long readNanos = System.nanoTime();
-        LongSupplier spentMillis = () -> (System.nanoTime() - readNanos) / 1_000_000;
+    private Ingest.Receipt backfill(Exchange exchange, Ingest.Batch batch, LongSupplier spentMillis) {
+        long ticket = alerts.beginBackfill();
+        boolean isMarked = false;
+        try {
+            Ingest.Receipt receipt = save(exchange, batch, spentMillis);
+            // If this fails the outcome is unknown, so the producer sends the batch again and it is marked then.
+            alerts.markBackfill(receipt.stamp(), batch.records());
+            isMarked = true;
+            audit.backfilled(exchange.token(), exchange.client(), receipt.records());
+            return receipt;
+        } finally {
+            if (isMarked || !exchange.mayBeSaved()) {
+                alerts.endBackfill(ticket);
+            }
+        }
+    }
+
+    /** @param spentMillis of the one deadline that everything after the batch's reading shares */
+    private Ingest.Receipt save(Exchange exchange, Ingest.Batch batch, LongSupplier spentMillis) {
         int charged = charge(exchange.token(), batch, spentMillis);
         exchange.mayBeSaved(true);
         try {

@@ -19,6 +19,7 @@ final class FakeAlerts implements Alerts {
 
     final List<Object> asked = new CopyOnWriteArrayList<>();
     final AtomicInteger listings = new AtomicInteger();
+    final AtomicInteger unsettledBackfills = new AtomicInteger();
     volatile boolean quorum = true;
     volatile Numbers numbers = new Numbers(List.of(new Listed(71, "nils", 3_000, "")));
     volatile Runnable whileListing = () -> {};
@@ -70,6 +71,16 @@ final class FakeAlerts implements Alerts {
     @Override
     public WebhookStatus setWebhook(Webhook webhook) {
         return webhook();
+    }
+
+    @Override
+    public long beginBackfill() {
+        return unsettledBackfills.incrementAndGet();
+    }
+
+    @Override
+    public void endBackfill(long ticket) {
+        unsettledBackfills.decrementAndGet();
     }
 
     @Override

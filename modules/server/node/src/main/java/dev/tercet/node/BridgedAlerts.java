@@ -53,6 +53,16 @@ record BridgedAlerts(Bridge bridge) implements Alerts {
     }
 
     @Override
+    public long beginBackfill() {
+        return bridge.call(backend -> backend.alerts().beginBackfill());
+    }
+
+    @Override
+    public void endBackfill(long ticket) {
+        bridge.run(backend -> backend.alerts().endBackfill(ticket));
+    }
+
+    @Override
     public void markBackfill(long stamp, Edges records) {
         bridge.run(backend -> backend.alerts().markBackfill(stamp, records));
     }

@@ -52,6 +52,15 @@ public final class AlertTuning extends DerivedSection {
     /** The edges that are remembered for that, at about 100 bytes each. */
     public final int rememberedEdges = 100_000;
 
+    /** A batch's stamp and the agreed time at another node differ by less than this. */
+    public final long stampErrorMillis = 2_000;
+
+    /** A backfill waits this long for the registry, which leaves most of its time for the lane. */
+    public final long backfillRegistryMillis = 2_000;
+
+    /** A node says this far ahead that it may take backfills, so that few batches wait for the registry. */
+    public final long backfillAheadMillis = 15_000;
+
     /** A group is compared with the sudden groups of this long a time. */
     public final long lookAlikeMillis = 300_000;
 
