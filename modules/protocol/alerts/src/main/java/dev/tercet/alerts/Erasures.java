@@ -1,5 +1,8 @@
 package dev.tercet.alerts;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Spellings;
 import java.util.HashMap;
@@ -12,10 +15,21 @@ final class Erasures {
     private final Map<Long, Long> stamps = new HashMap<>();
     private final Spellings spellings;
 
-    Erasures(List<Erasure> all) {
+    /** What was written more than this long after a number's erasure may go on naming it. */
+    private final long reachMillis;
+
+    /** The spellings of the numbers that were erased at or after each stamp, as far as they have been needed. */
+    private final Map<Long, Spellings> spellingsFrom = new HashMap<>();
+
+    private final NavigableSet<Long> distinctStamps;
+
+    Erasures(List<Erasure> all, long reachMillis) {
+        this.reachMillis = reachMillis;
         this.all = all;
         all.forEach(erasure -> stamps.merge(erasure.number(), erasure.stamp(), Math::max));
         this.spellings = new Spellings(stamps.keySet());
+        this.distinctStamps = new TreeSet<>(stamps.values());
+        spellingsFrom.put(distinctStamps.first(), spellings);
     }
 
     List<Erasure> all() {
@@ -24,6 +38,11 @@ final class Erasures {
 
     boolean include(long number) {
         return stamps.containsKey(number);
+    }
+
+    boolean cover(Alerts.Listed entry) {
+        Long stamp = stamps.get(entry.subscriber());
+        return stamp != null && entry.stamp() - reachMillis <= stamp;
     }
 
     List<Link> keep(List<Link> links) {
@@ -52,9 +71,23 @@ final class Erasures {
         return spellings.redact(text);
     }
 
+    String redact(String text, long written) {
+        Long first = distinctStamps.ceiling(written - reachMillis);
+        return first == null
+                ? text
+                : spellingsFrom.computeIfAbsent(first, this::spellingsOfThoseFrom).redact(text);
+    }
+
+    private Spellings spellingsOfThoseFrom(long stamp) {
+        return new Spellings(stamps.entrySet().stream()
+                .filter(erasure -> erasure.getValue() >= stamp)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet()));
+    }
+
     List<Alerts.Note> redact(List<Alerts.Note> notes) {
         return notes.stream()
-                .map(note -> new Alerts.Note(note.author(), note.stamp(), redact(note.text())))
+                .map(note -> new Alerts.Note(note.author(), note.stamp(), redact(note.text(), note.stamp())))
                 .toList();
     }
 }

@@ -79,18 +79,23 @@ final class Lifecycle {
                 .offload(() -> links.stream().sorted(Link.OLDEST_FIRST).toList());
     }
 
+    /** For erasures that are being made now, and so take everything that has been written, whatever its stamp. */
     void forget(List<Erasure> erasures) {
+        forget(erasures, Long.MAX_VALUE);
+    }
+
+    private void forget(List<Erasure> erasures, long reachMillis) {
         if (erasures.isEmpty()) {
             return;
         }
-        Erasures erased = platform.scheduler().offload(() -> new Erasures(erasures));
+        Erasures erased = platform.scheduler().offload(() -> new Erasures(erasures, reachMillis));
         store.change(draft -> {
             forget(draft, erased);
             return true;
         });
     }
 
-    /** See {@link Alerting#forget}. The scans must have passed the stamp. */
+    /** See {@link Alerting#forget}. The scans must have passed the stamp. Later notes and entries are spared. */
     void forget(long through, LongUnaryOperator erasedAt) {
         // This stops a scan that a deposed node still has under way.
         store.change(draft -> {
@@ -106,7 +111,7 @@ final class Lifecycle {
         });
         forget(erased.stream()
                 .map(number -> new Erasure(number, erasedAt.applyAsLong(number)))
-                .toList());
+                .toList(), tuning.stampErrorMillis);
     }
 
     private List<Long> erasedAmong(Supplier<LongStream> numbers, LongUnaryOperator erasedAt) {

@@ -42,9 +42,9 @@ record Lists(List<Alerts.Listed> allow, List<Alerts.Listed> watch, List<Erasure>
 
     private static List<Alerts.Listed> without(List<Alerts.Listed> entries, Erasures erased) {
         return entries.stream()
-                .filter(entry -> !erased.include(entry.subscriber()))
+                .filter(entry -> !erased.cover(entry))
                 .map(entry -> new Alerts.Listed(
-                        entry.subscriber(), entry.author(), entry.stamp(), erased.redact(entry.note())))
+                        entry.subscriber(), entry.author(), entry.stamp(), erased.redact(entry.note(), entry.stamp())))
                 .toList();
     }
 }

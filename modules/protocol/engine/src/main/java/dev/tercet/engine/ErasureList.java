@@ -31,12 +31,15 @@ import org.jspecify.annotations.Nullable;
 final class ErasureList {
     private static final String KEY = "erasures";
 
-    /** @param lane the key of the lane that saved it, which earlier releases did not note */
+    /**
+     * @param lane the key of the lane that saved it, which earlier releases did not note
+     * @param finished whether it is known to have left the alerts before it was listed
+     */
     record Entry(
             long stamp,
             long done,
             List<String> fingerprints,
-            @Nullable String lane) {
+            @Nullable String lane, boolean finished) {
         Privacy.Order order() {
             return new Privacy.Order(stamp, done, fingerprints);
         }
@@ -114,26 +117,41 @@ final class ErasureList {
                 : Optional.ofNullable(pageOf(document).interrupted);
     }
 
-    /** Gives for any number the end of its last erasure in the stretch, or 0 if it has none. */
+    /** Gives for any number the end of its last unfinished erasure in the stretch, or 0 if it needs none. */
     LongUnaryOperator endsOf(Interrupted stretch) {
+        List<Entry> entries = entriesAfter(stretch.from - 1);
         Map<String, Long> ends = new HashMap<>();
-        doneAfter(stretch.from - 1).stream()
-                .filter(order -> order.done() <= stretch.through)
-                .forEach(order -> order.fingerprints().forEach(one -> ends.merge(one, order.done(), Math::max)));
+        entries.stream()
+                .filter(entry -> !entry.finished && entry.done <= stretch.through)
+                .forEach(entry -> entry.fingerprints.forEach(one -> ends.merge(one, entry.done, Math::max)));
+        // An operator who has sent it again has done its work, and what was written after that must stay.
+        entries.stream()
+                .filter(Entry::finished)
+                .forEach(entry -> entry.fingerprints.forEach(
+                        one -> ends.computeIfPresent(one, (_, end) -> end <= entry.done ? null : end)));
         String salt = salt();
         return number -> ends.getOrDefault(Privacy.fingerprint(salt, number), 0L);
     }
 
     List<Privacy.Order> doneAfter(long stamp) {
-        List<Privacy.Order> orders = new ArrayList<>();
-        if (scheduler.await(registry.read(KEY)).version() != Registry.ABSENT) {
-            Privacy.OrderPage page = null;
-            do {
-                page = page(stamp, page == null ? null : page.next(), Map.of());
-                orders.addAll(page.erasures());
-            } while (page.next() != null);
+        return entriesAfter(stamp).stream().map(Entry::order).toList();
+    }
+
+    private List<Entry> entriesAfter(long stamp) {
+        Registry.Document document = scheduler.await(registry.read(KEY));
+        if (document.version() == Registry.ABSENT) {
+            return List.of();
         }
-        return orders;
+        Page newest = pageOf(document);
+        List<Entry> entries = new ArrayList<>();
+        for (long number = oldestBeside(newest); number <= newest.number; number++) {
+            pageAt(number, newest).orders.stream().filter(entry -> entry.done > stamp).forEach(entries::add);
+        }
+        return entries;
+    }
+
+    private Page pageAt(long number, Page newest) {
+        return number == newest.number ? newest : pageOf(scheduler.await(registry.read(keyOf(number))));
     }
 
     /** Does nothing if another order has been interrupted since, and may lose a race. Either way it is done again. */
@@ -153,7 +171,7 @@ final class ErasureList {
             throw new TercetException(ErrorCode.BAD_REQUEST, "the cursor is not one of this list's");
         }
         long number = Math.clamp(cursor == null ? 0 : Long.parseLong(cursor), oldest, newest.number);
-        Page page = number == newest.number ? newest : pageOf(scheduler.await(registry.read(keyOf(number))));
+        Page page = pageAt(number, newest);
         Map<Boolean, List<Privacy.Order>> byLoss = page.orders.stream()
                 .filter(entry -> entry.done > since)
                 .collect(Collectors.partitioningBy(
@@ -182,7 +200,7 @@ final class ErasureList {
             if (isListed(order, newest)) {
                 return;
             }
-            Page next = followedBy(newest, new Entry(order.stamp(), order.done(), order.fingerprints(), lane));
+            Page next = followedBy(newest, new Entry(order.stamp(), order.done(), order.fingerprints(), lane, !wasInterrupted));
             if (wasInterrupted) {
                 next = next.with(covering(newest.interrupted, order.done(), document.version()));
             }

@@ -98,7 +98,20 @@ class ErasureListTest {
         String old = "{'salt':'s','number':0,'orders':[{'stamp':7,'done':7,'fingerprints':['f']}]}";
         assertThat(Json.read(old.replace('\'', '"').getBytes(UTF_8), ErasureList.Page.class)
                         .orders())
-                .containsExactly(new ErasureList.Entry(7, 7, List.of("f"), null));
+                .containsExactly(new ErasureList.Entry(7, 7, List.of("f"), null, false));
+    }
+
+    @Test
+    void anOrderThatHasBeenFinishedOrSentAgainIsNotAppliedLate() {
+        machine.run(() -> list.addIfMissing(erasureOf(3), 1, LANE));
+        finish(2, 3);
+        machine.run(() -> list.addIfMissing(erasureOf(2), 4, LANE));
+        machine.run(() -> list.addIfMissing(erasureOf(7), 7, LANE));
+        finish(5, 5);
+
+        LongUnaryOperator ends = machine.call(() -> list.endsOf(list.interrupted().orElseThrow()));
+
+        assertThat(LongStream.of(2, 3, 5, 7).map(ends)).containsExactly(SETTINGS.stampOf(4), 0L, 0L, SETTINGS.stampOf(7));
     }
 
     private void finish(long first, long last) {
