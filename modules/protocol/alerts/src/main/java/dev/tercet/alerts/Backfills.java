@@ -1,20 +1,17 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Alerts;
-import dev.tercet.model.ErrorCode;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.AlertTuning;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -22,10 +19,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +74,7 @@ final class Backfills {
 
         Spans with(Loader loader, List<Span> more) {
             List<Span> joined = new ArrayList<>();
-            Stream.concat(
-                            spans.stream().filter(span -> loader.equals(span.loader)),
-                            more.stream())
+            Stream.concat(spans.stream().filter(span -> loader.equals(span.loader)), more.stream())
                     .sorted(Comparator.comparingLong(Span::from))
                     .forEach(span -> {
                         boolean joins = !joined.isEmpty() && span.from <= joined.getLast().through + JOIN_MILLIS;

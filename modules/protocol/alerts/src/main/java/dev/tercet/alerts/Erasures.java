@@ -1,13 +1,13 @@
 package dev.tercet.alerts;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Spellings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Erasures that are carried out together, so that each alert and note is gone through once however many there are. */
 final class Erasures {
@@ -75,7 +75,9 @@ final class Erasures {
         Long first = distinctStamps.ceiling(written - reachMillis);
         return first == null
                 ? text
-                : spellingsFrom.computeIfAbsent(first, this::spellingsOfThoseFrom).redact(text);
+                : spellingsFrom
+                        .computeIfAbsent(first, this::spellingsOfThoseFrom)
+                        .redact(text);
     }
 
     private Spellings spellingsOfThoseFrom(long stamp) {

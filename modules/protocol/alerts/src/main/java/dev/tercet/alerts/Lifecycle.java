@@ -109,9 +109,11 @@ final class Lifecycle {
             }
             return found;
         });
-        forget(erased.stream()
-                .map(number -> new Erasure(number, erasedAt.applyAsLong(number)))
-                .toList(), tuning.stampErrorMillis);
+        forget(
+                erased.stream()
+                        .map(number -> new Erasure(number, erasedAt.applyAsLong(number)))
+                        .toList(),
+                tuning.stampErrorMillis);
     }
 
     private List<Long> erasedAmong(Supplier<LongStream> numbers, LongUnaryOperator erasedAt) {

@@ -53,7 +53,12 @@ class FormatsTest {
         assertJson(new Scanner.Position(4, "n"), "{'scanned_through':4,'stand_in':'n'}");
         assertJson(
                 new Backfills.Spans(List.of(new Backfills.Span(100, 900, null)))
-                        .with(new Backfills.Loader("n", 1), List.of(9_000L, 200L, 1_000L)),
+                        .with(
+                                new Backfills.Loader("n", 1),
+                                List.of(
+                                        new Backfills.Span(9_000L, 9_000L, new Backfills.Loader("n", 1)),
+                                        new Backfills.Span(200L, 200L, new Backfills.Loader("n", 1)),
+                                        new Backfills.Span(1_000L, 1_000L, new Backfills.Loader("n", 1)))),
                 "{'spans':[{'from':100,'through':900},{'from':200,'through':1000,'loader':{'node':'n','process':1}},"
                         + "{'from':9000,'through':9000,'loader':{'node':'n','process':1}}]}");
         assertJson(

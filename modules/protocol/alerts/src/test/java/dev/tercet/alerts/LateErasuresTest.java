@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 class LateErasuresTest {
     private static final String BOTH = "4791234567 and 4791230000";
-    private static final List<Erasure> ERASURES = List.of(new Erasure(4791234567L, 10_000), new Erasure(4791230000L, 50_000));
+    private static final List<Erasure> ERASURES =
+            List.of(new Erasure(4791234567L, 10_000), new Erasure(4791230000L, 50_000));
     private static final Lists LISTS = new Lists(List.of(listed(11_000)), List.of(listed(30_000)), List.of());
 
     @Test

@@ -209,8 +209,7 @@ final class Blockers {
         return new Cause(
                 "node",
                 node,
-                Cause.LOST_RECORDS + lane
-                        + ", or another part that is needed, and so have the other copies",
+                Cause.LOST_RECORDS + lane + ", or another part that is needed, and so have the other copies",
                 "start one of " + String.join(", ", wait.nodes()) + " on the disk that it had before"
                         + (wait.nodes().stream().anyMatch(record::isGone) ? ", restoring its site if need be" : "")
                         + "; if all those disks are gone, `tercet accept-loss "

@@ -39,7 +39,8 @@ final class ErasureList {
             long stamp,
             long done,
             List<String> fingerprints,
-            @Nullable String lane, boolean finished) {
+            @Nullable String lane,
+            boolean finished) {
         Privacy.Order order() {
             return new Privacy.Order(stamp, done, fingerprints);
         }
@@ -145,7 +146,9 @@ final class ErasureList {
         Page newest = pageOf(document);
         List<Entry> entries = new ArrayList<>();
         for (long number = oldestBeside(newest); number <= newest.number; number++) {
-            pageAt(number, newest).orders.stream().filter(entry -> entry.done > stamp).forEach(entries::add);
+            pageAt(number, newest).orders.stream()
+                    .filter(entry -> entry.done > stamp)
+                    .forEach(entries::add);
         }
         return entries;
     }
@@ -200,7 +203,8 @@ final class ErasureList {
             if (isListed(order, newest)) {
                 return;
             }
-            Page next = followedBy(newest, new Entry(order.stamp(), order.done(), order.fingerprints(), lane, !wasInterrupted));
+            Page next = followedBy(
+                    newest, new Entry(order.stamp(), order.done(), order.fingerprints(), lane, !wasInterrupted));
             if (wasInterrupted) {
                 next = next.with(covering(newest.interrupted, order.done(), document.version()));
             }

@@ -109,9 +109,11 @@ class ErasureListTest {
         machine.run(() -> list.addIfMissing(erasureOf(7), 7, LANE));
         finish(5, 5);
 
-        LongUnaryOperator ends = machine.call(() -> list.endsOf(list.interrupted().orElseThrow()));
+        LongUnaryOperator ends =
+                machine.call(() -> list.endsOf(list.interrupted().orElseThrow()));
 
-        assertThat(LongStream.of(2, 3, 5, 7).map(ends)).containsExactly(SETTINGS.stampOf(4), 0L, 0L, SETTINGS.stampOf(7));
+        assertThat(LongStream.of(2, 3, 5, 7).map(ends))
+                .containsExactly(SETTINGS.stampOf(4), 0L, 0L, SETTINGS.stampOf(7));
     }
 
     private void finish(long first, long last) {

@@ -1,11 +1,10 @@
 package dev.tercet.engine;
 
-import dev.tercet.api.Answers;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
@@ -16,6 +15,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -176,7 +176,8 @@ class LostLaneRecordsTest {
                         String cursor = null;
                         do {
                             String from = cursor;
-                            Answers.ExportPage page = cluster.call("a-1", engine -> engine.answers().export(ExportTable.EDGES, 100_000, from, moment));
+                            Answers.ExportPage page = cluster.call(
+                                    "a-1", engine -> engine.answers().export(ExportTable.EDGES, 100_000, from, moment));
                             rows.addAll(List.of(page.rows()));
                             cursor = page.next();
                         } while (cursor != null);
@@ -185,7 +186,8 @@ class LostLaneRecordsTest {
                     .doesNotThrowAnyException();
             assertThat((long) rows.size())
                     .isPositive()
-                    .isEqualTo(cluster.call("a-1", engine -> engine.answers().count(moment)).edges());
+                    .isEqualTo(cluster.call("a-1", engine -> engine.answers().count(moment))
+                            .edges());
         }
     }
 

@@ -176,7 +176,9 @@ final class BackupCommand implements Callable<Void> {
 
         Status status = target.client().status();
         // A fresh cluster's backup has all that was acknowledged before the command. One whose T is held back has less.
-        Moment start = status.state() == Status.State.FRESH ? Moment.atLeast(status.now()) : status.lastReadableBeforeT().orElse(Moment.LATEST);
+        Moment start = status.state() == Status.State.FRESH
+                ? Moment.atLeast(status.now())
+                : status.lastReadableBeforeT().orElse(Moment.LATEST);
         if (start.at() != null) {
             output.note("A lane has lost records, so this backup is taken at " + start.at()
                     + ", which every duty has counted, and not at T, which is " + status.watermark() + ".");
