@@ -15,7 +15,9 @@ Such a beginning must now start a word, and a number that has its own country co
 
 **A bug in the second fix.** A tester, on real processes, found that `Tel:+46 91556677` lost its number again, because a word began only after a space or a bracket, and that `+47 4791556677` stayed.
 A `+` now begins a number after anything but a letter or a digit, and the number's own country code is not another one. `SpellingsTest.leavesAForeignNumberThatFollowsPunctuation` and `findsANumberWhoseOwnCountryCodeIsWrittenTwice` show it.
-The stricter rule remains for 00 and 011, so `Tel:0046 91556677` still loses its number, as does `Tel+46 91556677`.
+
+**What the third fix missed.** A code review found that `Tel:0046 91556677` and `Tel+46 91556677` still lost their numbers. An exit code may now follow a word's punctuation, and either beginning may directly follow a label such as `Tel` or `fax`.
+Other words do not count, because of `UTC+1`. `SpellingsTest.tellsAForeignNumberFromTheErasedOneDirectlyAfterALabel` shows it.
 
 **Test.** `SpellingsTest`, and `AlertsTest.aForgottenNumberLeavesAPageWithTooManyDigitsToBeHeldInMemory` in `engine`.
 

@@ -32,13 +32,16 @@ public final class Spellings {
     private static final Pattern SEPARATOR = Pattern.compile("\\P{L}{1,5}");
     private static final Pattern GAP = Pattern.compile("\\P{Nd}+");
 
+    /** Words that may stand directly before a telephone number. Others, such as UTC, give a plus sign another meaning. */
+    private static final String AFTER_LABEL = "(?<=(?i:tel|tlf|fon|phone|mob|mobil|mobile|cell|fax|sms))";
+
     /**
      * The beginning of an international number, up to the end of the text. A plus sign does not follow a letter or a
-     * digit. An exit code starts a word, and does not follow other digits.
-     * A comma, a new line, or a dash or slash between spaces would have ended it.
+     * digit. An exit code starts a word, or follows the punctuation after one, and does not follow other digits. Either
+     * may follow a label. A comma, a new line, or a dash or slash between spaces would have ended it.
      */
-    private static final Pattern BEGUN = Pattern.compile("(?:(?<![\\p{L}\\p{Nd}])\\+"
-            + "|(?<![^\\s\\h(])(?<!\\p{Nd}\\h)(?:0011|00|011)[ ]?)"
+    private static final Pattern BEGUN = Pattern.compile("(?:(?:(?<![\\p{L}\\p{Nd}])|" + AFTER_LABEL + ")\\+"
+            + "|(?:(?<![^\\s\\h(\\[\"'])(?<!\\p{Nd}\\h)|(?<=\\p{L}[:.=,])|" + AFTER_LABEL + ")(?:0011|00|011)[ ]?)"
             + "((?:\\p{Nd}(?!\\h[\\p{Pd}/]\\h)[\\h\\p{Pd}()./]{0,3}){0,14})\\z");
 
     private static final int LONGEST_BEGINNING = 64;

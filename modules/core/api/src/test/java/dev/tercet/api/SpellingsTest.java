@@ -88,6 +88,15 @@ class SpellingsTest {
         assertThat(SPELLINGS.redact(before + "+46 91234567")).isEqualTo(before + "+46 91234567");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Tel:00", "Tel.00", "Tel00", "phone=011 ", "ID \"00", "[00", "Tel+", "MOBILE+"})
+    void tellsAForeignNumberFromTheErasedOneDirectlyAfterALabel(String before) {
+        assertThat(SPELLINGS.redact(before + "46 91234567")).isEqualTo(before + "46 91234567");
+        assertThat(SPELLINGS.redact(before + "47 91234567"))
+                .contains("[erased]")
+                .doesNotContain("67");
+    }
+
     @Test
     void findsANumberWhoseOwnCountryCodeIsWrittenTwice() {
         assertThat(SPELLINGS.redact("+47 4791234567")).isEqualTo("+47 [erased]");
