@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * The configuration file: sites, their nodes, the links between them, and settings. A site's number is its position.
  */
 public record Topology(List<Site> sites, List<Link> links, Settings settings) {
+    /** With 512 MB, four parts were led safely, and eight were not. See journal/bounded-heap.md. */
+    private static final long HEAP_MB_PER_PART = 64;
+
+    private static final long BASE_HEAP_MB = 96;
+
     public Topology(List<Site> sites, List<Link> links, @Nullable Settings settings) {
         this.sites = sites;
         this.links = links;
@@ -136,6 +141,21 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     /** The first so many sites each have a region, a duty and a voter. Any further sites have none. */
     public int regions() {
         return (int) sites.stream().filter(Site::hasRegion).count();
+    }
+
+    /**
+     * The least heap with which a node can count the largest batches. It goes by the parts that the node leads while
+     * its site is whole, which usually has two duties. So no failure elsewhere can keep the node from starting.
+     */
+    public long leastHeapMb(String node) {
+        return BASE_HEAP_MB
+                + HEAP_MB_PER_PART
+                        * Math.ceilDiv(2 * parts(), nodeNames(siteOf(node)).size());
+    }
+
+    /** What to ask the JVM for, since some collectors keep a part of the heap to themselves. */
+    public static long heapOptionMb(long usableMb) {
+        return usableMb * 8 / 7;
     }
 
     /** The parts of each duty. By default there are enough for the largest site to double, and then some. */

@@ -64,6 +64,7 @@ public final class Node {
         this.self = topology.node(options.name())
                 .orElseThrow(() -> new TercetException(
                         ErrorCode.BAD_REQUEST, options.config() + " has no node named " + options.name()));
+        requireHeap(topology, options.name(), Runtime.getRuntime().maxMemory());
         this.secrets = Secrets.load(options.secrets(), options.name());
         Secrets.requireOutside(options.secrets(), options.data());
         this.bridge = new Bridge(
@@ -100,6 +101,19 @@ public final class Node {
             }
         } finally {
             stopped.complete(null);
+        }
+    }
+
+    /** An acknowledged batch that does not fit would end the node again at each start. */
+    static void requireHeap(Topology topology, String name, long heapBytes) {
+        long neededMb = topology.leastHeapMb(name);
+        if (heapBytes >> 20 < neededMb) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    name + " has a heap of " + (heapBytes >> 20) + " MB, and needs " + neededMb
+                            + " MB for its share of "
+                            + topology.parts() + " parts; set TERCET_JAVA_OPTS=-Xmx" + Topology.heapOptionMb(neededMb)
+                            + "m or more, or give its site more nodes");
         }
     }
 

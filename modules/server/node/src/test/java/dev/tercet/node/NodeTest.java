@@ -3,6 +3,9 @@ package dev.tercet.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +24,16 @@ class NodeTest {
                 .hasMessageContaining("refusing to listen at 192.0.2.1");
         assertThatThrownBy(() -> run("127.0.0.1", "bergen-1", null)).hasMessageContaining("no node named bergen-1");
         assertThat(folder.resolve("data")).doesNotExist();
+    }
+
+    @Test
+    void refusesAHeapThatIsTooSmallForItsPartsAndSaysWhatItNeeds() {
+        Settings fourParts = Settings.DEFAULT.withParts(4, 16);
+        Node.requireHeap(Topologies.of(3, 2, fourParts), "a-1", 512 << 20);
+        Topology alone = Topologies.of(3, 1, fourParts);
+        assertThatThrownBy(() -> Node.requireHeap(alone, "a-1", 512 << 20))
+                .hasMessageContainingAll("a heap of 512 MB", "needs 608 MB", "-Xmx694m");
+        Node.requireHeap(alone, "a-1", 694 << 20);
     }
 
     private void run(String osloHost, String name, String httpHost) throws IOException {

@@ -183,7 +183,8 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
     private void start(Daemon node, int warmUpS) throws IOException {
         Sizing sizing = sizing();
         long budgetMb = options.memoryMb() > 0 ? options.memoryMb() : sizing.budgetMb();
-        List<String> flags = new ArrayList<>(sizing.nodeFlags(budgetMb, Daemon.overrides()));
+        List<String> flags = new ArrayList<>(
+                sizing.nodeFlags(budgetMb, layout.topology().leastHeapMb(node.name()), Daemon.overrides()));
         flags.add("-Djdk.net.hosts.file=" + folder.hosts(node.name()));
         List<String> arguments = Stream.of(
                         "node",

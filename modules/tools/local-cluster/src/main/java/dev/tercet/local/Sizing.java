@@ -2,6 +2,7 @@ package dev.tercet.local;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,8 +70,9 @@ record Sizing(int cores, long machineMb, int nodes) {
     }
 
     /** @param overrides the user's own flags. If they size the heap, its generations are sized to suit. */
-    List<String> nodeFlags(long budgetMb, List<String> overrides) {
-        long heapMb = heapMbIn(overrides).orElse(Math.clamp(shareMb() * 3 / 10, 512L, 4096L));
+    List<String> nodeFlags(long budgetMb, long leastHeapMb, List<String> overrides) {
+        long heapMb = heapMbIn(overrides)
+                .orElse(Math.max(Topology.heapOptionMb(leastHeapMb), Math.clamp(shareMb() * 3 / 10, 512L, 4096L)));
         List<String> flags = new ArrayList<>(List.of(
                 "-Xms" + heapMb / 2 + "m",
                 "-Xmx" + heapMb + "m",
