@@ -1,11 +1,17 @@
-# Surges name an erased number for up to 15 minutes
+# Surges named an erased number for up to 15 minutes
 
-21 s after its erasure a number had no contacts, and `/v1/surges` still listed it with the 36 triangles that it had closed. [forgetting.md](../../docs/forgetting.md#erasure) and the command both say so.
+21 s after its erasure a number had no contacts, and `/v1/surges` still listed it with the 36 triangles that it had closed.
 
 **Found by** a review of the documents, and then shown on real processes.
 
-**Cause.** Surges are the exact top by triangles closed in the window, and no departure undoes a closing.
+**Cause.** Surges are the exact top by triangles closed in the window, and no departure undoes a closing. The tallies were never told of an erasure.
 
-**Still open.** Nothing was built. Leaving out a number that was erased after its last closing changes what a surge is, and with it every recount that checks one. It ends by itself once the window has passed the erasure.
+**Fix.** The credits of an erasure's last step name the number, and the tally logs that beside the epoch's changes. A window counts for that number only what it has closed from then on (`Restarts`).
+So it is gone from surges at every T from `done` on, on every replica alike, and later records count as usual. Others keep what they closed with it. The three recounts follow the same rule.
 
-**Test.** `AlertsTest.surgesDoNotNameAnErasedNumber` in `engine`, which is expected to fail.
+The list of erasures was not used, because it can trail T, and two answers at one T would then differ.
+
+**Test.** `AlertsTest.surgesDoNotNameAnErasedNumber` in `engine`, `StoreTest.aSurgeStartsAgainAtEachErasure` in `tally`, and the simulation's seeds with erasures.
+
+**Cost.** Erasures in lanes, credits and a tally's blocks each have a new form, which is used only for an erasure. The old forms are still read.
+An erasure that format 5 saved tells the tallies nothing, so that its epoch gives the same credits when it is computed again. A recount from outside must learn the rule.
