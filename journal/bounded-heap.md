@@ -99,11 +99,10 @@ Three sites of two nodes, with 4 parts, on five busy cores, one run each. The re
 
 A duty of one part now has hubs too, so that it reads them in pieces. That alone did not save the fifth run: a node died of several copies of the 30 MB of credits, which its readers now share.
 
-Spreading a hub's expiry over more epochs would change the [moment at which an edge leaves](../docs/forgetting.md#the-exact-moment), so it was left as it is.
+A hub's expiry was [spread over more epochs](bugs/hub-expires-in-one-epoch.md) later.
 
 ## What is still not bounded
 
-- The buffers of each leader, tally and gateway have fixed sizes, so a small heap holds only so many parts.
+- The buffers of each leader, tally and gateway have fixed sizes, so a small heap holds only so many parts. [A node checks that when it starts](bugs/heap-too-small-for-its-parts.md).
 - The packed credits, at a few bytes for each subscriber, and the rows of one shard of a tally.
-- The packed changes of the edges that expire in one epoch. A hub's edges expire in as many steps as a sweep has laps: 32 with a window of 16 hours or more, but only one with a window under an hour.
 - The deltas of a long rewind, when a team's credits were damaged everywhere, or one of its parts computes from far behind.

@@ -62,7 +62,7 @@ public interface Privacy {
     record Retention(
             long retentionS, long since, List<RetentionPolicy.Era> eras, int epochMs, int parts, String seed) {}
 
-    /** @param leaving about how many of the edges are already older than a window */
+    /** @param leaving about how many of the edges are already older than a window, or all if retention is off */
     record Estimate(long edges, long leaving) {}
 
     /** Saves the erasure like a batch. Fails with IN_DOUBT if it may have been saved, and should be sent again. */

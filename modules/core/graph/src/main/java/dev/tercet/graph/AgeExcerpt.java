@@ -12,7 +12,11 @@ public final class AgeExcerpt {
     private final byte[] ages;
 
     public AgeExcerpt(Shard shard, Excerpt.Place after, int limit) {
-        excerpt = Excerpt.ofRows(shard, after, limit);
+        this(shard, Excerpt.ofRows(shard, after, limit));
+    }
+
+    private AgeExcerpt(Shard shard, Excerpt excerpt) {
+        this.excerpt = excerpt;
         excerpt.forEach(entries::add);
         ages = new byte[entries.size()];
         Probe scratch = new Probe();
@@ -22,6 +26,18 @@ public final class AgeExcerpt {
             new FileRow(shard.stored(), key).readAges(entries.neighbours.values, start, end, scratch, ages);
             shard.adjustAges(key, entries.neighbours.values, start, end, ages);
         }
+    }
+
+    /** One in every {@code gap} entries of a row. */
+    static AgeExcerpt ofEvery(int gap, Shard shard, long key) {
+        LongList chosen = new LongList();
+        long[] seen = {0};
+        new Rows().forEachNeighbour(shard, key, 0, Grouping.USUAL_HUB_ROW, neighbour -> {
+            if (seen[0]++ % gap == 0) {
+                chosen.add(neighbour);
+            }
+        });
+        return new AgeExcerpt(shard, Excerpt.among(shard, new Excerpt.Place(key, 0), chosen.toArray()));
     }
 
     /** The same entries without their ages. */

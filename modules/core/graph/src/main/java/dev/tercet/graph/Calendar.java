@@ -39,8 +39,7 @@ public final class Calendar {
         Era last = null;
         for (int i = 0; i < eras.size(); i++) {
             long through = i + 1 < eras.size() ? eras.get(i + 1).from() - 1 : Long.MAX_VALUE;
-            last = new Era(
-                    Sweep.of(eras.get(i).seconds(), settings), eras.get(i).slot(), through);
+            last = new Era(eras.get(i).sweep(settings), eras.get(i).slot(), through);
             bySlot[last.slot] = last;
         }
         present = last;

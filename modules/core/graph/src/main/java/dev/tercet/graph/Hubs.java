@@ -18,7 +18,7 @@ final class Hubs {
     /** Every group has the whole list. */
     static final long LIST = Numbers.MAX + 1;
     /** Every group lists those of its own subscribers that are due to turn. */
-    private static final long DUE = Numbers.MAX + 2;
+    static final long DUE = Numbers.MAX + 2;
     /**
      * While a transfer sweeps the duty, every group lists the ranges of keys in which a subscriber has turned since the
      * last {@link Stretch}. It lists no numbers, because a transfer that is called off leaves the row as it is.

@@ -3,6 +3,7 @@ package dev.tercet.model;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How long edges stay. An edge's age is stored in the terms of the setting under which it was last seen, so earlier
@@ -25,12 +26,22 @@ public record RetentionPolicy(List<Era> eras) {
      * @param seconds how long an edge stays after its last record, or 0 for ever
      * @param from the first epoch
      * @param slot tells this era's ages from those of the others
+     * @param pace null unless too many edges were due for the window's own timetable
      */
-    public record Era(long seconds, long from, int slot) {}
+    public record Era(
+            long seconds, long from, int slot, @Nullable Pace pace) {
+        public Sweep sweep(Settings settings) {
+            Sweep usual = Sweep.of(seconds, settings);
+            return pace == null ? usual : new Sweep(usual.window(), settings.stepEpochs(), pace.steps, pace.laps);
+        }
+    }
+
+    /** Takes the place of a window's own {@link Sweep}, whose period it never shortens. */
+    public record Pace(int steps, int laps) {}
 
     /** For a new cluster. Edges that it starts with count as last seen just before the epoch. */
     public static RetentionPolicy first(long seconds, long from) {
-        return seconds == 0 ? NONE : new RetentionPolicy(List.of(new Era(seconds, from, 0)));
+        return seconds == 0 ? NONE : new RetentionPolicy(List.of(new Era(seconds, from, 0, null)));
     }
 
     public long seconds() {
@@ -48,7 +59,7 @@ public record RetentionPolicy(List<Era> eras) {
         }
         List<Era> all = new ArrayList<>(eras);
         Era last = all.removeLast();
-        all.add(new Era(last.seconds, epoch, last.slot));
+        all.add(new Era(last.seconds, epoch, last.slot, last.pace));
         return new RetentionPolicy(List.copyOf(all));
     }
 
@@ -58,11 +69,31 @@ public record RetentionPolicy(List<Era> eras) {
      * @param watermark T, as an epoch
      * @throws TercetException CONFLICT if there have been too many changes lately
      */
-    public RetentionPolicy changedTo(long seconds, long watermark, Settings settings) {
+    public RetentionPolicy changedTo(long seconds, @Nullable Pace pace, long watermark, Settings settings) {
         List<Era> kept = new ArrayList<>(eras.subList(firstNeeded(watermark, settings), eras.size()));
         // Turning retention off needs a free slot too, since none becomes free while it is off.
-        kept.add(new Era(seconds, NOT_YET_KNOWN, freeSlot(kept)));
+        kept.add(new Era(seconds, NOT_YET_KNOWN, freeSlot(kept), pace));
         return new RetentionPolicy(List.copyOf(kept));
+    }
+
+    /**
+     * Adds an era with the same window. Nobody has asked for it, so those who recount may not have noted the earlier
+     * ones. They are therefore dropped only to make room.
+     */
+    public RetentionPolicy pacedAt(@Nullable Pace pace, long watermark, Settings settings) {
+        int first = Math.min(firstNeeded(watermark, settings), Math.max(0, eras.size() + 1 - SLOTS));
+        List<Era> kept = new ArrayList<>(eras.subList(first, eras.size()));
+        kept.add(new Era(seconds(), NOT_YET_KNOWN, freeSlot(kept), pace));
+        return new RetentionPolicy(List.copyOf(kept));
+    }
+
+    /** How many more eras there is room for. */
+    public long freeSlots(long watermark, Settings settings) {
+        return SLOTS
+                - eras.stream()
+                        .skip(firstNeeded(watermark, settings))
+                        .filter(era -> era.seconds > 0)
+                        .count();
     }
 
     /** The first era since which retention has been on without a break. Older ages say nothing, since repeats went unnoticed. */
@@ -78,7 +109,7 @@ public record RetentionPolicy(List<Era> eras) {
         if (seconds() == 0) {
             return 0;
         }
-        Sweep sweep = Sweep.of(seconds(), settings);
+        Sweep sweep = eras.getLast().sweep(settings);
         int first = 0;
         for (int next = Math.max(1, unbrokenFrom()); next < eras.size(); next++) {
             long due = Math.max(eras.get(next).from + sweep.window(), eras.getLast().from);

@@ -172,6 +172,10 @@ public record Settings(
 
     /** The least time from one step of departures to the next. */
     public long stepEpochs() {
+        return stepEpochs(epochMs);
+    }
+
+    public static long stepEpochs(int epochMs) {
         return Math.max(1, STEP_MILLIS / epochMs);
     }
 

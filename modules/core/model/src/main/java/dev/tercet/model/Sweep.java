@@ -10,7 +10,7 @@ package dev.tercet.model;
  * @param steps in a lap
  */
 public record Sweep(long window, long stride, int steps, int laps) {
-    /** An edge may stay longer by this share of the window, or by the least slack. Users are promised both. */
+    /** An edge may stay longer by this share of the window, or by the least slack, unless departures are paced. */
     private static final int PERIODS_PER_WINDOW = 30;
 
     private static final long LEAST_SLACK_MILLIS = 20_000;

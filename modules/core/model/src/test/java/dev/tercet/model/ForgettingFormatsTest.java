@@ -23,14 +23,14 @@ class ForgettingFormatsTest {
     @Test
     void aSettingIsKeptUntilItsEdgesHaveLeft() {
         RetentionPolicy policy =
-                RetentionPolicy.first(600, 0).changedTo(60, 900, SETTINGS).startingAt(1_000);
+                RetentionPolicy.first(600, 0).changedTo(60, null, 900, SETTINGS).startingAt(1_000);
         assertThat(new String(Json.write(policy), StandardCharsets.UTF_8))
                 .isEqualTo(
                         "{\"eras\":[{\"seconds\":600,\"from\":0,\"slot\":0},{\"seconds\":60,\"from\":1000,\"slot\":1}]}");
-        assertThat(policy.changedTo(30, 1_800, SETTINGS).eras())
+        assertThat(policy.changedTo(30, null, 1_800, SETTINGS).eras())
                 .map(RetentionPolicy.Era::slot)
                 .containsExactly(0, 1, 2);
-        assertThat(policy.changedTo(30, 1_801, SETTINGS).eras())
+        assertThat(policy.changedTo(30, null, 1_801, SETTINGS).eras())
                 .map(RetentionPolicy.Era::slot)
                 .containsExactly(1, 0);
     }
@@ -39,11 +39,11 @@ class ForgettingFormatsTest {
     void retentionIsNotTurnedOffUnlessItCanBeTurnedOnAgain() {
         RetentionPolicy policy = RetentionPolicy.NONE;
         for (int change = 1; change <= RetentionPolicy.SLOTS; change++) {
-            policy = policy.changedTo(1_000 + change, change, SETTINGS).startingAt(change + 1);
+            policy = policy.changedTo(1_000 + change, null, change, SETTINGS).startingAt(change + 1);
         }
         RetentionPolicy full = policy;
-        assertThatThrownBy(() -> full.changedTo(0, 10, SETTINGS))
+        assertThatThrownBy(() -> full.changedTo(0, null, 10, SETTINGS))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
-        assertThat(full.changedTo(0, 20_000, SETTINGS).eras()).hasSize(2);
+        assertThat(full.changedTo(0, null, 20_000, SETTINGS).eras()).hasSize(2);
     }
 }

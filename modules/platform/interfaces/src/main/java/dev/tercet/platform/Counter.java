@@ -11,6 +11,7 @@ public enum Counter {
     TRANSFER_PAUSES("Times that this node paused a change of plan, because T was late or a disk was nearly full"),
     DEAD_NODE_REPLACEMENTS("Neighbours that this node gave up, so that their replicas are made again elsewhere"),
     CLOCK_STEPS("Steps of the agreed time, after most clocks had jumped"),
+    EXPIRY_PACE_CHANGES("Times that this node changed how fast expired edges leave, to match how many were due"),
     LEAPS_HELD("Leaps of the time at which this node found T waiting for an operator, because retention was on"),
     CLOCK_REFUSALS("Attempts to stamp a batch that were refused because the time was in doubt"),
 

@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one part through one epoch, in step with the duty's other parts. */
 final class EpochCloser implements Forgetting.Team {
-    /** @param credits the whole duty's, for this part's subscribers, and then what this part copies to other duties */
-    record Closed(byte[] credits, Agenda agenda) {}
+    /**
+     * @param credits the whole duty's, for this part's subscribers, and then what this part copies to other duties
+     * @param entries how many this part has gained or lost with the edges that arrived or departed
+     */
+    record Closed(byte[] credits, Agenda agenda, long entries) {}
 
     /** What one step of a pass leaves: either messages to send, or the outcome. */
     private record Step(Pass pass, List<Message> messages, List<byte[]> encoded, Pass.@Nullable Outcome outcome) {}
@@ -40,6 +43,7 @@ final class EpochCloser implements Forgetting.Team {
     private final int index;
     private final long epoch;
     private int rounds;
+    private long entries;
 
     EpochCloser(
             Scheduler scheduler,
@@ -87,7 +91,7 @@ final class EpochCloser implements Forgetting.Team {
             forgetting.finish(arrivals.changes());
             sections.add(stopwatch.during(Stage.CREDITING, () -> scheduler.await(sum)));
         }
-        return new Closed(Sections.select(sections, Sections.ALL), forgetting.agenda());
+        return new Closed(Sections.select(sections, Sections.ALL), forgetting.agenda(), entries);
     }
 
     @Override
@@ -104,6 +108,10 @@ final class EpochCloser implements Forgetting.Team {
     public void apply(List<Changes> changes) {
         stopwatch.enter(Stage.APPLYING);
         store.stage(changes);
+        entries += changes.stream()
+                .filter(some -> !some.isMove())
+                .mapToLong(Changes::size)
+                .sum();
         stopwatch.enter(Stage.COMPUTING);
     }
 

@@ -49,6 +49,9 @@ public final class Graphs {
                         Listen.RPC,
                         (listen, out) -> replicas.get(listen.sender()).leader().serve(listen, out));
         membership
+                .network()
+                .serve(AgeSurvey.COST, part -> replicas.get(part).leader().millisPerEntry());
+        membership
                 .reporter()
                 .graphs(() -> replicas.all().stream().map(GraphReplica::report).toList());
         membership.reporter().usage(this::usage);

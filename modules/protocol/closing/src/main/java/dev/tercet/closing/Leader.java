@@ -58,6 +58,7 @@ final class Leader {
     private final CreditCodec codec;
     private final Signal started;
     private final Stopwatch stopwatch;
+    private final CountingCost cost = new CountingCost();
 
     /** Empty while this replica does not lead. */
     private List<String> team = List.of();
@@ -127,6 +128,11 @@ final class Leader {
     /** The bytes of records that this replica has taken through its shards. */
     long work() {
         return work;
+    }
+
+    /** It is 0 unless this replica leads, and has measured it. */
+    double millisPerEntry() {
+        return team.isEmpty() ? 0 : cost.millisPerEntry();
     }
 
     Stopwatch stopwatch() {
@@ -241,6 +247,7 @@ final class Leader {
 
     private void close(Stint stint, Merge.Epoch next) {
         long epoch = next.epoch();
+        long beganMillis = platform.scheduler().monotonicMillis();
         stopwatch.enter(Stage.COMPUTING);
         EpochCloser.Closed closed = new EpochCloser(
                         platform.scheduler(), scope, store, stint.exchange, codec, stopwatch, part.index(), epoch)
@@ -248,6 +255,7 @@ final class Leader {
         agenda = closed.agenda();
         byte[] sum = closed.credits();
         commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
+        cost.add(closed.entries(), platform.scheduler().monotonicMillis() - beganMillis);
         work += next.payloads().stream().mapToLong(share -> share.length).sum();
     }
 

@@ -92,11 +92,14 @@ public final class Engine {
         platform.scope().spawn("overdue erasures", new OverdueErasures(platform, membership, erasures, purges)::run);
         Leaps leaps = new Leaps(platform, membership);
         platform.scope().spawn("leaps", leaps::run);
+        AgeSurvey survey = new AgeSurvey(platform, membership, stores);
+        Pacer pacer = new Pacer(platform, membership, survey, leaps);
+        platform.scope().spawn("pacer", pacer::run);
         privacy = new PrivacyDesk(
                 new Eraser(
                         platform,
                         lanes,
-                        answerer,
+                        new ErasureSteps(platform, membership, answerer),
                         alerting.alerts(),
                         erasures,
                         membership.state().record().settings()),
@@ -105,11 +108,12 @@ public final class Engine {
                         state,
                         new RecordEditor(platform, state),
                         answerer,
-                        new AgeSurvey(platform, membership, stores),
+                        survey,
+                        pacer,
                         platform.tuning().deadlines().refusalMillis),
                 leaps);
         control = new ControlPlane(platform, configured, membership, lanes, leaps);
-        platform.scope().spawn("publisher", new Publisher(platform, membership, leaps)::run);
+        platform.scope().spawn("publisher", new Publisher(platform, membership, leaps, pacer)::run);
         platform.scope().spawn("retirement watch", () -> awaitRetirement(membership.state()));
         LOG.info("{} has joined the cluster", name);
     }

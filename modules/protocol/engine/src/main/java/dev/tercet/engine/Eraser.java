@@ -1,8 +1,6 @@
 package dev.tercet.engine;
 
 import dev.tercet.api.Alerts;
-import dev.tercet.api.Answers;
-import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.ingest.Lanes;
 import dev.tercet.model.Erasure;
@@ -16,7 +14,8 @@ import java.util.List;
  * Carries out an operator's erasure: in a lane, which reaches the graphs and tallies, in the alerts, and in the list.
  * Once the lane has it, the rest follows even if this node dies: see {@link InterruptedErasures}.
  */
-record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, ErasureList list, Settings settings) {
+record Eraser(
+        Platform platform, Lanes lanes, ErasureSteps stepCount, Alerts alerts, ErasureList list, Settings settings) {
     Privacy.Receipt erase(List<Long> given) {
         List<Long> numbers = given.stream().distinct().toList();
         if (numbers.isEmpty() || numbers.size() > Privacy.MAX_NUMBERS) {
@@ -27,7 +26,7 @@ record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, Er
         int steps;
         try {
             salt = list.salt();
-            steps = stepsFor(numbers);
+            steps = stepCount.of(numbers);
         } catch (TercetException e) {
             throw e.code().mayHaveLanded() ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
         }
@@ -51,13 +50,5 @@ record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, Er
         long waitedMillis = platform.scheduler().monotonicMillis() - savedMillis;
         platform.scheduler().sleep(Math.max(0, settings.stampOf(settings.stepEpochs()) - waitedMillis));
         return new Privacy.Receipt(order.stamp(), steps == 1 ? null : order.done());
-    }
-
-    /** The counts may be a little old. That can make a step longer, and never an answer wrong. */
-    private int stepsFor(List<Long> numbers) {
-        long contacts = answers.subscribers(numbers, Moment.LATEST).subscribers().stream()
-                .mapToLong(Answers.Subscriber::contacts)
-                .sum();
-        return Math.clamp(Math.ceilDiv(contacts, platform.tuning().forgetting().erasedPerStep), 1, Erasure.MAX_STEPS);
     }
 }

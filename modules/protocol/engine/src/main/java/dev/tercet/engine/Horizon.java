@@ -9,23 +9,29 @@ import dev.tercet.cluster.Schedule;
  * Keeps the {@link Schedule}'s horizon ahead of the lanes, and gives new rules their epoch. A horizon that is too near
  * holds T back, and one that is too far delays every change of rules, since it can never move back.
  */
-record Horizon(ClusterState state, LaneTime time, Leaps leaps, long leadMillis) {
+record Horizon(ClusterState state, LaneTime time, Leaps leaps, Pacer pacer, long leadMillis) {
     /** Whether the schedule is worth a write of its own. Otherwise it moves along with T. */
     boolean isDue(Progress present) {
         long now = time.now(present);
         return hasNewRules(present)
                 || (present.schedule().horizon() < now + state.record().epochs(leadMillis * 3 / 4)
-                        && leaps.mayMove(present.schedule(), now));
+                        && target(present.schedule(), now) > present.schedule().horizon());
     }
 
     Schedule next(Progress present) {
         ClusterRecord record = state.record();
         Schedule schedule = hasNewRules(present) ? present.schedule().withNextRules() : present.schedule();
         long now = time.now(present);
-        return schedule.reaching(leaps.mayMove(schedule, now) ? now + record.epochs(leadMillis) : 0)
+        return schedule.reaching(target(schedule, now))
                 .from(Math.min(
                         present.archived() - record.historyEpochs(),
                         state.exportHolds().oldest()));
+    }
+
+    private long target(Schedule schedule, long now) {
+        return leaps.mayMove(schedule, now)
+                ? pacer.allow(schedule, now + state.record().epochs(leadMillis))
+                : 0;
     }
 
     private boolean hasNewRules(Progress present) {

@@ -38,13 +38,14 @@ final class Publisher {
     private final Horizon horizon;
     private long ownVersion = Long.MIN_VALUE;
 
-    Publisher(Platform platform, Membership membership, Leaps leaps) {
+    Publisher(Platform platform, Membership membership, Leaps leaps, Pacer pacer) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().engine();
         this.state = membership.state();
         this.peers = membership.peers();
-        this.horizon = new Horizon(state, new LaneTime(state, peers, membership.clock()), leaps, tuning.horizonMillis);
+        this.horizon =
+                new Horizon(state, new LaneTime(state, peers, membership.clock()), leaps, pacer, tuning.horizonMillis);
     }
 
     void run() {

@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
 
 /** Shows and changes how long edges stay. */
 record RetentionChanges(
-        ClusterState state, RecordEditor editor, Answers answers, AgeSurvey survey, long patienceMillis) {
+        ClusterState state, RecordEditor editor, Answers answers, AgeSurvey survey, Pacer pacer, long patienceMillis) {
     Privacy.Retention present() {
         return describe(editor.change(UnaryOperator.identity()));
     }
@@ -24,7 +24,12 @@ record RetentionChanges(
     Privacy.Estimate estimate(long seconds) {
         requireValid(seconds);
         long edges = answers.count(Moment.LATEST).edges();
-        return new Privacy.Estimate(edges, seconds == 0 ? 0 : Math.round(edges * survey.shareOlderThan(seconds)));
+        if (seconds == 0 || state.record().newestRules().retention().seconds() == 0) {
+            // No edge has an age while retention is off, so all of them fall due together.
+            return new Privacy.Estimate(edges, seconds == 0 ? 0 : edges);
+        }
+        long before = state.progress().watermark() - state.record().epochs(1_000 * seconds);
+        return new Privacy.Estimate(edges, Math.round(edges * survey.shareSeenBefore(before)));
     }
 
     Privacy.Retention set(long seconds, boolean confirmed) {
@@ -39,10 +44,10 @@ record RetentionChanges(
             }
             awaitEpochOf(record);
             Progress progress = state.progress();
-            return record.withRules(
-                    rules -> rules.withRetention(
-                            rules.retention().changedTo(seconds, progress.watermark(), record.settings())),
-                    progress.schedule());
+            RetentionPolicy policy = record.newestRulesIn(progress.schedule()).retention();
+            RetentionPolicy next =
+                    policy.changedTo(seconds, pacer.paceFor(seconds, policy), progress.watermark(), record.settings());
+            return record.withRules(rules -> rules.withRetention(next), progress.schedule());
         }));
     }
 
@@ -56,7 +61,7 @@ record RetentionChanges(
                         seconds)
                 : String.format(
                         Locale.ROOT,
-                        "about %,d of %,d edges are older than %,d s, and will leave for good; this needs confirmation",
+                        "about %,d of %,d edges are older than %,d s, and will leave for good, as will the others unless they are seen again; this needs confirmation",
                         estimate.leaving(),
                         estimate.edges(),
                         seconds);

@@ -4,19 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
+import dev.tercet.model.RetentionPolicy;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Work that is let in without a look at how fast it can be counted. A node counts about 1,000 edges a second. */
+/** Work that must not come faster than it can be counted. A node counts about 1,000 edges a second. */
 @Tag("slow")
 class UnpacedWorkTest {
     private static final long FRESH_MILLIS = 15_000;
@@ -35,7 +38,6 @@ class UnpacedWorkTest {
     }
 
     @Test
-    @KnownBug(page = "hub-expires-in-one-epoch", failsWith = "the most edges that left at once")
     void theEdgesOfAHubExpireInSeveralEpochs() {
         int contacts = 200_000;
         cluster.startAll();
@@ -60,7 +62,74 @@ class UnpacedWorkTest {
     }
 
     @Test
-    @KnownBug(page = "expiry-held-t-back", failsWith = "the age of T during expiry")
+    void aHubThatGrowsUnderAShortWindowLeavesInSmallStepsAndNotEarly() {
+        int batches = 8;
+        int contacts = 50_000;
+        cluster.startAll();
+        cluster.call("a-1", engine -> engine.privacy().setRetention(25, true));
+        world.runFor(15_000);
+        long first = saveStar(0, contacts);
+        LongStream.range(1, batches).forEach(batch -> saveStar(batch * contacts, contacts));
+        assertThat(edgesAt(first + 25_000)).isEqualTo(batches * contacts);
+
+        long at = first + 25_000;
+        for (long before = batches * contacts, left; before > 0; before = left) {
+            at += 500;
+            assertThat(at - first).as("the time until the hub has gone").isLessThan(300_000);
+            left = edgesAt(at);
+            assertThat(before - left).as("the edges that left at once").isLessThan(1 << 17);
+        }
+        world.runFor(150_000);
+        assertThat(cluster.call("a-1", engine -> engine.privacy().retention()).eras())
+                .map(RetentionPolicy.Era::pace)
+                .as("the usual timetable before and after")
+                .hasSizeGreaterThan(2)
+                .startsWith((RetentionPolicy.Pace) null)
+                .endsWith((RetentionPolicy.Pace) null);
+    }
+
+    @Test
+    void aHubThatFallsDueWhileTheClusterIsStoppedLeavesInSmallSteps() {
+        int contacts = 200_000;
+        cluster.startAll();
+        cluster.call("a-1", engine -> engine.privacy().setRetention(60, true));
+        world.runFor(12_000);
+        long stamp = saveStar(0, contacts);
+        edgesAt(stamp);
+        world.machines().forEach(Machine::kill);
+        world.runFor(100_000);
+        cluster.startAll();
+
+        long at = stamp + 60_000;
+        for (long before = contacts, left; before > 0; before = left) {
+            at += 500;
+            assertThat(at - stamp).as("the time until the hub has gone").isLessThan(200_000);
+            left = edgesAt(at);
+            assertThat(before - left).as("the edges that left at once").isLessThan(1 << 17);
+        }
+    }
+
+    @Test
+    void aHubThatHasGrownBehindAFrozenTIsErasedInSteps() {
+        cluster.startAll();
+        world.machines(2).forEach(Machine::losePower);
+        world.runFor(15_000);
+        saveStar(0, 75_000);
+        world.runFor(10_000);
+        Privacy.Receipt receipt = cluster.call("a-1", engine -> engine.privacy().erase(List.of(FIRST)));
+        assertThat(receipt.end() - receipt.stamp()).as("three steps").isEqualTo(1_000);
+    }
+
+    @Test
+    void turningRetentionOnIsSaidToTakeAllEdges() {
+        cluster.startAll();
+        edgesAt(saveStar(0, 100));
+        Privacy.Estimate estimate =
+                cluster.call("a-1", engine -> engine.privacy().estimate(10));
+        assertThat(estimate).isEqualTo(new Privacy.Estimate(100, 100));
+    }
+
+    @Test
     void expiryLeavesTFresh() {
         startWithSlowCounting();
         assertThat(offer(1, 120)).as("the age of T while loading").isLessThan(5_000);
@@ -105,6 +174,19 @@ class UnpacedWorkTest {
         world.machines(2).forEach(cluster::start);
         offer(1, 30);
         assertThat(refusals).isZero();
+    }
+
+    private long saveStar(long after, int contacts) {
+        Edges star = new Edges(contacts);
+        LongStream.rangeClosed(1, contacts).forEach(contact -> star.add(FIRST, FIRST + after + contact));
+        return cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, star)))
+                .stamp();
+    }
+
+    private long edgesAt(long stamp) {
+        cluster.await(status -> status.watermark() >= stamp, 60_000);
+        return cluster.call("a-1", engine -> engine.answers().count(Moment.asOf(stamp)))
+                .edges();
     }
 
     private void startWithSlowCounting() {

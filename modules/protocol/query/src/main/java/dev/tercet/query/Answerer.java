@@ -77,6 +77,17 @@ public final class Answerer implements Answers {
                 .collect(Collectors.toMap(Subscriber::subscriber, Subscriber::contacts));
     }
 
+    /** How many contacts some distinct numbers have in all, at an epoch that may be after T. No client may be shown it. */
+    public long contactsAt(List<Long> numbers, long epoch) {
+        return numbers.stream()
+                .collect(Collectors.groupingBy(state.homes()::of, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(ofRegion -> duties.subscribers(Epochs.all(List.of(epoch)), ofRegion).getFirst().stream())
+                .mapToLong(Counts::edges)
+                .sum();
+    }
+
     /** Like {@link #subscribers}, without the limit that clients have. One call reads the tallies' history only once. */
     public Subscribers manySubscribers(List<Long> numbers, Moment moment) {
         Map<Integer, List<Long>> byRegion = numbers.stream()

@@ -2,6 +2,8 @@ package dev.tercet.cli;
 
 import dev.tercet.api.Privacy;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.RetentionPolicy;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -67,16 +69,32 @@ final class RetentionCommand implements Runnable {
                                 ? "Edges stay for ever"
                                 : "An edge stays for " + Words.number(retention.retentionS())
                                         + " s after its last record")
-                        + (retention.since() == 0
-                                ? "."
-                                : ", from " + Instant.ofEpochMilli(retention.since()) + " on."));
+                        + (retention.since() == 0 ? "." : ", from " + Instant.ofEpochMilli(retention.since()) + " on.")
+                        + paceOf(retention));
+    }
+
+    private static String paceOf(Privacy.Retention retention) {
+        RetentionPolicy.Pace pace =
+                retention.retentionS() == 0 ? null : retention.eras().getLast().pace();
+        if (pace == null) {
+            return "";
+        }
+        long stepMillis = retention.epochMs() * Settings.stepEpochs(retention.epochMs());
+        return " So many are due that each may stay up to "
+                + Words.number(Math.ceilDiv(stepMillis * pace.steps() * pace.laps(), 1_000)) + " s longer.";
     }
 
     private Privacy.Retention change(int wanted) {
         if (confirmed && wanted > 0) {
             Privacy.Estimate estimate = target.client().estimate(wanted);
-            output.note("About " + Words.number(estimate.leaving()) + " of " + Words.number(estimate.edges())
-                    + " edges are older than " + Words.number(wanted) + " s.");
+            String window = Words.number(wanted) + " s";
+            output.note(
+                    estimate.leaving() == estimate.edges()
+                            ? "All " + Words.number(estimate.edges())
+                                    + " edges will leave once they have had no record for " + window + "."
+                            : "About " + Words.number(estimate.leaving()) + " of " + Words.number(estimate.edges())
+                                    + " edges are older than " + window
+                                    + ", and will leave first. The others follow unless they are seen again.");
         }
         try {
             return target.client().setRetention(wanted, confirmed);

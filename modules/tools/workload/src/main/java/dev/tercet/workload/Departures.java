@@ -113,6 +113,11 @@ final class Departures {
     }
 
     private Era era(RetentionPolicy.Era setting, long through) {
+        RetentionPolicy.Pace pace = setting.pace();
+        if (pace != null) {
+            return new Era(
+                    setting.from(), through, 1_000 * setting.seconds() / epochMs, beat, pace.steps(), pace.laps());
+        }
         long slackMs = Math.max(1_000 * setting.seconds() / 30, 20_000);
         long laps = Math.clamp(slackMs / 60_000, 1, 32);
         long stride = Math.max(beat, Math.ceilDiv(slackMs / epochMs, 32_768));

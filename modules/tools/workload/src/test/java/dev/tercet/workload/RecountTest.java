@@ -75,7 +75,8 @@ class RecountTest {
             pieces.add(new Records.Piece(0, stamp, ends.length / 2, () -> ends));
         }
         History.Forgetting forgetting = new History.Forgetting(
-                new Privacy.Retention(3, 0, List.of(new RetentionPolicy.Era(3, 0, 0)), 100, 2, Long.toString(seed)),
+                new Privacy.Retention(
+                        3, 0, List.of(new RetentionPolicy.Era(3, 0, 0, null)), 100, 2, Long.toString(seed)),
                 "salt",
                 List.of(new Privacy.Order(30_000, 32_000, List.of(Privacy.fingerprint("salt", 1)))));
         Departures departures = new Departures(forgetting, LongStream.range(1, 10));

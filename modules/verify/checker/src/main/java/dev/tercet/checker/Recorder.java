@@ -56,6 +56,7 @@ public final class Recorder implements AutoCloseable {
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private final List<Event.Erasure> erasures = new CopyOnWriteArrayList<>();
     private volatile Load load;
+    private volatile boolean expectsDepartures;
 
     public Recorder(Path clusterFile, Path history, Options options, Load load) throws IOException {
         this.load = load;
@@ -115,6 +116,18 @@ public final class Recorder implements AutoCloseable {
             Thread.sleep(100);
         }
         recording.write(new Event.Retention(reply));
+        expectsDepartures = true;
+    }
+
+    /** The cluster may have changed the pace of expiry meanwhile. If it does not say, the first reply must do. */
+    private void readRetentionAgain(long deadline) throws InterruptedException {
+        for (; System.currentTimeMillis() < deadline; Thread.sleep(100)) {
+            Reply reply = recording.endpoints.get(recording.endpoints.pickAnywhere(), "/v1/retention");
+            if (reply.succeeded()) {
+                recording.write(new Event.Retention(reply));
+                return;
+            }
+        }
     }
 
     /** Erases one of the busiest subscribers, of whom 0 has the most contacts, and returns whether that was acknowledged. */
@@ -178,6 +191,9 @@ public final class Recorder implements AutoCloseable {
         }
         if (!erasures.isEmpty()) {
             readErasures(System.currentTimeMillis() + patience.toMillis());
+        }
+        if (expectsDepartures) {
+            readRetentionAgain(System.currentTimeMillis() + patience.toMillis());
         }
         if (failure.get() != null) {
             throw new IllegalStateException("the recorder itself failed", failure.get());

@@ -2,25 +2,43 @@ package dev.tercet.checker;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigInteger;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * When edges leave, worked out from docs/forgetting.md and from what {@code /v1/retention} says. It knows only a
- * setting that has not changed since the cluster was founded.
+ * window that has not changed since the cluster was founded, though its pace may have.
+ *
+ * @param eras the visits of each, by its first epoch
  */
-record Timetable(long retentionS, long epochMs, long parts, long seed) {
+record Timetable(long retentionS, long epochMs, long parts, long seed, NavigableMap<Long, Visits> eras) {
     static final long NEVER = Long.MAX_VALUE;
-
     private static final long FIFTY_BITS = (1L << 50) - 1;
 
-    static Timetable of(JsonNode published) {
-        if (published.path("since").asLong(-1) != 0) {
-            throw new IllegalArgumentException("retention is unknown, or has been changed: " + published);
+    record Visits(long stride, long steps, long laps) {
+        long period() {
+            return stride * steps * laps;
         }
-        return new Timetable(
+    }
+
+    static Timetable of(JsonNode published) {
+        Timetable timetable = new Timetable(
                 published.path("retention_s").asLong(),
                 published.path("epoch_ms").asLong(),
                 published.path("parts").asLong(),
-                Long.parseLong(published.path("seed").asText()));
+                Long.parseLong(published.path("seed").asText()),
+                new TreeMap<>());
+        boolean isUnchanged = published.path("eras").isEmpty()
+                ? published.path("since").asLong(-1) == 0 && timetable.retentionS == 0
+                : published.path("eras").path(0).path("from").asLong(-1) == 0;
+        for (JsonNode era : published.path("eras")) {
+            isUnchanged &= era.path("seconds").asLong() == timetable.retentionS;
+            timetable.eras.put(era.path("from").asLong(), timetable.visitsAt(era.path("pace")));
+        }
+        if (!isUnchanged) {
+            throw new IllegalArgumentException("retention is unknown, or has been changed: " + published);
+        }
+        return timetable;
     }
 
     /** The first stamp without the edge, if this is its last record's. */
@@ -28,21 +46,48 @@ record Timetable(long retentionS, long epochMs, long parts, long seed) {
         if (retentionS == 0) {
             return NEVER;
         }
-        long slackMs = Math.max(1_000 * retentionS / 30, 20_000);
-        long laps = Math.clamp(slackMs / 60_000, 1, 32);
-        long stride = Math.max(beat(), Math.ceilDiv(slackMs / epochMs, 32_768));
-        long steps = slackMs / epochMs / stride / laps;
+        long window = 1_000 * retentionS / epochMs;
+        long epoch = stamp / epochMs;
+        long seen = epoch;
+        long allowedMs = 0;
+        for (var era : eras.tailMap(eras.floorKey(epoch), true).entrySet()) {
+            Visits visits = era.getValue();
+            long visit = firstVisit(a, b, visits, Math.max(era.getKey(), seen + window + 1));
+            allowedMs += Math.max(slackMs(), visits.period() * epochMs);
+            Long next = eras.higherKey(era.getKey());
+            if (next == null || visit < next) {
+                long lateMs = visit * epochMs - stamp - 1_000 * retentionS;
+                if (lateMs <= 0 || lateMs > allowedMs) {
+                    throw new IllegalStateException("the documented rule leaves the promised bounds");
+                }
+                return visit * epochMs;
+            }
+            seen = era.getKey() <= epoch ? Math.min(visit - window - 1, next - 1) : seen;
+        }
+        throw new IllegalStateException("the last era has no end");
+    }
+
+    private long firstVisit(long a, long b, Visits visits, long earliest) {
         long cell = BigInteger.valueOf(key(Math.min(a, b)))
-                .multiply(BigInteger.valueOf(parts * steps))
+                .multiply(BigInteger.valueOf(parts * visits.steps))
                 .shiftRight(50)
                 .longValueExact();
-        long phase = (key(Math.max(a, b)) % laps * steps + cell % steps) * stride;
-        long earliest = (stamp + 1_000 * retentionS) / epochMs + 1;
-        long expiry = epochMs * (earliest + Math.floorMod(phase - earliest, laps * steps * stride));
-        if (expiry <= stamp + 1_000 * retentionS || expiry > stamp + 1_000 * retentionS + slackMs) {
-            throw new IllegalStateException("the documented rule leaves the promised bounds");
+        long phase = (key(Math.max(a, b)) % visits.laps * visits.steps + cell % visits.steps) * visits.stride;
+        return earliest + Math.floorMod(phase - earliest, visits.period());
+    }
+
+    private Visits visitsAt(JsonNode pace) {
+        if (pace.isObject()) {
+            return new Visits(
+                    beat(), pace.path("steps").asLong(), pace.path("laps").asLong());
         }
-        return expiry;
+        long laps = Math.clamp(slackMs() / 60_000, 1, 32);
+        long stride = Math.max(beat(), Math.ceilDiv(slackMs() / epochMs, 32_768));
+        return new Visits(stride, slackMs() / epochMs / stride / laps, laps);
+    }
+
+    private long slackMs() {
+        return Math.max(1_000 * retentionS / 30, 20_000);
     }
 
     /** The first stamp without an erased subscriber's edge to this contact. */

@@ -27,7 +27,7 @@ final class AnswerChecks {
         return history.answers.stream().flatMap(answer -> {
             Optional<String> fault = answer.watermark() <= knownThrough
                     ? answer.question().fault(answer.result(), truth)
-                    : history.published.retentionS().isEmpty() ? shortfall(answer, truth) : Optional.empty();
+                    : history.published.eras().isEmpty() ? shortfall(answer, truth) : Optional.empty();
             return fault.map(what -> answer + ", but " + what).stream();
         });
     }

@@ -2,14 +2,17 @@ package dev.tercet.simulation;
 
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Erasure;
+import dev.tercet.model.RetentionPolicy.Pace;
 import dev.tercet.model.Settings;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** When each edge is in the graph, by the rules in docs/forgetting.md. It shares only the hash of keys with the cluster. */
 final class Lifetimes {
@@ -25,9 +28,11 @@ final class Lifetimes {
     /**
      * What the cluster publishes.
      *
-     * @param retentionS by the first epoch of each setting
+     * @param eras by their first epochs
      */
-    record Published(Settings settings, long seed, NavigableMap<Long, Long> retentionS) {}
+    record Published(Settings settings, long seed, NavigableMap<Long, Setting> eras) {}
+
+    record Setting(long seconds, @Nullable Pace pace) {}
 
     private record Order(long epoch, int steps) {}
 
@@ -85,15 +90,14 @@ final class Lifetimes {
     private long expiry(long low, long high, long epoch) {
         long seen = epoch;
         boolean wasOff = false;
-        for (Long from = published.retentionS.floorKey(epoch);
-                from != null;
-                from = published.retentionS.higherKey(from)) {
-            Long next = published.retentionS.higherKey(from);
-            long seconds = published.retentionS.getOrDefault(from, 0L);
+        for (Long from = published.eras.floorKey(epoch); from != null; from = published.eras.higherKey(from)) {
+            Long next = published.eras.higherKey(from);
+            Setting setting = Objects.requireNonNull(published.eras.get(from));
+            long seconds = setting.seconds;
             if (seconds > 0) {
                 seen = wasOff ? from - 1 : seen;
                 long window = 1_000 * seconds / epochMs;
-                long visit = firstVisit(low, high, seconds, Math.max(from, seen + window + 1));
+                long visit = firstVisit(low, high, setting, Math.max(from, seen + window + 1));
                 if (next == null || visit < next) {
                     return visit;
                 }
@@ -104,11 +108,13 @@ final class Lifetimes {
         return NEVER;
     }
 
-    private long firstVisit(long low, long high, long seconds, long earliest) {
-        long slackMs = Math.max(1_000 * seconds / 30, 20_000);
-        long laps = Math.clamp(slackMs / 60_000, 1, 32);
-        long stride = Math.max(Math.max(1, 500 / epochMs), Math.ceilDiv(slackMs / epochMs, 32_768));
-        long steps = slackMs / epochMs / stride / laps;
+    private long firstVisit(long low, long high, Setting setting, long earliest) {
+        Pace pace = setting.pace;
+        long beat = Math.max(1, 500 / epochMs);
+        long slackMs = Math.max(1_000 * setting.seconds / 30, 20_000);
+        long laps = pace != null ? pace.laps() : Math.clamp(slackMs / 60_000, 1, 32);
+        long stride = pace != null ? beat : Math.max(beat, Math.ceilDiv(slackMs / epochMs, 32_768));
+        long steps = pace != null ? pace.steps() : slackMs / epochMs / stride / laps;
         Sharding keys = new Sharding(published.seed, 1);
         long step = BigInteger.valueOf(keys.key(low))
                         .multiply(BigInteger.valueOf(published.settings.parts() * steps))

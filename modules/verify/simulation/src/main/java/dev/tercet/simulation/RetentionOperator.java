@@ -6,6 +6,7 @@ import dev.tercet.cluster.Rules;
 import dev.tercet.cluster.Schedule;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.Json;
+import dev.tercet.model.RetentionPolicy;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scope;
 import java.util.List;
@@ -25,7 +26,7 @@ final class RetentionOperator {
     private final Cluster cluster;
     private final History history;
     private final Scope scope;
-    private final NavigableMap<Long, Long> retentionS = new TreeMap<>();
+    private final NavigableMap<Long, Lifetimes.Setting> eras = new TreeMap<>();
     private long horizonMillis;
 
     RetentionOperator(Cluster cluster, History history) {
@@ -84,14 +85,17 @@ final class RetentionOperator {
         for (Rules rules : record.rules()) {
             if (rules.number() >= schedule.oldest() && rules.number() <= schedule.newest()) {
                 long from = schedule.startOf(rules.number());
-                if (retentionS.isEmpty()
-                        || from > retentionS.lastKey()
-                                && rules.retention().seconds()
-                                        != retentionS.lastEntry().getValue()) {
-                    retentionS.put(from, rules.retention().seconds());
+                List<RetentionPolicy.Era> all = rules.retention().eras();
+                Lifetimes.Setting setting = new Lifetimes.Setting(
+                        rules.retention().seconds(),
+                        all.isEmpty() ? null : all.getLast().pace());
+                if (eras.isEmpty()
+                        || from > eras.lastKey()
+                                && !setting.equals(eras.lastEntry().getValue())) {
+                    eras.put(from, setting);
                 }
             }
         }
-        history.published = new Lifetimes.Published(record.settings(), record.seed(), retentionS);
+        history.published = new Lifetimes.Published(record.settings(), record.seed(), eras);
     }
 }

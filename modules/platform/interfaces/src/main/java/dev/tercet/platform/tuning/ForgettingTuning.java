@@ -1,9 +1,44 @@
 package dev.tercet.platform.tuning;
 
-/** Erasures: how fast their edges leave, how they are listed, and how their bytes leave the disks. */
+/** How fast expired and erased edges leave, how erasures are listed, and how their bytes leave the disks. */
 public final class ForgettingTuning extends DerivedSection {
     /** An erasure takes a step for this many contacts. That is about a quarter of a second's work for one core. */
     public final int erasedPerStep = shrink(25_000, 4);
+
+    /** While counting stands still, it takes a step for this much of the lanes, which a small heap can remove at once. */
+    public final long uncountedBytesPerStep = 4 << 20;
+
+    /** Expiry is paced if more of one subscriber's edges would leave in one step. That is about a second's work. */
+    public final int expiredPerRow = 1 << 17;
+
+    /** Up to this many edges of a duty may fall due together, whatever they cost. */
+    public final int unpacedEdges = shrink(10_000, 20);
+
+    /** Edges that fall due under a running window were counted about as fast when they came, so more of them may. */
+    public final int unpacedRunningEdges = shrink(1_000_000, 20);
+
+    /** What removing one of an edge's two entries is taken to cost, until a leader has measured it. */
+    public final int assumedMicrosPerEntry = shrink(4, 200_000);
+
+    /** Paced departures take this share of a leader's time, which leaves room for ingest and for a wrong estimate. */
+    public final int pacedOneIn = 3;
+
+    /** Departures may take this much longer than their share of a period, since T has that much slack. */
+    public final long toleratedWorkMillis = 2 * deadlines.refusalMillis;
+
+    /** Each lap reads the whole graph. A paced one lasts this long, and a millisecond more for so many entries of a part. */
+    public final long leastPacedLapMillis = 5_000;
+
+    /** A node that is short of cores reads twice as many. A lap that would need more than that is paced. */
+    public final int sweptPerMilli = 500;
+
+    /** The ages are surveyed this many times in a period, or in a window if that is shorter, but not beyond a limit. */
+    public final int surveysPerPeriod = 8;
+
+    public final long leastSurveyMillis = 2_000;
+
+    /** After a long stop, T waits for a survey for up to this long, and a survey that failed is tried again as soon. */
+    public final long pacerPollMillis = 500;
 
     /** A page of the list of erasures is full at about this many, which is 30 kB in the registry. */
     public final int erasuresPerPage = shrink(1_000, 8);

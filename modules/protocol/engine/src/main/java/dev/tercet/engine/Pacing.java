@@ -1,0 +1,87 @@
+package dev.tercet.engine;
+
+import dev.tercet.closing.AgeSurvey.Backlog;
+import dev.tercet.model.RetentionPolicy.Era;
+import dev.tercet.model.RetentionPolicy.Pace;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Sweep;
+import dev.tercet.platform.tuning.ForgettingTuning;
+import org.jspecify.annotations.Nullable;
+
+/** Says how slowly the edges that fall due in one period must leave, so that T stays fresh and each step fits a heap. */
+record Pacing(ForgettingTuning tuning, Settings settings) {
+    /** A pace that no longer holds is slowed by at least this factor, because each change takes one of few eras. */
+    private static final int SLOWING = 4;
+
+    /** Null if the window's own timetable will do. */
+    @Nullable
+    Pace forWindow(long seconds, Backlog due) {
+        Sweep usual = Sweep.of(seconds, settings);
+        return overfillsStep(usual, due) || overfillsLap(usual, due) || overfillsPeriod(usual, due)
+                ? pace(usual.period(), 1, due)
+                : null;
+    }
+
+    /** Null if the era may go on. */
+    @Nullable
+    Pace slowerThan(Era era, Backlog due) {
+        Sweep sweep = era.sweep(settings);
+        long periodMillis = settings.stampOf(sweep.period());
+        if (era.pace() == null) {
+            boolean isBacklog = due.edges() > tuning.unpacedRunningEdges || due.workMillis() > SLOWING * periodMillis;
+            return isBacklog || overfillsStep(sweep, due) || overfillsLap(sweep, due)
+                    ? forWindow(era.seconds(), due)
+                    : null;
+        }
+        if (overfillsStep(sweep, due)) {
+            return pace(sweep.period(), SLOWING * sweep.laps(), due);
+        }
+        if (overfillsLap(sweep, due)) {
+            return pace(sweep.period(), sweep.laps(), due);
+        }
+        // Steady traffic never brings more work than this. So ingest gives way before the slack grows without end.
+        return due.workMillis() > periodMillis + 2 * tuning.toleratedWorkMillis
+                ? pace(SLOWING * sweep.period(), sweep.laps(), due)
+                : null;
+    }
+
+    /** For a new window that takes over from a paced era. */
+    Pace noFasterThan(Era era, long seconds, @Nullable Pace wanted) {
+        Sweep sweep = era.sweep(settings);
+        Sweep other = new Era(seconds, 0, 0, wanted).sweep(settings);
+        int laps = Math.max(sweep.laps(), other.laps());
+        return pace(Math.max(sweep.period(), other.period()), laps, new Backlog(0, 0, 0, 0));
+    }
+
+    /**
+     * Whether the era is paced, and the edges that it was paced for may still be leaving. They go in the order of their
+     * keys, so the rest would crowd a few steps of a faster timetable.
+     */
+    boolean isClearing(Era era, long watermark) {
+        Sweep sweep = era.sweep(settings);
+        return era.pace() != null
+                && watermark <= era.from() + sweep.period() + Math.min(sweep.window(), sweep.period());
+    }
+
+    private boolean overfillsStep(Sweep sweep, Backlog due) {
+        return due.inOneRow() > (long) tuning.expiredPerRow * sweep.laps();
+    }
+
+    /** A lap reads every edge, whether it is due or not. */
+    private boolean overfillsLap(Sweep sweep, Backlog due) {
+        return due.entries() / tuning.sweptPerMilli > 2 * settings.stampOf(sweep.stride() * sweep.steps());
+    }
+
+    private boolean overfillsPeriod(Sweep sweep, Backlog due) {
+        return due.workMillis() > settings.stampOf(sweep.period()) / 2 + tuning.toleratedWorkMillis;
+    }
+
+    private Pace pace(long leastEpochs, int leastLaps, Backlog due) {
+        long laps = Math.max(leastLaps, Math.ceilDiv(2 * due.inOneRow(), tuning.expiredPerRow));
+        long periodMillis = Math.max(settings.stampOf(leastEpochs), tuning.pacedOneIn * due.workMillis());
+        long lapMillis = Math.max(
+                Math.ceilDiv(periodMillis, laps), tuning.leastPacedLapMillis + due.entries() / tuning.sweptPerMilli);
+        long steps = Math.ceilDiv(lapMillis, settings.stampOf(settings.stepEpochs()));
+        return new Pace(Math.clamp(steps, 1, Integer.MAX_VALUE), Math.toIntExact(laps));
+    }
+}
