@@ -39,7 +39,7 @@ final class Redundancy {
 
     /** Empty when redundancy is whole. */
     List<String> repairs() {
-        return Stream.of(lanes(), parts(), nodes(), voters())
+        return Stream.of(news(), lanes(), parts(), nodes(), voters())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -83,6 +83,13 @@ final class Redundancy {
         return peers.report(node).stream()
                 .flatMap(report -> report.scrubbed().stream())
                 .anyMatch(result -> result.problem() != null);
+    }
+
+    /** A node that wakes from a pause first hears the reports that have waited for it, and takes them for new. */
+    private List<String> news() {
+        return peers.isSettled()
+                ? List.of()
+                : List.of(state.self() + " has just started or woken, and its news of the others may be old");
     }
 
     private List<String> lanes() {

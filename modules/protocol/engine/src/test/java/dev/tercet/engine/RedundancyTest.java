@@ -8,6 +8,7 @@ import dev.tercet.cluster.Progress;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.model.Settings;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,30 @@ class RedundancyTest {
             world.runFor(10_000);
             assertThat(observer.peers().isAlive("b-2")).isTrue();
             assertThat(redundancy.repairs()).doesNotContain(UNAWARE);
+        }
+    }
+
+    @Test
+    void aNodeThatWakesDoesNotVouchForOneThatDiedMeanwhile() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Settings.DEFAULT.withParts(1, 1))).startAll()) {
+            cluster.awaitWhole();
+            Machine sleeper = cluster.world.machine("a-1");
+            sleeper.pause();
+            cluster.world.runFor(500);
+            // Its connections fill up, so only the first news waits for it.
+            sleeper.isolate();
+            cluster.world.machine("b-2").kill();
+            cluster.world.runFor(20_000);
+
+            sleeper.resume();
+            cluster.world.runFor(10);
+            sleeper.reconnect();
+            for (int look = 0; look < 500; look++) {
+                assertThat(cluster.status().redundant())
+                        .as("after %d looks", look)
+                        .isFalse();
+                cluster.world.runFor(10);
+            }
         }
     }
 
