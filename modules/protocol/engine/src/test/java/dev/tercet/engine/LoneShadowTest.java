@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
+import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Part;
@@ -61,6 +63,21 @@ class LoneShadowTest {
 
         killAtTheShadowSite();
         cluster.world.runFor(5_000);
+        assertThatCode(() -> send(25, 1_500)).doesNotThrowAnyException();
+    }
+
+    /** The new shadow site's disks are too full for its replicas, which stands for a copy that takes hours. */
+    @Test
+    @KnownBug(page = "lanes-filled-after-a-retirement", failsWith = "holds its limit")
+    void lanesTakeBatchesWhileARetiredSitesDutyIsCopied() {
+        start(new Settings(null, 1, 1L, null, null).withParts(2, 2));
+        int lost = plan().home(duty);
+        cluster.world.machines(lost).forEach(Machine::wipe);
+        cluster.world.machines().forEach(machine -> machine.fillDisk(900 << 20));
+        cluster.world.runFor(10_000);
+        cluster.operate(operations -> operations.retire(cluster.topology.siteName(lost)));
+        cluster.await(status -> status.state() == Status.State.FRESH, 30_000);
+
         assertThatCode(() -> send(25, 1_500)).doesNotThrowAnyException();
     }
 
