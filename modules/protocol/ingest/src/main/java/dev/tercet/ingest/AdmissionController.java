@@ -91,6 +91,7 @@ final class AdmissionController {
     private long unstuckMillis;
     private long lateMillis;
     private boolean isSiteMissing;
+    private boolean mayBeOutage;
     private boolean countsOn;
     private long periodStartMillis;
     private long periodStartLagMillis = Long.MAX_VALUE;
@@ -114,6 +115,7 @@ final class AdmissionController {
         boolean stale = lagMillis >= staleMillis;
         boolean young = lagMillis < tuning.failoverMillis;
         boolean outage = stall == Stall.SITE || (stall == Stall.ROLE && stale);
+        mayBeOutage = !young && (stall == Stall.SITE || stall == Stall.ROLE);
         boolean failover = stall != Stall.NONE && young;
         boolean caughtUp = stall == Stall.NONE && lagMillis < tuning.caughtUpMillis;
         unstuckMillis = stall == Stall.ROLE ? unstuckMillis : scheduler.monotonicMillis();
@@ -196,6 +198,11 @@ final class AdmissionController {
 
     boolean isStalledByAFault() {
         return state == State.FAILOVER || state == State.OUTAGE;
+    }
+
+    /** Whether a fault seems to have held T for longer than a failover, although it is not believed yet. */
+    boolean doubtsAnOutage() {
+        return state == State.SHEDDING && mayBeOutage;
     }
 
     boolean hasAllowance() {

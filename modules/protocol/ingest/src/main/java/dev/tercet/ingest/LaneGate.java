@@ -51,6 +51,7 @@ final class LaneGate {
     private long queuedRecords;
     private long windowBytes;
     private long epochWithRoom;
+    private long stampedMillis;
     private boolean isOvertaking;
 
     /** Whether the lane was overloaded when T last moved as usual. */
@@ -84,6 +85,7 @@ final class LaneGate {
         backlog = new BacklogLimit(tuning, platform.threads(), lanes, scheduler.monotonicMillis());
         turns = new Turns(tuning, throughput, id, scheduler.monotonicMillis());
         reserve = new Reserve(tuning);
+        stampedMillis = scheduler.monotonicMillis();
         long lateMillis = platform.tuning().deadlines().lateMillis;
         newUntilMillis = scheduler.monotonicMillis() + lateMillis;
         allowance = new TokenBucket(lateMillis, tuning.periodMillis);
@@ -139,6 +141,7 @@ final class LaneGate {
     }
 
     void stamped(long epoch, int records) {
+        stampedMillis = scheduler.monotonicMillis();
         epochLimit.add(epoch, records);
         if (isOvertaking) {
             reserve.take(settings.stampOf(epoch), records);
@@ -197,8 +200,12 @@ final class LaneGate {
         return controller.isRefusing() && turns.keepOut(records);
     }
 
+    /** While an outage is in doubt, a lane that was not overloaded still takes a batch now and then. */
     private boolean hasTokens() {
-        return controller.hasAllowance() && allowance.hasTokens(scheduler.monotonicMillis());
+        long nowMillis = scheduler.monotonicMillis();
+        return controller.hasAllowance()
+                ? allowance.hasTokens(nowMillis)
+                : controller.doubtsAnOutage() && !wasOverloaded && nowMillis - stampedMillis >= tuning.periodMillis;
     }
 
     /** Coarse stamps leave epochs unused, which a lane whose share is small cannot afford. */

@@ -8,6 +8,7 @@ import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,29 @@ class LockedOutTest {
             }
         });
         assertThat(refusalsAfterAnOverload()).isLessThan(15);
+    }
+
+    @Test
+    void aRefusalJustBeforeASitesLossIsNoticedDoesNotShutTheLane() {
+        for (int tick = 0; tick < 50; tick++) {
+            cluster.save("a-1", Cluster.batch("p", ++batches, 1));
+            world.runFor(200);
+        }
+        cluster.millisPerBatch = 2_000;
+        cluster.save("a-1", batch());
+        long savedMillis = world.nowMillis();
+        CompletableFuture<?> held = cluster.send("a-1", batch());
+        world.runFor(1_000);
+        world.machine("c-1").losePower();
+        assertThat(Cluster.failureOf(() -> world.await(held))).isEqualTo(ErrorCode.FALLING_BEHIND);
+
+        Ingest.Batch next = batch();
+        for (int refusals = 0; refusals < 30 && Cluster.failureOf(saving(next)) != null; refusals++) {
+            world.runFor(1_000);
+        }
+        assertThat(world.nowMillis() - savedMillis)
+                .as("the time without an acknowledgement")
+                .isLessThan(12_000);
     }
 
     /** Counts only those that come while T is fresh, and stops at 120. */
