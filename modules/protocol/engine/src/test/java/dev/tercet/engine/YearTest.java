@@ -60,7 +60,7 @@ class YearTest {
                                     / 4));
             assertThatThrownBy(
                             () -> cluster.call("a-1", engine -> engine.ingest().stampOf("a", "month-1", 0)))
-                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
         }
     }
 
