@@ -1,17 +1,12 @@
-# Surges named an erased number for up to 15 minutes
+# Surges name an erased number for up to 15 minutes
 
-21 s after its erasure a number had no contacts, and `/v1/surges` still listed it with the 36 triangles that it had closed.
+21 s after its erasure a number had no contacts, and `/v1/surges` still listed it with the 36 triangles that it had closed. [forgetting.md](../../docs/forgetting.md#erasure) and the command both say so.
 
 **Found by** a review of the documents, and then shown on real processes.
 
-**Cause.** Surges are the exact top by triangles closed in the window, and no departure undoes a closing. The tallies were never told of an erasure.
+**Cause.** Surges are the exact top by triangles closed in the window, and no departure undoes a closing.
 
-**Fix.** The credits of an erasure's last step name the number, and the tally logs that beside the epoch's changes. A window counts for that number only what it has closed from then on (`Restarts`).
-So it is gone from surges at every T from `done` on, on every replica alike, and later records count as usual. Others keep what they closed with it. The three recounts follow the same rule.
+**Still open.** A fix was built, and it worked on real processes and in the simulation. The credits of an erasure's last step named the number, and each window then counted only what it had closed since.
+It was undone, because surges are promised to be the exact top by triangles closed, which departures do not offset. No answer can be both that and silent about the number. It ends by itself once the window has passed the erasure.
 
-The list of erasures was not used, because it can trail T, and two answers at one T would then differ.
-
-**Test.** `AlertsTest.surgesDoNotNameAnErasedNumber` in `engine`, `StoreTest.aSurgeStartsAgainAtEachErasure` in `tally`, and the simulation's seeds with erasures.
-
-**Cost.** Erasures in lanes, credits and a tally's blocks each have a new form, which is used only for an erasure. The old forms are still read.
-An erasure that format 5 saved tells the tallies nothing, so that its epoch gives the same credits when it is computed again. A recount from outside must learn the rule.
+**Test.** `AlertsTest.surgesDoNotNameAnErasedNumber` in `engine`, which is expected to fail.

@@ -9,6 +9,7 @@ import dev.tercet.api.Alerts.State;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -682,6 +683,7 @@ class AlertsTest {
     }
 
     @Test
+    @KnownBug(page = "surges-name-an-erased-number", failsWith = "those who surged")
     void surgesDoNotNameAnErasedNumber() {
         start(25);
         long number = ring(0, 8).getFirst();

@@ -13,7 +13,7 @@ enum Score {
     DENSITY;
 
     long of(long closed, Records records, int id) {
-        if (this == CLOSED || closed == 0) {
+        if (this == CLOSED) {
             return closed;
         }
         double contacts = records.get(id, Records.CONTACTS);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** What an analyst can ask. Each kind knows how to ask itself and how to judge the reply by a recount. */
 sealed interface Question {
@@ -120,7 +121,9 @@ sealed interface Question {
         @Override
         public Optional<String> fault(Result result, Recount truth) {
             Answers.Surges surges = (Answers.Surges) result.value();
-            Map<Long, Long> closed = truth.surges(surges.since(), surges.watermark());
+            Map<Long, Long> closed = truth.closed(surges.since(), surges.watermark())
+                    .flatMap(List::stream)
+                    .collect(Collectors.groupingBy(number -> number, Collectors.counting()));
             List<Long> top = closed.values().stream()
                     .sorted(Comparator.reverseOrder())
                     .limit(limit)
