@@ -75,6 +75,10 @@ final class BatchRouter {
     Ingest.Receipt save(Ingest.Batch batch, CostGate costs, long spentMillis) {
         Deadline deadline = Deadline.after(scheduler, tuning.replyMillis - spentMillis);
         Deadline stampBy = deadline.minus(tuning.confirmMillis);
+        // An overloaded node gets many retries, and must not weigh those that it would refuse anyway.
+        if (batch.producer() != null && stampBy.remainingMillis() > 2 * tuning.roomCheckMillis) {
+            checkRoom(batch.producer(), batch.sequence(), batch.records().size());
+        }
         return costs.admit(
                 batch, stampBy, () -> save(encode(batch, stampBy), batch.producer(), batch.sequence(), deadline));
     }
