@@ -9,7 +9,7 @@ It is not `redundant` until it has. A site of one node still has one replica, bu
 
 A site's leaders are now evened out for each duty, and not only over all duties. Otherwise one node of two could lead every part of the home duty, and the other every part of the shadow.
 
-**Test.** `LoneShadowTest.aNodeMayDieAsSoonAsTIsFreshAfterACut`, `FormatTest` for an upgraded cluster, and `HostingTest` for the leaders.
+**Test.** `LoneShadowTest.aNodeMayDieAsSoonAsTIsFreshAfterACut`, `FormatTest` for an upgraded cluster, and `HostingTest` for the leaders. In one more run on real processes, T was at most 2.4 s old after the death.
 
-**Cost.** There are four replicas instead of three. They take a third more disk, and a third more memory for tallies and indexes, and every change and credit is applied once more. Nothing more crosses the long links.
+**Cost.** There are four replicas instead of three. They take a third more disk, and a third more memory for tallies and indexes, and every change and credit is applied once more. By design, nothing more crosses the long links. Forty seeds of the simulation took 6% more processor time; the effect on a real cluster's peak rate was not measured.
 The planner chooses the same plans as before, unless `max_share` is set, against which a shadow now counts in full. In Halvard's plan the largest site's share grows from 41% to 54% of the graph.
