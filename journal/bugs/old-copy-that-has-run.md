@@ -11,8 +11,8 @@ The copy won the election, one of the newest folders was overwritten from it, an
 A voter that is ahead of another, but lacks a beat that the other has seen committed, has another past (`Forks`). One whose past differs from a majority's counts as empty. If there is no such majority, nobody starts, and the log names the voters and the remedy.
 A newest disk that is outvoted by copies is kept too, since its node finds the rollback before it gives up its state.
 
-Copies that lack only the last two beats cannot be told from voters that merely lag, [as with the witnesses](rollback-that-no-running-node-has-seen.md).
+**Still open** for a copy that was taken less than two beats before the stop. The newest disks then cannot prove that what the copy lacks was committed, so it still wins. Empty such a copy before the newest disks are started.
 
-**Test.** `ColdStartFaultsTest.twoNewestDisksOutvoteAnOldCopyThatHasRun`, with real voters, and `ForksTest`.
+**Test.** `ColdStartFaultsTest.twoNewestDisksOutvoteAnOldCopyThatHasRun`, with real voters, and `ForksTest`, in which `soIsOneThatWasTakenOnlyABeatBeforeTheStop` is expected to fail.
 
 **Cost.** The registry has one more document, and one more write a second. The voters' reports to each other carry it.

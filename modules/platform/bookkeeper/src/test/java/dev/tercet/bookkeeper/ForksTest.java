@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.bookkeeper.ColdStart.Report;
 import dev.tercet.bookkeeper.ColdStart.State;
+import dev.tercet.fakes.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -25,6 +26,15 @@ class ForksTest {
     @Test
     void aCopyThatWasOnlyElectedIsOutvotedToo() {
         assertThat(starters(report(1, 1, NEWEST), report(2, 1, NEWEST), report(3, 2, COPY)))
+                .containsExactly(1L, 2L);
+    }
+
+    @Test
+    @KnownBug(page = "old-copy-that-has-run", failsWith = "the voters that start")
+    void soIsOneThatWasTakenOnlyABeatBeforeTheStop() {
+        Lineage newest = beat(COPY, 1, 1);
+        assertThat(starters(report(1, 1, newest), report(2, 1, newest), report(3, 2, COPY_THAT_RAN)))
+                .as("the voters that start")
                 .containsExactly(1L, 2L);
     }
 
