@@ -34,7 +34,7 @@ record RetentionChanges(
 
     Privacy.Retention set(long seconds, boolean confirmed) {
         requireValid(seconds);
-        return describe(editor.change(record -> {
+        ClusterRecord changed = editor.change(record -> {
             long present = record.newestRules().retention().seconds();
             if (seconds == present) {
                 return record;
@@ -48,7 +48,13 @@ record RetentionChanges(
             RetentionPolicy next =
                     policy.changedTo(seconds, pacer.paceFor(seconds, policy), progress.watermark(), record.settings());
             return record.withRules(rules -> rules.withRetention(next), progress.schedule());
-        }));
+        });
+        try {
+            return describe(changed);
+        } catch (TercetException e) {
+            throw new TercetException(
+                    ErrorCode.IN_DOUBT, "the setting is saved, but may not be in force yet: " + e.getMessage());
+        }
     }
 
     private String warning(long present, long seconds) {

@@ -173,7 +173,7 @@ public final class TercetClient extends Requests {
     /** Each attempt says what it has seen, so that an abandoned one is refused once another change has been made. */
     @Override
     byte[] order(String path, byte[] json) {
-        return change("POST", json, false, node -> {
+        return change("POST", json, false, true, node -> {
             Integer version = node.identity().version();
             return version == null ? path : path + "?seen_version=" + version;
         });
@@ -182,12 +182,38 @@ public final class TercetClient extends Requests {
     @Override
     byte[] change(String method, String target, byte[] json) {
         // An abandoned attempt may be carried out later, and would then take later records or undo a later setting.
-        boolean isHarmfulTwice = method.equals("PUT") || target.startsWith("/v1/erasures?");
-        return change(method, json, isHarmfulTwice, _ -> target);
+        boolean isErasure = target.startsWith("/v1/erasures?");
+        boolean isSetting = method.equals("PUT");
+        return change(method, json, isErasure || isSetting, !isErasure, node -> {
+            if (isSetting) {
+                requireQuorum(node);
+            }
+            return target;
+        });
     }
 
-    /** Fails with IN_DOUBT if any attempt may have been carried out. */
-    private byte[] change(String method, byte[] json, boolean isHarmfulTwice, Function<NodeClient, String> targetAt) {
+    /** A setting that has failed for want of a quorum cannot be sent elsewhere, so it goes only to a node that has one. */
+    private static void requireQuorum(NodeClient node) {
+        try {
+            node.tokens();
+        } catch (TercetException e) {
+            if (isTemporary(e)) {
+                throw e;
+            }
+        }
+    }
+
+    /**
+     * Fails with IN_DOUBT if any attempt may have been carried out.
+     *
+     * @param isInRegistry a write there can land although its node loses the quorum before it hears so
+     */
+    private byte[] change(
+            String method,
+            byte[] json,
+            boolean isHarmfulTwice,
+            boolean isInRegistry,
+            Function<NodeClient, String> targetAt) {
         AtomicReference<TercetException> doubt = new AtomicReference<>();
         Function<NodeClient, Optional<byte[]>> attempt = node -> {
             node.requireLive();
@@ -195,7 +221,7 @@ public final class TercetClient extends Requests {
             try {
                 return Optional.of(node.sendChange(method, target, json));
             } catch (TercetException e) {
-                if (e.code().mayHaveLanded()) {
+                if (e.code().mayHaveLanded() || isInRegistry && e.code() == ErrorCode.NO_QUORUM) {
                     doubt.set(e);
                     if (isHarmfulTwice) {
                         return Optional.empty();

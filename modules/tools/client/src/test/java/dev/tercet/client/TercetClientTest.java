@@ -296,6 +296,21 @@ class TercetClientTest {
     }
 
     @Test
+    void aChangeWhoseNodeLosesItsQuorumIsInDoubt() throws IOException {
+        Reply noQuorum = problem(ErrorCode.NO_QUORUM, null);
+        Reply tokens = ok("{\"tokens\": []}");
+        ScriptedNode madrid = node(tokens, ok("{}"));
+        TercetClient cutMeanwhile = client(node(tokens, noQuorum).at("oslo"), madrid.at("madrid"));
+        assertFails(() -> cutMeanwhile.setRetention(20, true), ErrorCode.IN_DOUBT);
+        assertThat(madrid.requests).isEmpty();
+
+        TercetClient cutBefore = client(node(noQuorum).at("oslo")).withPatience(Duration.ZERO);
+        assertFails(() -> cutBefore.setRetention(20, true), ErrorCode.NO_QUORUM);
+        assertFails(() -> cutBefore.erase(List.of(1L)), ErrorCode.NO_QUORUM);
+        assertFails(() -> cutBefore.retire("lagos"), ErrorCode.IN_DOUBT);
+    }
+
+    @Test
     void aChangeIsInDoubtIfAndOnlyIfItWasSentAndGotNoAnswer() throws IOException {
         ScriptedNode oslo = node(new Reply(504, "<html>a proxy</html>"), problem(ErrorCode.UNAUTHENTICATED, null));
         assertFails(() -> client(oslo.at("oslo")).erase(List.of(1L)), ErrorCode.IN_DOUBT);
