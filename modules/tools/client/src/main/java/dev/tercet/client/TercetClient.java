@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -245,11 +247,16 @@ public final class TercetClient extends Requests {
     private <T> T failingOver(Function<NodeClient, T> call, @Nullable Function<NodeClient, T> fallback) {
         Backoff backoff = new Backoff(timeout);
         TercetException failure = null;
+        Set<Object> asked = new HashSet<>();
         do {
             List<NodeClient> cutOff = new ArrayList<>();
             List<NodeClient> untried = nodes.fromCurrent();
-            while (!untried.isEmpty() && (failure == null || backoff.hasTimeFor(Duration.ZERO))) {
+            while (!untried.isEmpty()) {
                 NodeClient node = untried.removeFirst();
+                // However late it is, each site is asked once. A node that has no site may be at any.
+                if (!asked.add(Objects.requireNonNullElse(node.site(), node)) && !backoff.hasTimeFor(Duration.ZERO)) {
+                    continue;
+                }
                 try {
                     T answer = call.apply(node);
                     if (failure != null) {

@@ -222,6 +222,16 @@ class TercetClientTest {
     }
 
     @Test
+    void soIsOneThatComesAfterThePatienceHasRunOut() throws IOException {
+        for (String site : Arrays.asList(null, "oslo")) {
+            ScriptedNode isolated = node(problem(ErrorCode.NO_QUORUM, null), count(400));
+            TercetClient client = client(isolated.at(site), node(count(500)).at(site == null ? null : "madrid"));
+            assertThat(client.withPatience(Duration.ZERO).count(Moment.LATEST).watermark())
+                    .isEqualTo(500);
+        }
+    }
+
+    @Test
     void aWatchCarriesTheHighestWatermarkSeen() throws IOException {
         ScriptedNode oslo = node(count(900), ok(advance(900)));
         TercetClient client = client(oslo.at("oslo"));
