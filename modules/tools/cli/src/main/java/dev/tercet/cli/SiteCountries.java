@@ -6,14 +6,21 @@ import dev.tercet.api.Status;
 import dev.tercet.client.TercetClient;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The countries whose subscribers are at home at the ingesting site. Its switches may write their numbers without the
+ * The countries of the region that was founded at the ingesting site, and of those that are at home there now. Its switches may write their numbers without the
  * country code, and such digits can be somebody else's international number.
+ *
+ * @param isKnown false for a site without a region, whose switches may be in any country
  */
-record SiteCountries(List<Integer> codes) {
+record SiteCountries(List<Integer> codes, boolean isKnown) {
     /** For numbers that are known to be international. */
     static final SiteCountries NONE = new SiteCountries(List.of());
+
+    SiteCountries(List<Integer> codes) {
+        this(codes, true);
+    }
 
     /** Of the site to which the client sends its batches. */
     static SiteCountries of(TercetClient client) {
@@ -21,18 +28,30 @@ record SiteCountries(List<Integer> codes) {
         String name = client.nodes().getFirst().site() == null
                 ? status.site()
                 : client.nodes().getFirst().site();
-        List<String> prefixes = Objects.requireNonNullElse(status.sites(), List.<Status.Site>of()).stream()
-                .filter(site -> site.name().equals(name))
-                .flatMap(site -> site.regions().stream())
+        return of(name, Objects.requireNonNullElse(status.sites(), List.of()));
+    }
+
+    /** A site's switches stay where they are when its region moves to another site. */
+    static SiteCountries of(@Nullable String name, List<Status.Site> sites) {
+        List<String> prefixes = sites.stream()
+                .flatMap(site -> site.regions().stream()
+                        .filter(region ->
+                                site.name().equals(name) || region.name().equals(name)))
                 .flatMap(region -> region.prefixes().stream())
                 .toList();
-        return new SiteCountries(PhoneNumberUtil.getInstance().getSupportedCallingCodes().stream()
-                .filter(code -> prefixes.stream().anyMatch(prefix -> prefix.startsWith(code.toString())))
-                .toList());
+        return new SiteCountries(
+                PhoneNumberUtil.getInstance().getSupportedCallingCodes().stream()
+                        .filter(code -> prefixes.stream().anyMatch(prefix -> prefix.startsWith(code.toString())))
+                        .toList(),
+                sites.isEmpty() || !prefixes.isEmpty());
     }
 
     /** @param digits a number that has no plus sign */
     void requireNotNational(String digits) throws Rejected {
+        if (!isKnown && !digits.startsWith("0")) {
+            throw new Rejected("without its +, this may be a national number, and this site has no region to tell by;"
+                    + " say how to read it with --region or --international");
+        }
         if (codes.isEmpty() || digits.startsWith("0") || digits.length() > 15) {
             return;
         }
