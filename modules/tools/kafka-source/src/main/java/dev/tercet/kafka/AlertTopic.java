@@ -95,13 +95,16 @@ public final class AlertTopic implements AutoCloseable {
         producer.close(CLOSE_TIMEOUT);
     }
 
-    /** A restored cluster numbers its alerts above all earlier ones, so it may go on in its origin's topic. */
+    /**
+     * A restored cluster may go on in its origin's topic. It numbers its new alerts above its first stamp, so another
+     * cluster's id counts only as far as that: a drill's may be higher than any of its own.
+     */
     static long idOf(ConsumerRecord<byte[], byte[]> message, Operations.Identity cluster) {
         String topic = message.topic();
         Header author = message.headers().lastHeader(CLUSTER);
-        if (author != null
-                && cluster.firstStamp() == 0
-                && !cluster.name().equals(new String(author.value(), StandardCharsets.UTF_8))) {
+        boolean isForeign =
+                author != null && !cluster.name().equals(new String(author.value(), StandardCharsets.UTF_8));
+        if (isForeign && cluster.firstStamp() == 0) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "the topic " + topic + " has another cluster's alerts, whose ids would hide this one's; give this"
@@ -111,7 +114,7 @@ public final class AlertTopic implements AutoCloseable {
         if (!key.matches("\\d{1,18}")) {
             throw new TercetException(ErrorCode.CONFLICT, "the topic " + topic + " holds something other than alerts");
         }
-        return Long.parseLong(key);
+        return isForeign ? Math.min(Long.parseLong(key), cluster.firstStamp()) : Long.parseLong(key);
     }
 
     private static TercetException failure(Exception e) {

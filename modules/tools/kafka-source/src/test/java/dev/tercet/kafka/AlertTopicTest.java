@@ -19,4 +19,11 @@ class AlertTopicTest {
         assertThatThrownBy(() -> AlertTopic.idOf(last, new Identity("new", 0)))
                 .hasMessageContaining("a topic of its own");
     }
+
+    @Test
+    void aRestoredClusterDoesNotResumeAfterTheAlertOfALaterDrill() {
+        var last = new ConsumerRecord<>("alerts", 0, 0, "9001".getBytes(UTF_8), new byte[0]);
+        last.headers().add("tercet.cluster", "drill".getBytes(UTF_8));
+        assertThat(AlertTopic.idOf(last, new Identity("restored", 1_000))).isEqualTo(1_000);
+    }
 }
