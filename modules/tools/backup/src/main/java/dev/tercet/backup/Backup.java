@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -80,8 +81,8 @@ public final class Backup {
     }
 
     /**
-     * Fails with CONFLICT if a cluster that came to the place earlier has backups there. Nothing in the place can tell
-     * whether this one's cluster has replaced that one, or is only a drill beside it.
+     * Fails with CONFLICT if a cluster that is older, or came to the place earlier, has backups there. Nothing in the
+     * place can tell whether this one's cluster has replaced that one, or is only a drill beside it.
      */
     private void requireNoRival() {
         List<Manifest> named = watermarks(location).stream()
@@ -89,8 +90,12 @@ public final class Backup {
                 .flatMap(watermark -> Manifest.find(location, watermark).stream())
                 .filter(found -> found.cluster() != null)
                 .toList();
-        if (manifest().cluster() == null
-                || manifest().cluster().equals(named.getFirst().cluster())) {
+        Manifest own = manifest();
+        boolean hasElder = named.stream().anyMatch(own::isOfYoungerClusterThan);
+        boolean cameFirst = named.stream()
+                .takeWhile(found -> !Objects.equals(found.cluster(), own.cluster()))
+                .allMatch(found -> found.isOfYoungerClusterThan(own));
+        if (own.cluster() == null || cameFirst && !hasElder) {
             return;
         }
         Map<String, Long> newestOfEach = new LinkedHashMap<>();

@@ -228,7 +228,8 @@ public final class BackupWriter implements AutoCloseable {
                 countTable,
                 alertFiles,
                 catalogue.cluster().name(),
-                System.currentTimeMillis());
+                System.currentTimeMillis(),
+                catalogue.cluster().firstStamp());
     }
 
     private Manifest.Table store(

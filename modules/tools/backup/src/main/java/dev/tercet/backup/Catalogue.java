@@ -29,6 +29,25 @@ record Catalogue(Location location, Operations.Identity cluster) {
                 .filter(found -> isOrigin(found) && found.cluster() != null && !isOwn(found))
                 .findFirst()
                 .ifPresent(this::requireGone);
+        requireEldersGone();
+    }
+
+    /** This holds also once the backup from which this cluster was restored has been deleted. */
+    private void requireEldersGone() {
+        long nowMillis = System.currentTimeMillis();
+        long firstOwn = finished()
+                .filter(this::isOwn)
+                .mapToLong(Manifest::watermark)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        finished()
+                .takeWhile(found -> found.watermark() > firstOwn)
+                .filter(found -> found.firstStamp() != null && found.firstStamp() < cluster.firstStamp())
+                .filter(found -> !found.isFromTheFuture(nowMillis))
+                .findFirst()
+                .ifPresent(found -> {
+                    throw foreign(found);
+                });
     }
 
     /**

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param alertFiles each an {@link AlertArchive} as JSON. They are whole in every backup.
  * @param cluster the name of the cluster that it was taken of; null before format 3
  * @param taken when it was stored, by the clock of the machine that took it; null before format 3
+ * @param firstStamp that cluster's, which is later than that of any cluster it descends from; null before format 4
  */
 public record Manifest(
         int format,
@@ -38,7 +39,8 @@ public record Manifest(
         Table countTable,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> alertFiles,
         @Nullable String cluster,
-        @Nullable Long taken) {
+        @Nullable Long taken,
+        @Nullable Long firstStamp) {
     /** Format 2 added ages and alerts, format 3 the cluster's name, and format 4 the files' suffixes. All are read. */
     static final int FORMAT = 4;
 
@@ -79,6 +81,11 @@ public record Manifest(
     /** Either the cluster's clocks had leapt ahead, or the clock that took it or the one that asks is slow. */
     boolean isFromTheFuture(long nowMillis) {
         return watermark > Math.min(nowMillis, Objects.requireNonNullElse(taken, nowMillis)) + CLOCK_ERROR_MILLIS;
+    }
+
+    /** Whether its cluster is known to have been restored from a later backup than the other's was, if that was at all. */
+    boolean isOfYoungerClusterThan(Manifest other) {
+        return firstStamp != null && other.firstStamp != null && firstStamp > other.firstStamp;
     }
 
     private Stream<File> files() {

@@ -213,10 +213,10 @@ class BackupTest {
                 .isEqualTo("140202019a09020201");
         Manifest stored = Manifest.read(location, 100);
         assertThat(new String(stored.encode(), UTF_8))
-                .endsWith(",\"cluster\":\"first\",\"taken\":" + stored.taken() + "}}");
+                .endsWith(",\"cluster\":\"first\",\"taken\":" + stored.taken() + ",\"first_stamp\":0}}");
 
         byte[] firstFormat = new Manifest(
-                        1, 100, 0, 1, null, 0, stored.edgeTable(), stored.countTable(), List.of(), null, null)
+                        1, 100, 0, 1, null, 0, stored.edgeTable(), stored.countTable(), List.of(), null, null, null)
                 .encode();
         assertThat(Manifest.sha256(firstFormat))
                 .isEqualTo("f06b9bca1b407aeab5c98b7c6ecb9e2e8974e54e7b6f36ca91435758830f0145");
@@ -337,6 +337,25 @@ class BackupTest {
     }
 
     @Test
+    void aDrillStaysOutOnceTheBackupThatItCameFromIsDeleted() throws IOException {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        Operations.Identity production = graph.cluster;
+        Operations.Identity drill = new Operations.Identity("drill", 100);
+        graph.cluster = drill;
+        graph.backUp(location, 2_000, scratch);
+        graph.cluster = production;
+        graph.backUp(location, 3_000, scratch, true);
+        Files.move(folder.resolve("100"), scratch.resolve("100"));
+
+        graph.cluster = drill;
+        assertThatThrownBy(() -> graph.backUp(location, 4_000, scratch)).hasMessageContaining("a place of its own");
+        assertThat(Backup.toRestore(location, null).manifest().watermark()).isEqualTo(3_000);
+        graph.cluster = production;
+        graph.backUp(location, 5_000, scratch);
+    }
+
+    @Test
     void aSuccessorIsRestoredUnaskedOnceItsPredecessorsBackupsAreGone() throws IOException {
         graph.grow(1_000);
         graph.backUp(location, 100, scratch);
@@ -405,7 +424,8 @@ class BackupTest {
                 backup.countTable(),
                 List.of(),
                 backup.cluster(),
-                taken);
+                taken,
+                null);
     }
 
     @Test

@@ -9,8 +9,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The countries of the region that was founded at the ingesting site, and of those that are at home there now. Its switches may write their numbers without the
- * country code, and such digits can be somebody else's international number.
+ * The countries of the region that was founded at the ingesting site, and of those that are at home there now. Its
+ * switches may write their numbers without the country code, and such digits can be somebody else's international number.
  *
  * @param isKnown false for a site without a region, whose switches may be in any country
  */
