@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class Producer implements AutoCloseable {
     private final Options options;
     // A fresh name, because batches are cut by timing and would differ under an old name's sequences.
     private final String name = "producer-" + UUID.randomUUID();
+    private final AtomicLong pieces = new AtomicLong();
     private final Semaphore slots;
     private final AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, 0, 0, 0, null));
     private volatile @Nullable TercetException refusal;
@@ -147,10 +149,7 @@ public final class Producer implements AutoCloseable {
     private void deliver(long batchSequence, Edges batch) {
         TercetException failure = died;
         try {
-            long stamp =
-                    sender.save(name, batchSequence, batch, this::countRetry).stamp();
-            progress.updateAndGet(p -> new Progress(
-                    p.records + batch.size(), p.batches + 1, Math.max(p.stamp, stamp), p.retries, p.lastSetback));
+            save(name, batchSequence, batch);
             failure = null;
         } catch (TercetException e) {
             failure = e;
@@ -164,6 +163,31 @@ public final class Producer implements AutoCloseable {
             }
             slots.release();
         }
+    }
+
+    /** A batch that costs too much to count at once is sent in halves, which are numbered apart from whole batches. */
+    private void save(String producer, long batchSequence, Edges batch) {
+        try {
+            long stamp = sender.save(producer, batchSequence, batch, this::countRetry)
+                    .stamp();
+            progress.updateAndGet(p -> new Progress(
+                    p.records + batch.size(), p.batches + 1, Math.max(p.stamp, stamp), p.retries, p.lastSetback));
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.TOO_LARGE || batch.size() == 1) {
+                throw e;
+            }
+            countRetry("a batch is being sent in pieces");
+            save(name + "-pieces", pieces.getAndIncrement(), piece(batch, 0, batch.size() / 2));
+            save(name + "-pieces", pieces.getAndIncrement(), piece(batch, batch.size() / 2, batch.size()));
+        }
+    }
+
+    private static Edges piece(Edges batch, int from, int until) {
+        Edges piece = new Edges(until - from);
+        for (int i = from; i < until; i++) {
+            piece.add(batch.first(i), batch.second(i));
+        }
+        return piece;
     }
 
     private void countRetry(String reason) {

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ProducerTest {
@@ -29,6 +34,27 @@ class ProducerTest {
         assertThat(failureOf(producer::flush)).isEqualTo(ErrorCode.IN_DOUBT);
         assertThat(failureOf(() -> producer.add(5, 6))).isEqualTo(ErrorCode.IN_DOUBT);
         assertThat(producer.progress().records()).isEqualTo(1);
+    }
+
+    @Test
+    void aBatchThatIsTooCostlyIsSentInPieces() {
+        Map<String, Edges> saved = new ConcurrentHashMap<>();
+        Producer producer = new Producer(
+                (name, sequence, records, _) -> {
+                    if (records.size() > 3) {
+                        throw new TercetException(ErrorCode.TOO_LARGE, "too costly");
+                    }
+                    assertThat(saved.put(name + sequence, records)).isNull();
+                    return new Ingest.Receipt(700, records.size());
+                },
+                new Producer.Options(11, 2, Duration.ofDays(1)));
+        LongStream.rangeClosed(1, 25).forEach(number -> producer.add(number, 100));
+
+        assertThat(producer.flush().records()).isEqualTo(25);
+        assertThat(saved.values().stream()
+                        .flatMapToLong(piece -> IntStream.range(0, piece.size()).mapToLong(piece::first)))
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.rangeClosed(1, 25).boxed().toList());
     }
 
     @Test
