@@ -174,15 +174,11 @@ final class BackupCommand implements Callable<Void> {
     private long take(Location location) {
         TercetClient watcher = target.client(TIMEOUT);
 
-        Status status = target.client().status();
-        // A fresh cluster's backup has all that was acknowledged before the command. One whose T is held back has less.
-        Moment start = status.state() == Status.State.FRESH
-                ? Moment.atLeast(status.now())
-                : status.lastReadableBeforeT().orElse(Moment.LATEST);
-        if (start.at() != null) {
-            output.note("A lane has lost records, so this backup is taken at " + start.at()
-                    + ", which every duty has counted, and not at T, which is " + status.watermark() + ".");
-        }
+        Moment start = BackupStart.choose(
+                target.client()::status,
+                () -> LockSupport.parkNanos(
+                        Duration.ofMillis(BackupStart.POLL_MILLIS).toNanos()),
+                output::note);
         Progress progress = new Progress();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                 BackupWriter writer = new BackupWriter(location, watcher.identity(), scratch.folder(), progress);
