@@ -13,6 +13,7 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Feeds;
 import dev.tercet.ingest.Lanes;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
@@ -24,6 +25,7 @@ import dev.tercet.store.Stores;
 import dev.tercet.tally.Tallies;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +57,13 @@ public final class Engine {
 
     /** Returns once the node has joined. Fails with CONFLICT if the disk belongs elsewhere. */
     public void start() {
+        startChecked(_ -> {});
+    }
+
+    /** @param check is given the cluster's own settings before the node takes up any work, and may refuse them */
+    public void startChecked(Consumer<Settings> check) {
         Joiner.Joined joined = new Joiner(unlabelled, configured, name).join();
+        check.accept(joined.membership().state().record().settings());
         Platform platform = joined.platform();
         Membership membership = joined.membership();
         membership.start();

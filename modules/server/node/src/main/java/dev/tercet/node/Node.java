@@ -14,6 +14,7 @@ import dev.tercet.jvm.PageCache;
 import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
@@ -64,7 +65,7 @@ public final class Node {
         this.self = topology.node(options.name())
                 .orElseThrow(() -> new TercetException(
                         ErrorCode.BAD_REQUEST, options.config() + " has no node named " + options.name()));
-        requireHeap(topology, options.name(), Runtime.getRuntime().maxMemory());
+        requireHeapForStatedParts(topology, options.name(), Runtime.getRuntime().maxMemory());
         this.secrets = Secrets.load(options.secrets(), options.name());
         Secrets.requireOutside(options.secrets(), options.data());
         this.bridge = new Bridge(
@@ -104,8 +105,19 @@ public final class Node {
         }
     }
 
+    /** A file that leaves the parts out says nothing about them: their default may have changed since the founding. */
+    static void requireHeapForStatedParts(Topology file, String name, long heapBytes) {
+        if (file.settings().parts() > 0) {
+            requireHeap(file, name, heapBytes);
+        }
+    }
+
+    static void requireHeapForFoundedParts(Topology file, Settings founded, String name, long heapBytes) {
+        requireHeap(file.with(file.settings().withParts(founded.parts(), founded.shardsPerPart())), name, heapBytes);
+    }
+
     /** An acknowledged batch that does not fit would end the node again at each start. */
-    static void requireHeap(Topology topology, String name, long heapBytes) {
+    private static void requireHeap(Topology topology, String name, long heapBytes) {
         long neededMb = topology.leastHeapMb(name);
         if (heapBytes >> 20 < neededMb) {
             throw new TercetException(
@@ -160,7 +172,8 @@ public final class Node {
             Engine engine = new Engine(platform, topology, self.name());
             String reason = platform.scope()
                     .async(() -> {
-                        engine.start();
+                        engine.startChecked(founded ->
+                                requireHeapForFoundedParts(topology, founded, self.name(), platform.heapBytes()));
                         storageScrub = engine.scrubber()
                                 .register(
                                         platform.scope(),

@@ -29,11 +29,23 @@ class NodeTest {
     @Test
     void refusesAHeapThatIsTooSmallForItsPartsAndSaysWhatItNeeds() {
         Settings fourParts = Settings.DEFAULT.withParts(4, 16);
-        Node.requireHeap(Topologies.of(3, 2, fourParts), "a-1", 512 << 20);
+        Node.requireHeapForStatedParts(Topologies.of(3, 2, fourParts), "a-1", 512 << 20);
         Topology alone = Topologies.of(3, 1, fourParts);
-        assertThatThrownBy(() -> Node.requireHeap(alone, "a-1", 512 << 20))
+        assertThatThrownBy(() -> Node.requireHeapForStatedParts(alone, "a-1", 512 << 20))
                 .hasMessageContainingAll("a heap of 512 MB", "needs 608 MB", "-Xmx694m");
-        Node.requireHeap(alone, "a-1", 694 << 20);
+        Node.requireHeapForStatedParts(alone, "a-1", 694 << 20);
+    }
+
+    @Test
+    void aFileThatLeavesThePartsOutIsCheckedForThoseOfTheFounding() {
+        Topology grown = Topologies.of(3, 4, Settings.DEFAULT);
+        Node.requireHeapForStatedParts(grown, "a-1", 256 << 20);
+        Node.requireHeapForFoundedParts(grown, Settings.DEFAULT.withParts(4, 16), "a-1", 256 << 20);
+
+        Topology shrunk = Topologies.of(3, 2, Settings.DEFAULT);
+        assertThatThrownBy(() ->
+                        Node.requireHeapForFoundedParts(shrunk, Settings.DEFAULT.withParts(16, 16), "a-1", 512 << 20))
+                .hasMessageContainingAll("needs 1120 MB", "16 parts");
     }
 
     private void run(String osloHost, String name, String httpHost) throws IOException {
