@@ -37,7 +37,7 @@ final class PlanChanges {
     private final int seenVersion;
 
     PlanChanges(Scheduler scheduler, ClusterState state, RecordEditor editor, Goals goals, ClassSizes sizes) {
-        this(scheduler, state, editor, goals, sizes, Integer.MAX_VALUE);
+        this(scheduler, state, editor, goals, sizes, RecordEditor.ANY_VERSION);
     }
 
     private PlanChanges(

@@ -12,6 +12,9 @@ import java.util.function.UnaryOperator;
 
 /** Changes the {@link ClusterRecord} in the registry, by compare-and-set. */
 final class RecordEditor {
+    /** For an order whose sender has not said what it had seen. */
+    static final int ANY_VERSION = Integer.MAX_VALUE;
+
     private final Scheduler scheduler;
     private final Registry registry;
     private final ClusterState state;
@@ -35,7 +38,13 @@ final class RecordEditor {
                         "an operator has changed the cluster since version " + seenVersion + "; look at it again");
             }
             ClusterRecord next = edit.apply(present);
-            return next.version() == present.version() ? next : next.asAnOrder();
+            if (next.version() != present.version()) {
+                return next.asAnOrder();
+            }
+            // Even an order that finds nothing to do must call off those that were sent before it.
+            return seenVersion == ANY_VERSION
+                    ? present
+                    : present.with(present.layout()).asAnOrder();
         });
     }
 

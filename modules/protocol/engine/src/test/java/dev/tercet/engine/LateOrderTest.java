@@ -38,6 +38,22 @@ class LateOrderTest {
         }
     }
 
+    @Test
+    void aRestoreCallsOffARetirementThatHasNotBeenCarriedOutYet() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            int seen = version(cluster);
+            cluster.operate(operations -> operations.havingSeen(seen).restore("c"));
+
+            assertThatThrownBy(() -> cluster.call("b-1", engine -> {
+                        engine.operations().havingSeen(seen).retire("c");
+                        return true;
+                    }))
+                    .hasMessageContaining("an operator has changed the cluster");
+            assertThat(cluster.status().sites()).noneMatch(Status.Site::retired);
+        }
+    }
+
     private static int version(Cluster cluster) {
         return Objects.requireNonNull(
                 cluster.call("a-1", engine -> engine.operations().identity()).version());
