@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -64,6 +65,24 @@ class LanePromisesTest {
                 assertThat(refusalOfLookUp(cluster, "p", 2)).isEqualTo(ErrorCode.NOT_FOUND);
                 assertThat(refusalOfLookUp(cluster, "q", 1)).isEqualTo(ErrorCode.NOT_FOUND);
             }
+        }
+    }
+
+    @Test
+    @KnownBug(page = "unsaved-batch-gets-410", failsWith = "the look-up of a batch that was never saved")
+    void aLookUpDeniesAnUnsavedBatchWhoseSequenceIsBelowAForgottenOne() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            save(cluster, 900);
+            for (int start = 0; start < 2; start++) {
+                cluster.world.machines().forEach(Machine::losePower);
+                cluster.world.runFor(100 * 86_400_000L);
+                cluster.startAll().awaitWhole();
+                cluster.world.runFor(10_000);
+            }
+            assertThat(refusalOfLookUp(cluster, "p", 17))
+                    .as("the look-up of a batch that was never saved")
+                    .isEqualTo(ErrorCode.NOT_FOUND);
         }
     }
 

@@ -139,6 +139,18 @@ class UnpacedWorkTest {
     }
 
     @Test
+    @KnownBug(page = "expiry-paced-too-late", failsWith = "the age of T during expiry")
+    void expiryLeavesTFreshIfTheEdgesFallDueLater() {
+        startWithSlowCounting();
+        assertThat(offer(1, 120)).as("the age of T while loading").isLessThan(5_000);
+
+        cluster.call("a-1", engine -> engine.privacy().setRetention(45, true));
+        for (int second = 0; second < 105; second++) {
+            assertThat(offer(0, 1)).as("the age of T during expiry").isLessThan(FRESH_MILLIS);
+        }
+    }
+
+    @Test
     void aRetirementMakesTFreshAfterAnOverloadDuringTheOutage() {
         startWithSlowCounting();
         assertThat(offer(1, 20)).as("the age of T while loading").isLessThan(5_000);
