@@ -1,34 +1,41 @@
 # What the fixes of January 2027 cost
 
-These fixes put right answers before speed and availability. On one machine they cost **no throughput that we could measure, and 8% more disk** in a short run. Some faults now cause a longer wait, and the upgrade takes a stop.
+These fixes put right answers before speed and availability. In short runs on one machine they cost **about a sixth of the peak rate, and about a third more disk and memory for the graph**. A steady 2 million records a second are still taken without a refusal. Some faults now cause a longer wait, and the upgrade takes a stop.
 
 ## Speed
 
-We compared `789b7753`, from before the fixes, with `eaa5dd99`, which has most of them. They took turns for three rounds on one otherwise idle virtual machine of 32 cores, with ten nodes and the `carrier` workload. All twelve runs were recounted in full, and were right. The medians are in bold.
+We compared `789b7753`, from before the fixes, with `65afd28b`, which has most of them, including [a fourth replica](bugs/death-at-a-lone-shadow.md) of each part of the graph. They took turns for three rounds on an otherwise idle virtual machine of 32 cores, with ten nodes and the `carrier` workload. All twelve runs were recounted in full, and were right. Each cell has the three rounds in order, with the median in bold.
 
 | `bin/benchmark --rate max --records 120M` | Before | After |
 |---|---|---|
-| Million records a second | 3.44, 3.99, **3.81** | **3.74**, 4.03, 3.59 |
-| Thousand records for each second of the nodes' processor time | 125, 143, **138** | **137**, 149, 130 |
-| Refusals | 863, **178**, 45 | **416**, 0, 1,087 |
-| Bytes of disk for each edge, with the logs | 145.2, 144.4, **144.9** | 155.6, **156.7**, 157.3 |
+| Million records a second | 2.91, **3.86**, 3.99 | 2.97, **3.20**, 3.27 |
+| Thousand records for each second of the nodes' processor time | 110, **139**, 140 | 109, **113**, 119 |
+| Refusals | 2,745, **0**, 0 | 2,005, 541, **793** |
+| Bytes of disk for each edge, with the logs | 131.7, 147.1, **145.3** | 196.9, 202.6, **198.1** |
+| Bytes of memory for each edge, in graphs and tallies | **165.2**, 164.7, 165.7 | 219.4, 222.3, **221.6** |
+| Bytes between sites for each record | 15.1, 10.9, **11.4** | **15.0**, 16.5, 14.9 |
 
 | `bin/benchmark --rate 2M --seconds 30` | Before | After |
 |---|---|---|
 | Refusals | 0, 0, 0 | 0, 0, 0 |
-| Time until a record is in an answer, median in ms | 915, **909**, 906 | 896, 931, **928** |
-| The same, p99 in ms | **1,572**, 1,460, 1,582 | 1,449, 1,548, **1,472** |
-| Time to answer a question, median in ms | 206, **200**, 199 | 200, **219**, 221 |
-| Busy cores | 17.3, 15.8, **15.9** | **16.5**, 17.1, 16.1 |
-| Bytes of disk for each edge, with the logs | 164.4, 162.6, **163.3** | 178.3, 175.2, **176.6** |
+| Time until a record is in an answer, median in ms | 3,270, **1,008**, 928 | 1,572, **1,060**, 987 |
+| The same, p99 in ms | 5,778, **1,677**, 1,349 | 2,632, **1,915**, 1,792 |
+| Time to answer a question, median in ms | 294, **213**, 205 | 269, **233**, 226 |
+| Busy cores | 20.9, **18.5**, 16.8 | 20.3, **20.1**, 20.0 |
+| Bytes of disk for each edge, with the logs | 156.4, 163.6, **163.2** | 212.4, 221.0, **220.5** |
+| Bytes between sites for each record | 12.4, **9.9**, 9.6 | 10.9, **10.5**, 10.3 |
 
-The median rate fell by 2%, but runs of the same commit differ by up to 16%, so three runs could hide a loss of a tenth. Two runs answered questions 20 ms later, which may be real. Only the growth on disk is clearly more than noise. It is 6 to 7 bytes a record, about the size of the third copy described below.
+The median peak rate fell by 17%. That figure is rough, since the first run of the old commit was the slowest of all six. The machine's host was busy during that run, and much more so during the first two rounds of the second table. In that table's quietest round, the third, the fixes kept 19% more cores busy and answered questions 21 ms later.
 
-**We did not measure** later commits, separate machines, TLS, a graph beyond memory, long runs, or speed during faults, exports and backups. The figures below come from each fix's own page.
+Disk grew by 35 to 36% and the memory of graphs and tallies by 34%, which is clearly more than noise. The median traffic between sites grew by 6% at the steady rate and by about 30% at the peak, where it was high in every run that had refusals. We did not trace why.
+
+An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more disk and a peak rate of 3.74 against 3.81 million records a second, which was within the noise.
+
+**We did not measure** later commits, each fix by itself, separate machines, TLS, a graph beyond memory, long runs, or speed during faults, exports and backups. The figures below come from each fix's own page.
 
 ## Availability
 
-*T* is the time up to which answers are exact, a *lane* is one of a site's logs of incoming records, and the *registry* is the cluster's shared state, which needs a quorum of voters.
+*T* is the time up to which answers are exact, a *lane* is one of a site's logs of incoming records, and the *registry* is the cluster's shared state, which needs a quorum of voters. A *drill* is a cluster that was restored from a backup for practice.
 
 - A lane has [a third copy](bugs/death-beside-a-restart.md). That node's death pauses the lane for up to 2.5 s, and [stops it while there is no quorum](bugs/spare-dies-without-a-quorum.md), which is an open bug.
 - After [all machines were suspended together](bugs/clock-leap-stopped-ingest.md), batches are refused for up to 72 s in place of 7.5 s. After more than two hours, an operator must restart the cluster.
@@ -36,18 +43,44 @@ The median rate fell by 2%, but runs of the same commit differ by up to 16%, so 
 - A [retired site](bugs/restart-after-a-retirement.md) no longer helps to make a quorum, and while too few voters are left, [each restart needs the operator](bugs/trust-that-outlasted-its-start.md).
 - Reading or editing alerts takes [one more round trip to the quorum](bugs/t-went-back-in-alerts.md), and a default watch cannot begin at a site that is cut off.
 - A search for rings fails if it needs [over 10 s](bugs/ring-search-blocked-reads.md) or [too much heap](bugs/ring-question-unbounded.md). Scans that are far behind [skip a stretch](bugs/scans-never-caught-up.md), whose rings raise no alert.
+- During an outage, what the remaining sites cannot count is [refused at once](bugs/overload-during-an-outage.md), where it used to be buffered.
+- After a majority has formed again, the lanes of a site that is still away are [taken over up to 12 s later](bugs/returning-site-took-a-lane.md).
+- A node's status [does not say `redundant` for 2 s](bugs/redundant-after-a-pause.md) after any pause of 0.75 s or more, even if nothing is wrong.
+- On nodes with one or two threads, a burst that reaches an idle cluster is [held back sooner](bugs/cold-lanes-let-in-too-much.md).
+- Every batch is [sampled for what it will cost to count](bugs/small-batches-among-hubs.md), so a dense one may wait for up to a second, a costly one waits for one more round trip, and a node with under ten threads refuses smaller costly batches than before.
+- In an overload with very large batches, a lane may [hold a sixteenth more](bugs/small-producer-starved.md), and T is that much older.
+- A backfill of old records is [refused if the registry does not confirm it within 2 s](bugs/backfill-marked-too-late.md), and if its node dies, alerts for real rings of the next 20 s warn that they may be false.
+- When many edges are due to expire together, they [leave more slowly](bugs/hub-expires-in-one-epoch.md), which can take over an hour for a large hub, and turning retention on or shortening it needs a replica of every part.
+- Such a backlog of expired edges [stays about three times as long](bugs/expiry-held-t-back.md) as it took to count.
+- While counting is far behind, the erasure of an ordinary number [may finish later](bugs/hub-grew-behind-a-frozen-t.md).
+- The Kafka source [waits for a commit before each batch](bugs/kafka-replay-undoes-an-erasure.md), so it sends nothing while its group's coordinator is down, and with 100 quiet partitions a message may wait for 2 s.
+- A backup can [begin up to 15 s later](bugs/backup-at-a-late-t.md), because it waits for T.
+- If no node answers, a command can [outlast its time limit](bugs/later-urls-were-never-tried.md) by about 5 s for each URL or site.
+- While callers without a token flood a node with requests whose replies they do not read, a slow download of the console's files [can be cut off](bugs/strangers-block-scrapes-together.md).
 
-## Disk
+## Disk and memory
 
-- A site [writes its own lanes twice](bugs/death-beside-a-restart.md), so allow room for its `backlog_mb` twice. Nothing more crosses the links between sites.
+- A site [writes its own lanes twice](bugs/death-beside-a-restart.md), so allow room for its `backlog_mb` twice. That copy does not cross the links between sites.
 - The logs [grow during a long export or backup](bugs/jobs-had-to-end-within-the-history.md). An export of edges needs a scratch file, and so does [a gzipped pipe](bugs/damaged-gzip-invented-edges.md).
 - Each node [replaces one small file and writes to the registry](bugs/t-went-back-with-the-voters.md) every second.
+- Each part of the graph has [four replicas instead of three](bugs/death-at-a-lone-shadow.md), which takes a third more disk and a third more memory for tallies and indexes, and applies every change once more.
+- Each lane [notes its progress in the registry](bugs/two-old-disks-beside-an-absent-spare.md) with up to two small writes a second, and a takeover needs one more read.
+- The voters [keep a record of their past](bugs/old-copy-that-has-run.md), which takes one more document in the registry and one more write a second.
+- A node with a memory budget under 64 MB [writes to disk more often](bugs/small-node-passed-its-budget.md).
+- When the receipts of saved batches have lost a copy, they [cross to the partner site once more](bugs/receipts-kept-two-copies.md), at 32 bytes for each batch.
+- The lanes [keep a receipt](bugs/kafka-retry-undid-an-erasure.md) for each batch of the Kafka source.
 
 ## Formats and protocols
 
 - The cluster's format is now 6, since [the protocols between nodes](bugs/leftover-node.md) have changed. Data of format 5 is read as it is, but the only way back is a backup from before the upgrade.
 - [Backups](bugs/two-backups-at-once.md), [pages of alerts](bugs/confirmed-note-dropped.md), [receipts](bugs/receipts-under-many-names.md) and [ledgers](bugs/vanished-ledger.md) have new versions or fields. The old ones are still read, but earlier releases refuse the new backups.
 - The [guard on the log's connections](bugs/plain-bytes-under-tls.md) sets a field of BookKeeper by reflection, which an upgrade of that library can break.
+- A named batch and its receipt [each take 8 more bytes](bugs/forgotten-batch-is-denied.md), a lane writes up to 1.2 MB every ten minutes about the receipts that it has forgotten, and a look-up of an unsaved batch can get 410 instead of 404, which sending the batch again settles.
+- Each entry in the list of erasures [names its lane](bugs/lost-erasure-stays-listed.md), which takes about 20 bytes, and reading the list also reads each lane's document in the registry.
+- Each entry in that list also has a field that says [whether the erasure was finished](bugs/late-erasure-took-later-notes.md).
+- A backup's manifest has [one more field](bugs/drill-was-let-in-again.md), which tells a drill from the cluster that it came from.
+- An operator's command that changes the sites or the plan takes [one more request](bugs/order-carried-out-late.md), and the cluster's record has one more field.
+- Nodes have one more kind of call, with which they [tell each other to halt](bugs/last-node-missed-the-rollback-alarm.md) after a rollback.
 
 ## What users must do
 
@@ -58,6 +91,12 @@ The median rate fell by 2%, but runs of the same commit differ by up to 16%, so 
 - Use [`tercet accept-loss`](bugs/accepted-loss-halted-nodes.md) when a lane has lost every copy of some records. Retiring a site no longer does that.
 - Restore every machine [with the same configuration, release and backup](bugs/restored-with-two-configurations.md). A cluster restored from an older backup needs [a new place for its backups](bugs/drill-backup-passed-for-the-newest.md).
 - Send an `edit_id` with [edits of alerts that you retry](bugs/confirmed-note-dropped.md). In the console's CSV, `first_in_touch` is now [`first_received`](bugs/arrival-shown-as-first-call.md).
+- Give each node [a heap of 96 MB, and 64 MB more for each part that it leads](bugs/heap-too-small-for-its-parts.md), or it will not start.
+- State `parts` in the configuration if you want [that refusal to come early](bugs/heap-check-counted-other-parts.md), since otherwise it comes only once most voters are up and a new cluster has been founded.
+- Give `--watermark` to [restore a cluster that was itself restored](bugs/drill-backup-is-newest-for-a-while.md), for as long as its predecessor's backups are in the same place.
+- Expect that alerts [may be sent to Kafka once more](bugs/drill-hid-alerts-from-kafka.md) if a drill has written to a restored cluster's topic.
+- Check on a Kafka source that crashed and stayed down for over two hours, since it [may need an operator](bugs/kafka-replay-undoes-an-erasure.md).
+- Let your scripts expect [exit code 6, which means that a change is in doubt](bugs/refused-change-was-carried-out.md), when a change finds no quorum.
 
 ## Targets that were not reached
 
