@@ -80,6 +80,7 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - Each entry in that list also has a field that says [whether the erasure was finished](bugs/late-erasure-took-later-notes.md).
 - A backup's manifest has [one more field](bugs/drill-was-let-in-again.md), which tells a drill from the cluster that it came from.
 - An operator's command that changes the sites or the plan takes [one more request](bugs/order-carried-out-late.md), and the cluster's record has one more field.
+- Such a command [writes to the registry once](bugs/restore-did-not-call-off-a-retirement.md) even if it changes nothing.
 - Nodes have one more kind of call, with which they [tell each other to halt](bugs/last-node-missed-the-rollback-alarm.md) after a rollback.
 
 ## What users must do
