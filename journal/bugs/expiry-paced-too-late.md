@@ -11,6 +11,6 @@ Also, `CountingCost` knows only the last 64 epochs, so light traffic replaces wh
 
 By reading, this concerns windows of up to about half an hour. A longer one has enough slack.
 
-**Still open.** No fix has been tried. The plan is to judge by `Pacing.forWindow` until one window and one slack have passed since retention was turned on or shortened. That may not be enough while the measured cost is that of other edges.
+**Still open.** [A patch](../../experiments/pending/README.md) passes the test below, but has not been through the simulation or run on real processes. It judges by `Pacing.forWindow` until one window and one slack have passed since retention was turned on or shortened. That may not be enough while the measured cost is that of other edges.
 
 **Test.** `UnpacedWorkTest.expiryLeavesTFreshIfTheEdgesFallDueLater`, which is expected to fail.
