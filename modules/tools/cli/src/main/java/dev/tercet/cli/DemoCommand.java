@@ -111,7 +111,7 @@ final class DemoCommand implements Callable<Void> {
         Alerts.Feed feed = client.alertFeed(lastAlert, Answers.MAX_LIMIT);
         lastAlert = feed.after();
         for (Alerts.Alert alert : feed.alerts()) {
-            boolean isPlanted = traffic.planted(alert.members()).isPresent();
+            boolean isPlanted = traffic.isPlanted(alert.members());
             output.print(
                     alert, () -> "  " + (isPlanted ? "Caught a planted ring. " : "") + AlertsCommand.headline(alert));
         }

@@ -7,8 +7,6 @@ import dev.tercet.workload.Spec;
 import dev.tercet.workload.Workload;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -50,11 +48,13 @@ final class DemoTraffic {
         return traffic;
     }
 
-    /** The planted ring that has exactly these members. */
-    Optional<Workload.Ring> planted(List<Long> members) {
-        return workload.rings(0, recordsDue()).stream()
-                .filter(ring -> Set.copyOf(ring.members()).equals(Set.copyOf(members)))
-                .findFirst();
+    boolean isPlanted(List<Long> members) {
+        return isPartOfOne(members, workload.rings(0, recordsDue()));
+    }
+
+    /** A scan can catch a ring while it forms, and the feed shows its alert only once, with the members so far. */
+    static boolean isPartOfOne(List<Long> members, List<Workload.Ring> rings) {
+        return rings.stream().anyMatch(ring -> ring.members().containsAll(members));
     }
 
     private long recordsDue() {
