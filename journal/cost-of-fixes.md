@@ -72,7 +72,7 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 
 ## Formats and protocols
 
-- The cluster's format is now 6, since [the protocols between nodes](bugs/leftover-node.md) have changed. Data of format 5 is read as it is, but the only way back is a backup from before the upgrade.
+- The cluster's format is now 7, since [the protocols between nodes](bugs/leftover-node.md) have changed. Data of format 5 is read as it is, but the only way back is a backup from before the upgrade.
 - [Backups](bugs/two-backups-at-once.md), [pages of alerts](bugs/confirmed-note-dropped.md), [receipts](bugs/receipts-under-many-names.md) and [ledgers](bugs/vanished-ledger.md) have new versions or fields. The old ones are still read, but earlier releases refuse the new backups.
 - The [guard on the log's connections](bugs/plain-bytes-under-tls.md) sets a field of BookKeeper by reflection, which an upgrade of that library can break.
 - A named batch and its receipt [each take 8 more bytes](bugs/forgotten-batch-is-denied.md), a lane writes up to 1.2 MB every ten minutes about the receipts that it has forgotten, and a look-up of an unsaved batch can get 410 instead of 404, which sending the batch again settles.

@@ -11,11 +11,11 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One node's death beside another's restart stopped a lane](death-beside-a-restart.md)
 - [A lane's last batches vanish unnoticed if every copy of its log is put back](every-copy-of-a-lane-is-old.md) (**open**)
 - [A bookie went on confirming entries into a folder that had been deleted](folder-replaced-under-a-bookie.md)
-- [A look-up says 404 for a batch that its site has forgotten](forgotten-batch-is-denied.md) (**open**)
+- [A look-up said 404 for a batch that its site had forgotten](forgotten-batch-is-denied.md)
 - [A full disk made a bookie drop acknowledged entries](full-disk-flush.md)
 - [A node took a lane whose receipts it could not reach](lane-taken-from-a-relayed-leader.md)
 - [A lane waited for ever for a node of a retired site](lane-waited-for-a-retired-node.md)
-- [One node's death can close every lane while T is fresh](lanes-filled-behind-a-dead-shadow.md) (**open**)
+- [One node's death can close every lane while T is fresh](lanes-filled-behind-a-dead-shadow.md)
 - [A lane's log was ended without its one intact copy](log-ended-without-its-intact-copy.md)
 - [A look-up waited at a lane that had just moved](look-up-at-a-fenced-lane.md)
 - [A lane asked twice for the same loss to be accepted](loss-accepted-twice.md)
@@ -27,12 +27,15 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A log kept going back to the partner that had just failed](partner-that-just-failed.md)
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
 - [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
+- [After one restart, two nodes' deaths stopped a site's named batches](receipts-kept-two-copies.md)
 - [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md)
 - [A repair made a reader believe that receipts were lost](repair-under-a-reader.md)
 - [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
+- [A site that returned took the lanes of a healthy one](returning-site-took-a-lane.md)
 - [Without a quorum, the death of a spare's node stops its lane](spare-dies-without-a-quorum.md) (**open**)
 - [At a site that was cut off, a batch's reply took 10 s](three-deadlines-for-one-batch.md)
 - [Two bad disks can end a lane's log while its spare is down](two-old-disks-beside-an-absent-spare.md) (**open**)
+- [A look-up cannot tell that a batch is unsaved if a higher sequence has been forgotten](unsaved-batch-gets-410.md) (**open**)
 - [Acknowledged edges vanished while status said fresh and redundant](vanished-ledger.md)
 
 ## Voters and the registry
@@ -41,10 +44,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [ZooKeeper's election did not settle behind a proxy](election-behind-a-proxy.md)
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
+- [Lanes can fill while a retired site's replicas are made again](lanes-filled-after-a-retirement.md) (**open**)
+- [A node went on running after a rollback had been proved](last-node-missed-the-rollback-alarm.md)
 - [A node that was left over from an old cluster froze the new one](leftover-node.md)
-- [An old copy of a voter that has run beats the newest disks](old-copy-that-has-run.md) (**open**)
+- [An old copy of a voter that had run beat the newest disks](old-copy-that-has-run.md) (**open**)
 - [After a retirement, one voter's restart stopped the cluster](restart-after-a-retirement.md)
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
+- [An abandoned retirement was carried out after a restore had succeeded](restore-did-not-call-off-a-retirement.md)
 - [With retired sites, one voter's death can stop the cluster](retired-sites-keep-their-seats.md) (**open**)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
 - [Bookies trusted a registry that had been rolled back](rolled-back-registry.md)
@@ -56,35 +62,50 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Under TLS, a voter with a new IP address stayed outside the quorum](voter-at-a-new-address.md)
 - [One flipped bit on one voter lost an acknowledged edge](voter-fell-back-to-an-old-snapshot.md)
 - [Status said redundant before a new voter knew that it was one](voter-that-did-not-know.md)
-- [A voter that missed a site's restore keeps a bare majority without a quorum](voter-that-missed-a-restore.md) (**open**)
+- [A voter that had missed a site's restore kept a bare majority without a quorum](voter-that-missed-a-restore.md)
 
 ## The graph, the tallies and their files
 
+- [A backfill raised alerts without a warning when its node stopped](backfill-marked-too-late.md)
 - [The simulation demanded a change of nodes while most voters had no power](change-demanded-without-a-quorum.md)
 - [One bad bit cost a whole tally, with all its history](damage-cost-a-whole-tally.md)
+- [The demo could raise an alert for every planted ring, and never say that it had caught one](demo-never-caught-its-ring.md)
+- [A refused drill was let in again once the oldest backup was deleted](drill-was-let-in-again.md)
 - [An empty replica passed for a verified copy](empty-replica-verified.md)
+- [Status said that a node was decades behind](empty-tally-was-decades-behind.md)
 - [One small batch ran a duty out of heap, at every replay](every-round-was-kept.md)
 - [Two damaged replicas could not mend each other](files-that-could-not-mend-each-other.md)
+- [A flood in the first 15 s of an outage can leave T stale after a prompt retirement](flood-as-an-outage-begins.md) (**open**)
 - [A follower stopped copying credits, and never caught up](follower-without-credits.md)
 - [Two good replicas gave themselves up to copy a damaged one](good-copies-given-up.md)
+- [After a failover, a ring that gained a member was not reopened](growth-unseen-after-a-failover.md)
+- [Adding nodes at one site kept a node of another site from starting](heap-check-counted-other-parts.md)
+- [A node started with a heap that was too small for its parts](heap-too-small-for-its-parts.md)
 - [Replicas gave up history that a peer still had](history-given-up-too-soon.md)
+- [A hub that grew during an outage was erased in one step](hub-grew-behind-a-frozen-t.md)
 - [Four seconds without a file descriptor deleted the graph](io-error-taken-for-damage.md)
+- [The command never tried its later URLs](later-urls-were-never-tried.md)
 - [With retention on, a site that stayed away filled the other sites' heaps](leavers-filled-the-heap.md)
-- [An erasure that was lost with its lane stays listed as done](lost-erasure-stays-listed.md) (**open**)
+- [An erasure that was lost with its lane stayed listed as done](lost-erasure-stays-listed.md)
 - [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
+- [One refusal just before a site's loss was noticed shut a lane for 15 s](one-refusal-hid-an-outage.md)
+- [A paused node could carry out an operator's command late](order-carried-out-late.md)
+- [A change that failed with `no_quorum` was carried out](refused-change-was-carried-out.md)
 - [A shard that was loaded again during its rewrite was never rewritten again](reloaded-during-a-rewrite.md)
 - [Two replicas gave way to each other for ever](replicas-gave-way-to-each-other.md)
-- [Nothing is answered after a restart that a site of one node misses](restart-without-a-one-node-site.md) (**open**)
+- [Nothing was answered after a restart that a site of one node missed](restart-without-a-one-node-site.md)
 - [A rewind took a node past its memory budget](rewind-past-the-budget.md)
 - [A rewind left no memory for the caches, and T stood for minutes](rewind-starved-the-caches.md)
 - [A rewind counted its way back to 1970](rewind-to-1970.md)
-- [A site that had nearly caught up rewound its whole backlog](rewind-to-late-credits.md) (**open**)
+- [A site that had nearly caught up rewound its whole backlog](rewind-to-late-credits.md)
 - [Leaders that had rewound waited for ever, and T with them](rewound-behind-the-archive.md)
 - [A rewrite began without room to finish](rewrite-filled-the-disk.md)
 - [One flipped bit in a scratch file gave a wrong answer](scratch-files-unchecked.md)
 - [Scrubs read new shard files from the page cache](scrub-by-the-old-name.md)
 - [The scrubber vouched for shard files that a restart would not find](scrub-through-an-open-handle.md)
 - [The end of a log lay in a file that was set aside, and nobody looked](set-aside-end-not-sought.md)
+- [A small node passed its memory budget after a start](small-node-passed-its-budget.md)
+- [In an overload with very large batches, a producer of small ones was starved](small-producer-starved.md)
 - [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
 - [A tally's copy started again and again, and kept every attempt](tally-copy-outlasted-the-log.md)
@@ -95,28 +116,30 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Admission, overload and expiry
 
-- [A new cluster on few cores lets in more than it can count](cold-lanes-let-in-too-much.md) (**open**)
+- [A new cluster on few cores let in more than it could count](cold-lanes-let-in-too-much.md) (partly open)
 - [Large batches that came together ran a duty out of heap](epoch-without-a-limit.md)
-- [Turning retention on makes T stale, and crowds out ingest](expiry-held-t-back.md) (**open**)
+- [Turning retention on made T stale, and crowded out ingest](expiry-held-t-back.md)
+- [Expiry is paced too late if the edges fall due after the first slack](expiry-paced-too-late.md) (**open**)
 - [The overload test failed on a machine that was too fast to be overloaded](flood-that-was-absorbed.md)
-- [One retention command can stop T, and run nodes out of heap](hub-expires-in-one-epoch.md) (**open**)
+- [One retention command could stop T, and run nodes out of heap](hub-expires-in-one-epoch.md)
+- [On small machines, `tercet ingest` stopped at a batch that it had cut itself](ingest-stopped-at-its-own-batch.md)
 - [Ingest stopped while T was catching up](ingest-stopped-while-catching-up.md)
 - [One large batch on a narrow uplink stalled T at every site](large-batch-on-a-narrow-uplink.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
 - [A lane that moved during an overload was taken for idle](moved-lane-taken-for-idle.md)
 - [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
-- [After an overload during an outage, a retirement leaves T stale for minutes](overload-during-an-outage.md) (**open**)
+- [After an overload during an outage, a retirement left T stale for minutes](overload-during-an-outage.md)
 - [An overload after an outage kept T stale](overload-kept-t-stale.md)
-- [A node that restarts while a stuck lane holds T refuses most batches for a minute](restarted-node-starves-its-lanes.md) (**open**)
+- [A node that restarted while a stuck lane held T refused most batches for a minute](restarted-node-starves-its-lanes.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
-- [Twenty batches of 1,000 records can make T 27 to 46 s old](small-batches-among-hubs.md) (**open**)
+- [Twenty batches of 1,000 records made T 27 to 46 s old](small-batches-among-hubs.md)
 - [One large batch stalls T if its site's links have only just narrowed](uplink-that-has-just-narrowed.md) (**open**)
 
 ## Moves, plans and shadows
 
 - [A node halted when it called one that had just been removed](call-to-a-removed-node.md)
 - [A dead node was never replaced if its neighbour stood still now and then](dead-node-beside-a-pausing-neighbour.md)
-- [One node's death soon after an outage stops T](death-at-a-lone-shadow.md) (**open**)
+- [One node's death soon after an outage stops T](death-at-a-lone-shadow.md)
 - [A move took away a site's ability to count](duty-left-part-by-part.md)
 - [A change of plan ran out of heap on one quiet hub](hub-copied-in-one-step.md)
 - [A node halted when another site lost a node](index-into-a-shrunk-site.md)
@@ -176,6 +199,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A change of `history_s` made subscribers read as zero](history-changed-answers.md)
 - [The console said "No triangle closed" while 2,021 did](hubs-hid-all-surges.md)
 - [One listing of the past filled a disk, and T froze](index-filled-the-disk.md)
+- [An erasure that was finished late took notes that came after it](late-erasure-took-later-notes.md)
 - [A listing could show a triangle that closed after its watermark](listing-across-twins.md)
 - [A hub's listing crawled while T was frozen](listing-at-a-frozen-t.md)
 - [One node that had lost the other sites stopped all alerts](lonely-node-stopped-alerts.md)
@@ -196,14 +220,16 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Clients stayed at an isolated node, and showed its old counts](clients-stayed-at-an-isolated-node.md)
 - [Clients waited for a paused node, and a failed erasure was carried out later](clients-waited-for-a-paused-node.md)
 - [A damaged gzip file put edges that nobody had sent into the graph](damaged-gzip-invented-edges.md)
+- [A drill's alert in the topic hid all of a restored cluster's](drill-hid-alerts-from-kafka.md)
 - [A job that rejected every line exited with 0](every-line-rejected-and-exit-0.md)
 - [A damaged gzip file was read in part, and the command succeeded](gzip-file-read-in-part.md)
-- [A replay from Kafka can bring an erased number back](kafka-replay-undoes-an-erasure.md) (**open**)
+- [A replay from Kafka brought an erased number back](kafka-replay-undoes-an-erasure.md)
 - [The Kafka source's abandoned attempt brought an erased number back](kafka-retry-undid-an-erasure.md)
 - [The Kafka source skipped what the topic had dropped, without a word](kafka-skipped-dropped-messages.md)
 - [The Kafka source stopped for good at a costly batch](kafka-stopped-at-a-costly-batch.md)
 - [One large malformed message stopped the Kafka source for good](kafka-stopped-at-a-dead-letter.md)
 - [One Avro schema stopped the Kafka source for good](kafka-stopped-at-a-schema.md)
+- [National numbers were misread again once their site's region had moved](moved-region-let-national-numbers-in.md)
 - [A national number was saved as somebody else's](national-number-saved-as-another.md)
 - [A new cluster's alerts were skipped in an old Kafka topic](new-clusters-alerts-were-skipped.md)
 - [The Java client's flush succeeded although a batch was never sent](producer-dropped-a-batch.md)
@@ -214,18 +240,20 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Backups, restores and upgrades
 
-- [A drill's backup is the newest until the real cluster takes its next](drill-backup-is-newest-for-a-while.md) (**open**)
+- [A backup could lack acknowledged batches while T was within its 15 s](backup-at-a-late-t.md)
+- [A restore took a drill's backup for the newest](drill-backup-is-newest-for-a-while.md)
 - [A drill's backups could hide the real cluster's](drill-backup-passed-for-the-newest.md)
 - [Applying the erasures after a restore took later records too](erase-again-took-later-records.md)
 - [A loss of power could leave a short export under its final name](export-renamed-without-a-sync.md)
 - [While T was frozen, a backup kept a list entry that had been removed](frozen-backup-kept-old-alerts.md)
 - [A large graph could be neither backed up nor exported](jobs-had-to-end-within-the-history.md)
-- [No backup can be taken once a lane's loss cannot be accepted](no-backup-after-a-refused-loss.md) (**open**)
+- [No backup could be taken once a lane's loss could not be accepted](no-backup-after-a-refused-loss.md)
 - [Reading the edges of more than 100 parts in one stream never ended](reading-of-many-parts-never-ended.md)
 - [A restore could undo erasures in two ways](restore-undid-erasures.md)
 - [A restore with two configurations gave wrong counts](restored-with-two-configurations.md)
 - [A slow clock made every restore pass over the newest backup](slow-clock-hid-the-newest-backup.md)
 - [Two backups at once both succeeded, and the result could not be restored](two-backups-at-once.md)
+- [Two builds of format 6 misread each other](two-builds-of-format-6.md)
 - [Two builds of format 5 could not be upgraded one node at a time](two-builds-of-one-format.md)
 - [A backup copied over a data folder mixed two snapshots](two-snapshots-mixed.md)
 
@@ -241,6 +269,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Idle connections could lock a node's clients out for ten minutes](crowd-that-never-left.md)
 - [A cursor showed a contact that the audit log did not have](cursor-showed-a-contact.md)
 - [Ten seconds without file descriptors stopped a TLS cluster for good](descriptors-stopped-a-tls-cluster.md)
+- [Giving up on a bookie's TLS greeting could lock a client up for good](failed-tls-greeting-deadlocks.md)
 - [A stranger ended a node with unfinished heads of requests](heads-of-many-pieces.md)
 - [A relay overwrote a saved ledger entry in spite of TLS](plain-bytes-under-tls.md)
 - [One token could block a lane's named batches for two hours](receipts-under-many-names.md)
@@ -248,7 +277,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A stranger used up a bookie's memory, and T froze](stranger-at-the-bookie.md)
 - [A stranger at the tunnel port ended a node](stranger-at-the-tunnel-port.md)
 - [A stranger's unread replies made a node refuse scrapes](stranger-blocked-scrapes.md)
-- [Strangers at several addresses can make a node refuse scrapes](strangers-block-scrapes-together.md) (**open**)
+- [Strangers at several addresses could make a node refuse scrapes](strangers-block-scrapes-together.md)
 - ["Token nils is revoked", and it still worked](tokens-that-could-not-be-revoked.md)
 - [Replies that nobody read could fill the heap](unread-replies.md)
 - [The warm-up's ports took anybody on the machine](warm-up-took-anybody.md)
@@ -261,6 +290,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`cluster up` sometimes took its own new process for a stranger](one-byte-command-line.md)
 - [`tercet plan` promised rates that no run had given](plan-promised-too-much.md)
 - [A killed node could not start again: its port was taken](port-taken-while-down.md)
+- [A node that woke from a pause said `redundant` while another was dead](redundant-after-a-pause.md)
 - [Status said redundant just after a heal](redundant-just-after-a-heal.md)
 - [The nodes of a local cluster ran out of a small heap for no good reason](small-heap-without-old-generation.md)
 - [Local clusters that started together could choose the same ports](two-clusters-one-block.md)

@@ -11,5 +11,5 @@ A site's leaders are now evened out for each duty, and not only over all duties.
 
 **Test.** `LoneShadowTest.aNodeMayDieAsSoonAsTIsFreshAfterACut`, `FormatTest` for an upgraded cluster, and `HostingTest` for the leaders. In one more run on real processes, T was at most 2.4 s old after the death.
 
-**Cost.** There are four replicas instead of three. They take a third more disk, and a third more memory for tallies and indexes, and every change and credit is applied once more. By design, nothing more crosses the long links. Forty seeds of the simulation took 6% more processor time; the effect on a real cluster's peak rate was not measured.
+**Cost.** There are four replicas instead of three. They take a third more disk, and a third more memory for tallies and indexes, and every change and credit is applied once more. By design, nothing more crosses the long links. Forty seeds of the simulation took 6% more processor time. [The benchmark](../cost-of-fixes.md) of this and the other fixes together found a sixth less peak rate, and more traffic between sites, which was not traced.
 The planner chooses the same plans as before, unless `max_share` is set, against which a shadow now counts in full. In Halvard's plan the largest site's share grows from 41% to 54% of the graph.

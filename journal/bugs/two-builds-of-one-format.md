@@ -7,7 +7,7 @@ With several lanes at a site, look-ups then denied batches that had been acknowl
 
 **Cause.** One commit added a field to `PackedReport`, and another changed `BatchId.laneOf`. Neither raised `Build.FORMAT`, and no test asked for that.
 
-**Fix.** The format is now 6, so these builds refuse to run beside the present one. The golden values in the tests, which include `PackedReport` and `laneOf`, are pinned to the format's number.
+**Fix.** The format was raised, so these builds refuse to run beside the present one. The golden values in the tests, which include `PackedReport` and `laneOf`, are pinned to the format's number.
 
 **What is left.** A data folder does not say which build of format 5 wrote it. Whoever upgrades from one before `df80252c` must first settle every batch whose outcome is unknown, as the [changelog](../../CHANGELOG.md) says.
 A message or file without a golden value is not pinned.

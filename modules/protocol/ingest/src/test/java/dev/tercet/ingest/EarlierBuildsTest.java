@@ -2,7 +2,6 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Build;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,7 +9,6 @@ import org.junit.jupiter.api.Test;
 class EarlierBuildsTest {
     /** The first builds of format 6 read receipts up to version 2, and refuse only a cluster of another format. */
     @Test
-    @KnownBug(page = "two-builds-of-format-6", failsWith = "can read these receipts, or refuse this format")
     void theFirstBuildsOfFormat6ReadOurReceiptsOrRefuseOurFormat() {
         byte version = Receipts.encode(List.of())[0];
         assertThat(List.of(version <= 2, Build.FORMAT > 6))
