@@ -33,6 +33,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
 - [A site that returned took the lanes of a healthy one](returning-site-took-a-lane.md)
 - [Without a quorum, the death of a spare's node stops its lane](spare-dies-without-a-quorum.md) (**open**)
+- [A takeover stopped reading the spare that it had waited for, and acknowledged batches vanished](takeover-left-the-returning-spare.md)
 - [At a site that was cut off, a batch's reply took 10 s](three-deadlines-for-one-batch.md)
 - [Two bad disks can end a lane's log while its spare is down](two-old-disks-beside-an-absent-spare.md) (**open**)
 - [A look-up cannot tell that a batch is unsaved if a higher sequence has been forgotten](unsaved-batch-gets-410.md) (**open**)

@@ -49,6 +49,9 @@ final class Tail {
     private final TreeMap<Long, Entry> found = new TreeMap<>();
     private final Map<String, Map<Long, Ledgers.Presence>> missing = new TreeMap<>();
     private final Set<String> lost = new TreeSet<>();
+    /** A bookie answers before gossip says that its node is up. One that has begun to is heard out. */
+    private final Set<String> fenced = new TreeSet<>();
+
     private final Set<String> reading = new TreeSet<>();
     /** An entry that the old writer is known to have seen confirmed. */
     private long hint = -1;
@@ -190,6 +193,7 @@ final class Tail {
         return segment.nodes().size() == 3
                 && silent.equals(segment.nodes().subList(1, 2))
                 && bookies.isDown(silent.getFirst())
+                && !fenced.contains(silent.getFirst())
                 && bookies.areAtTwoSites(unsure)
                 && gap > bookmarked
                 && !unsure.stream().allMatch(node -> missingAt(node).containsKey(0L))
@@ -220,6 +224,7 @@ final class Tail {
         while (true) {
             try {
                 long confirmed = scheduler.await(platform.ledgers().fence(node, segment.ledger()));
+                fenced.add(node);
                 hint = Math.max(hint, confirmed);
                 advance();
                 while (true) {

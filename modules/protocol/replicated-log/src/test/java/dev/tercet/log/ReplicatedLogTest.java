@@ -10,6 +10,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -203,7 +204,35 @@ class ReplicatedLogTest {
         assertTheSpareIsWaitedFor(false, 102);
     }
 
+    /** Its bookie answers before the others have heard that its node is back. */
+    @Test
+    void aSpareThatIsStillStartingIsReadToItsEnd() {
+        assertTheSpareIsWaitedFor(false, 200, true);
+    }
+
     private static void assertTheSpareIsWaitedFor(boolean isPartnerEmpty, long records) {
+        assertTheSpareIsWaitedFor(isPartnerEmpty, records, false);
+    }
+
+    /** Answers each read at a-1 later than the one before. */
+    private static Ledgers slowAtTheSpare(Ledgers real, Platform reader) {
+        long[] delayMillis = {0};
+        return (Ledgers) Proxy.newProxyInstance(
+                Ledgers.class.getClassLoader(), new Class<?>[] {Ledgers.class}, (_, method, arguments) -> {
+                    Object reply = method.invoke(real, arguments);
+                    if (!method.getName().equals("read") || !arguments[0].equals("a-1") || delayMillis[0] > 5_000) {
+                        return reply;
+                    }
+                    delayMillis[0] += 500;
+                    long millis = delayMillis[0];
+                    return reader.scope().async(() -> {
+                        reader.scheduler().sleep(millis);
+                        return reader.scheduler().await((CompletableFuture<?>) reply);
+                    });
+                });
+    }
+
+    private static void assertTheSpareIsWaitedFor(boolean isPartnerEmpty, long records, boolean startsSlowly) {
         try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
             Writers.Writer old = writers.takeOver("a-2");
             writers.write(old, 0, 100);
@@ -220,11 +249,19 @@ class ReplicatedLogTest {
             }
             List.of(old.machine(), partner).forEach(writers::boot);
             writers.world.runFor(3_000);
+            if (startsSlowly) {
+                writers.interceptLedgers =
+                        real -> slowAtTheSpare(real, old.machine().platform());
+            }
 
             CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-2");
             writers.world.runFor(20_000);
             assertThat(successor).as("the takeover").isNotDone();
-            writers.boot(spare);
+            if (startsSlowly) {
+                spare.boot();
+            } else {
+                writers.boot(spare);
+            }
             assertThat(writers.marks(writers.world.await(successor), 0)).isEqualTo(Writers.range(0, records));
         }
     }
