@@ -2,6 +2,7 @@ package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Erasure;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a batch, and hands it to the leader of its lane, which is this node or another of the same site. */
 final class BatchRouter {
     /** @param remainingMillis what is left of the batch's time */
-    record Delivery(LaneId lane, byte[] batch, int sender, long remainingMillis) {}
+    record Delivery(LaneId lane, byte[] batch, int sender, long remainingMillis, Denials.Heard heard) {}
 
     record Saved(long stamp) {}
 
@@ -166,9 +167,11 @@ final class BatchRouter {
     private long deliver(LaneId id, StoredBatch batch, Deadline deadline) {
         String leader = localLeader(id).orElseThrow(() -> leaderless(id));
         if (leader.equals(state.self())) {
-            return leadership.lane(id).save(batch, deadline);
+            return leadership.lane(id).save(batch, deadline, null);
         }
-        Delivery delivery = new Delivery(id, batch.bytes(), batch.sender(), deadline.remainingMillis());
+        LaneReport last = id.lastReport(peers).orElseThrow().report();
+        Denials.Heard heard = new Denials.Heard(last.term(), last.sealed());
+        Delivery delivery = new Delivery(id, batch.bytes(), batch.sender(), deadline.remainingMillis(), heard);
         CompletableFuture<Saved> reply =
                 network.call(leader, SAVE, delivery, delivery.remainingMillis + tuning.hopMillis);
         CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
@@ -198,7 +201,7 @@ final class BatchRouter {
         Deadline deadline = Deadline.after(scheduler, delivery.remainingMillis);
         return new Saved(leadership
                 .lane(delivery.lane)
-                .save(StoredBatch.decode(delivery.batch).from((char) delivery.sender), deadline));
+                .save(StoredBatch.decode(delivery.batch).from((char) delivery.sender), deadline, delivery.heard));
     }
 
     private boolean wouldRefuse(RoomCheck check) {

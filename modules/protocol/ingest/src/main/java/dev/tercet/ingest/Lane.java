@@ -53,6 +53,7 @@ final class Lane {
     private final Uplink uplink;
     private final TrafficMix traffic;
     private final Signal loaded;
+    private final Denials denials;
     private final Map<BatchId, Unconfirmed> inFlight = new HashMap<>();
     private @Nullable Receipts receipts;
     private long records;
@@ -108,6 +109,7 @@ final class Lane {
         traffic = new TrafficMix(
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());
         loaded = new Signal(scheduler);
+        denials = new Denials(scheduler, tuning, log.term());
     }
 
     /** Runs the lane until another node takes it over, and then fails with FENCED. */
@@ -170,8 +172,12 @@ final class Lane {
                 id.site(), id.index(), log.term(), feed.sealed(), log.storedBytes(), records, log.partner(), redundant);
     }
 
-    /** Returns the stamp. Any failure but IN_DOUBT means that this call stored nothing. */
-    long save(StoredBatch batch, Deadline deadline) {
+    /**
+     * Returns the stamp. Any failure but IN_DOUBT means that this call stored nothing.
+     *
+     * @param heard by the node that passed the batch on, or null if this node has read it
+     */
+    long save(StoredBatch batch, Deadline deadline, Denials.@Nullable Heard heard) {
         // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
         Deadline stampBy = deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.confirmMillis));
         BatchId batchId = batch.id();
@@ -185,10 +191,18 @@ final class Lane {
             epoch = gate.awaitTurn(batch.records(), batch.bytes().length, stampBy);
         }
         // Another attempt at the same batch may have been stamped while this one waited.
-        return settings.stampOf(
-                batchId != null && isResend(batchId)
-                        ? originalEpoch(batchId, batch.contentHash(), deadline)
-                        : awaitSaved(append(batch, epoch), deadline));
+        if (batchId != null && isResend(batchId)) {
+            return settings.stampOf(originalEpoch(batchId, batch.contentHash(), deadline));
+        }
+        // The producer may have given this attempt up, and been told by a look-up that the batch is not saved.
+        if (deadline.remainingMillis() == 0) {
+            throw new TercetException(ErrorCode.NOT_READY, "the batch's time ran out at " + state.self());
+        }
+        if (batchId != null && heard != null && denials.turnsAway(batchId, heard)) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY, "a look-up may have denied the batch on its way to lane " + name);
+        }
+        return settings.stampOf(awaitSaved(append(batch, epoch), deadline));
     }
 
     /** @param batch null for one without a producer */
@@ -200,7 +214,12 @@ final class Lane {
     @Nullable
     Long stampOf(BatchId batch, long sequence, Deadline deadline) {
         awaitReceipts(deadline);
+        while (denials.expects(batch) && !isResend(batch)) {
+            scheduler.sleep(pollMillis);
+        }
         if (receipts().find(batch).isEmpty()) {
+            // The barrier covers an attempt that has been stamped, and the denial those that have not.
+            denials.add(batch, feed.sealed());
             scheduler.await(stamper.barrier(), deadline.remainingMillis());
         }
         Optional<ReceiptTable.Receipt> receipt = receipts().find(batch);

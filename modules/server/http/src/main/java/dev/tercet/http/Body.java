@@ -43,6 +43,10 @@ final class Body extends InputStream {
         return request.getLength();
     }
 
+    boolean hasEnded() {
+        return ended;
+    }
+
     @Override
     public int read() {
         byte[] one = new byte[1];

@@ -124,7 +124,7 @@ final class Exchange {
      * connection then ends after this reply, which tells the client to send that one again.
      */
     boolean hasClientGone() {
-        if (body.announcedBytes() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)) {
+        if (!body.hasEnded()) {
             // The byte would be missing from the body.
             return false;
         }

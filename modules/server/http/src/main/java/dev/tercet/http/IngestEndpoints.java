@@ -85,6 +85,12 @@ final class IngestEndpoints {
                     exchange.token().id());
             long readNanos = System.nanoTime();
             LongSupplier spentMillis = () -> (System.nanoTime() - readNanos) / 1_000_000;
+            // After a pause, this node reads batches that their producers have given up and looked up since.
+            if (producer != null && exchange.hasClientGone()) {
+                throw new TercetException(
+                        ErrorCode.BAD_REQUEST,
+                        "a named batch is saved only if its connection stays open for the reply");
+            }
             return isBackfill ? backfill(exchange, batch, spentMillis) : save(exchange, batch, spentMillis);
         }
     }

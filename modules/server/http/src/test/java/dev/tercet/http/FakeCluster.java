@@ -31,6 +31,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     final Set<String> revoked = ConcurrentHashMap.newKeySet();
     final Set<Token> listed = ConcurrentHashMap.newKeySet();
     volatile Runnable onSave = () -> {};
+    volatile Runnable onRoomCheck = () -> {};
     volatile Consumer<BooleanSupplier> onQuestion = _ -> {};
     volatile boolean hasRoom = true;
     volatile boolean quorum = true;
@@ -93,6 +94,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
 
     @Override
     public void checkRoom(String producer, long sequence) {
+        onRoomCheck.run();
         if (!hasRoom) {
             throw new TercetException(ErrorCode.FALLING_BEHIND, "counting is behind");
         }

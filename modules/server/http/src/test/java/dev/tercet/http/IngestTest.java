@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,28 @@ class IngestTest extends Served {
         assertThat(get("/v1/batches/oslo/a/9").verdict()).isEqualTo("404 not_found");
         assertThat(post("/v1/edges", "text/csv", "").field("records")).isEqualTo("0");
         assertThat(metric("tercet_records_total")).isEqualTo(2);
+    }
+
+    /** The check for room holds the request up, as a pause of the node would, until its sender has closed its end. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"text/csv|1,2", "application/json|{\"edges\": [[1, 2]]}"})
+    void aNamedBatchIsNotSavedOnceItsProducerHasLeft(String type, String records) throws IOException {
+        CompletableFuture<Void> left = new CompletableFuture<Void>().orTimeout(60, TimeUnit.SECONDS);
+        cluster.onRoomCheck = left::join;
+        String body = records + "\n".repeat(33 << 10);
+        String head = Wiretap.head(
+                "POST /v1/edges?producer=p&sequence=1",
+                operator,
+                "Content-Type: " + type,
+                "Content-Length: " + body.length());
+        try (Wiretap wire = connect()) {
+            wire.send(head + body).stopSending();
+            left.complete(null);
+            assertThat(wire.reply().verdict()).isEqualTo("400 bad_request refused");
+        }
+        assertThat(cluster.saved).isEmpty();
     }
 
     @Test

@@ -12,7 +12,9 @@ record BridgedIngest(Bridge bridge) implements Ingest {
 
     @Override
     public Receipt save(Batch batch, long spentMillis) {
-        return bridge.call(backend -> backend.ingest().save(batch, spentMillis));
+        long startNanos = System.nanoTime();
+        return bridge.call(backend ->
+                backend.ingest().save(batch, spentMillis + (System.nanoTime() - startNanos) / 1_000_000));
     }
 
     @Override

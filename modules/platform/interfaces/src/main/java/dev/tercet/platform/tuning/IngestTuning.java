@@ -20,6 +20,12 @@ public final class IngestTuning extends DerivedSection {
     /** How long an overloaded node waits for a lane's leader to say whether a large batch is worth reading. */
     public final long roomCheckMillis = 1_000;
 
+    /** For this long a leader remembers which batch a look-up has denied. Gossip has spread a later seal long before. */
+    public final long keepDenialsMillis = 2 * deadlines.refusalMillis;
+
+    /** A node whose batch was turned away after a denial gets this long to hear of a later seal, and to try again. */
+    public final long passOnAgainMillis = replyMillis / 2;
+
     /** A deposed leader waits from once to twice this long, so that gossip can name its successor first. */
     public final long deposedMillis = vary(2_000, 1_500, 3_000);
 
