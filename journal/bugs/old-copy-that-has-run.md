@@ -11,8 +11,12 @@ The copy won the election, one of the newest folders was overwritten from it, an
 A voter that is ahead of another, but lacks a beat that the other has seen committed, has another past (`Forks`). One whose past differs from a majority's counts as empty. If there is no such majority, nobody starts, and the log names the voters and the remedy.
 A newest disk that is outvoted by copies is kept too, since its node finds the rollback before it gives up its state.
 
-**Still open** for a copy that was taken less than two beats before the stop. The newest disks then cannot prove that what the copy lacks was committed, so it still wins. Empty such a copy before the newest disks are started.
+That left a copy from the last two beats before the stop, since no later beat proved that what it lacked was committed. Two more rules catch it, down to a single write.
+What a majority of the disks holds from one leader is in every later leader's past, so it needs no such proof. And each leader's very first write notes the zxid at which the past before it ended (`LeadingServer`), so a copy that has run shows what it skipped.
 
-**Test.** `ColdStartFaultsTest.twoNewestDisksOutvoteAnOldCopyThatHasRun`, with real voters, and `ForksTest`, in which `soIsOneThatWasTakenOnlyABeatBeforeTheStop` is expected to fail.
+A copy that lacks nothing of what a majority holds still wins, as it must. The disks are then exactly those of a cluster in which one voter died with a write that was never committed, and another came back [old](../old-disks.md).
+A committed write can be lost that way only if its other holder's newest disk is gone, which is [a rollback that no rule can see](rollback-that-no-running-node-has-seen.md).
 
-**Cost.** The registry has one more document, and one more write a second. The voters' reports to each other carry it.
+**Test.** `ColdStartFaultsTest.twoNewestDisksOutvoteAnOldCopyThatHasRun`, with real voters, `RegistryTest.eachLeaderNotesWhereThePastBeforeItEnded`, and `ForksTest` for copies that lack one beat or one write.
+
+**Cost.** The registry has one more document, and one more write a second. The voters' reports to each other carry it. Each election adds a write, and the notes on skipped zxids are part of format 8.

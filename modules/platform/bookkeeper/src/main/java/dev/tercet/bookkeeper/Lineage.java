@@ -4,7 +4,9 @@ import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
 
 /**
@@ -12,10 +14,11 @@ import org.apache.zookeeper.server.DataTree;
  * token of its own. ZooKeeper's epochs cannot do that, since a copy that is started draws the same ones again.
  *
  * @param terms the last ones, oldest first
+ * @param gaps those of the last changes of leader, oldest first. Formats before 8 have none.
  */
-record Lineage(List<Term> terms) {
+record Lineage(List<Term> terms, List<Gap> gaps) {
     static final String KEY = "lineage";
-    static final Lineage NONE = new Lineage(List.of());
+    static final Lineage NONE = new Lineage(List.of(), List.of());
 
     private static final int TERMS_KEPT = 32;
 
@@ -24,6 +27,13 @@ record Lineage(List<Term> terms) {
         boolean has(long beat) {
             return firstBeat <= beat && beat <= lastBeat;
         }
+    }
+
+    /** This past has no write between the two zxids. */
+    record Gap(long after, long before) {}
+
+    Lineage {
+        gaps = Objects.requireNonNullElse(gaps, List.of());
     }
 
     static Lineage in(DataTree tree) {
@@ -44,7 +54,20 @@ record Lineage(List<Term> terms) {
         long beat = lastBeat() + 1;
         long first = isLedBy(token) ? next.removeLast().firstBeat : beat;
         next.add(new Term(token, first, beat));
-        return new Lineage(List.copyOf(next.subList(Math.max(0, next.size() - TERMS_KEPT), next.size())));
+        return new Lineage(lastOf(next), gaps);
+    }
+
+    Lineage with(Gap gap) {
+        return new Lineage(
+                terms, lastOf(Stream.concat(gaps.stream(), Stream.of(gap)).toList()));
+    }
+
+    private static <T> List<T> lastOf(List<T> all) {
+        return List.copyOf(all.subList(Math.max(0, all.size() - TERMS_KEPT), all.size()));
+    }
+
+    boolean skips(long zxid) {
+        return gaps.stream().anyMatch(gap -> gap.after < zxid && zxid < gap.before);
     }
 
     /** Whether a beat under this token is known to have been committed. */
@@ -54,9 +77,16 @@ record Lineage(List<Term> terms) {
 
     /** Whether it lacks a beat that the other has seen committed. The other's last beat may never have been. */
     boolean hasForgotten(Lineage other) {
-        long committed = other.lastBeat() - 1;
-        boolean isTooOldToTell = !terms.isEmpty() && committed < terms.getFirst().firstBeat;
-        return committed > 0 && !isTooOldToTell && !tokenOf(committed).equals(other.tokenOf(committed));
+        return lacks(other, other.lastBeat() - 1);
+    }
+
+    boolean lacksTheLastBeatOf(Lineage other) {
+        return lacks(other, other.lastBeat());
+    }
+
+    private boolean lacks(Lineage other, long beat) {
+        boolean isTooOldToTell = !terms.isEmpty() && beat < terms.getFirst().firstBeat;
+        return beat > 0 && !isTooOldToTell && !tokenOf(beat).equals(other.tokenOf(beat));
     }
 
     private boolean isLedBy(long token) {

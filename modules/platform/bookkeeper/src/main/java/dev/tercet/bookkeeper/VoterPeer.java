@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 
 /** ZooKeeper's member of a quorum, with its epochs copied to the manifest before ZooKeeper stores them. */
@@ -12,9 +13,12 @@ final class VoterPeer extends QuorumPeer {
     private static final long HEAD_START_MILLIS = 300;
 
     private final VoterFiles files;
+    private final long token;
 
-    VoterPeer(VoterFiles files) throws IOException {
+    /** @param token for its beats in the {@link Lineage} */
+    VoterPeer(VoterFiles files, long token) throws IOException {
         this.files = files;
+        this.token = token;
         setTxnFactory(files);
     }
 
@@ -28,6 +32,11 @@ final class VoterPeer extends QuorumPeer {
     public void setAcceptedEpoch(long epoch) throws IOException {
         files.recordAcceptedEpoch(epoch);
         super.setAcceptedEpoch(epoch);
+    }
+
+    @Override
+    protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+        return new Leader(this, new LeadingServer(log, this, getZkDb(), token));
     }
 
     /**

@@ -87,7 +87,7 @@ final class VoterServer implements AutoCloseable {
         this.credentials = credentials;
         files = VoterFiles.open(folder);
         database = new ZKDatabase(files);
-        peer = new VoterPeer(files);
+        peer = new VoterPeer(files, token);
         voting = voters.all();
         majority = new RemainingMajority(members(voting), peer, database);
         configure();

@@ -345,7 +345,7 @@ class ColdStartFaultsTest {
         assertNothingIsLost(fault);
     }
 
-    /** Copies that are less than two beats old cannot be told from voters that merely lag. */
+    /** Two beats prove that the copies lack a write, whichever voter stops first. ForksTest has the closer cases. */
     private void awaitBeats(int beats) throws Exception {
         Registry registry = cluster.node(0).registry();
         long before = Lineage.of(answer(() -> registry.read(Lineage.KEY))).lastBeat();

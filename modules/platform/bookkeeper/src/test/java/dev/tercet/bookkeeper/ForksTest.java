@@ -1,10 +1,11 @@
 package dev.tercet.bookkeeper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.bookkeeper.ColdStart.Report;
 import dev.tercet.bookkeeper.ColdStart.State;
-import dev.tercet.fakes.KnownBug;
+import dev.tercet.platform.Registry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -30,12 +31,37 @@ class ForksTest {
     }
 
     @Test
-    @KnownBug(page = "old-copy-that-has-run", failsWith = "the voters that start")
     void soIsOneThatWasTakenOnlyABeatBeforeTheStop() {
         Lineage newest = beat(COPY, 1, 1);
         assertThat(starters(report(1, 1, newest), report(2, 1, newest), report(3, 2, COPY_THAT_RAN)))
                 .as("the voters that start")
                 .containsExactly(1L, 2L);
+    }
+
+    @Test
+    void soIsOneThatLacksOnlyTheLastWrite() {
+        Report first = report(1, 1, NEWEST);
+        Report second = writtenOn(report(2, 1, NEWEST));
+        assertThat(starters(first, second, ranOnFrom(first.zxid() - 1))).containsExactly(1L, 2L);
+        // It stays out once the first of them has started.
+        assertThat(starters(first.in(State.LEADERLESS), second, ranOnFrom(first.zxid() - 1)))
+                .doesNotContain(3L);
+    }
+
+    /** The first voter may have an old disk, and the second may have died with a write that was never committed. */
+    @Test
+    void aVoterThatHasAllThatAMajorityHoldsLeads() {
+        Report first = report(1, 1, NEWEST);
+        assertThat(starters(first, writtenOn(report(2, 1, NEWEST)), ranOnFrom(first.zxid())))
+                .containsExactly(2L, 3L);
+        assertThat(starters(first, report(2, 1, beat(NEWEST, 1, 1)), ranOnFrom(first.zxid())))
+                .containsExactly(2L, 3L);
+    }
+
+    @Test
+    void theLineageOfFormat7IsRead() {
+        byte[] stored = "{\"terms\":[]}".getBytes(UTF_8);
+        assertThat(Lineage.of(new Registry.Document(0, stored))).isEqualTo(Lineage.NONE);
     }
 
     @Test
@@ -80,6 +106,14 @@ class ForksTest {
     private static Report report(long voter, long epoch, Lineage lineage) {
         return new Report(
                 voter, State.WAITING, epoch, (epoch << 32) + lineage.lastBeat(), epoch, 7, List.of(), lineage);
+    }
+
+    private static Report writtenOn(Report voter) {
+        return new Report(voter.voter(), State.WAITING, 1, voter.zxid() + 1, 1, 7, List.of(), voter.lineage());
+    }
+
+    private static Report ranOnFrom(long zxid) {
+        return report(3, 2, beat(NEWEST.with(new Lineage.Gap(zxid, 2L << 32)), 2, 100));
     }
 
     private static Lineage beat(Lineage lineage, long token, int beats) {

@@ -109,6 +109,21 @@ class RegistryTest {
         assertThat(read(2).version()).isEqualTo(1);
     }
 
+    @Test
+    void eachLeaderNotesWhereThePastBeforeItEnded() throws Exception {
+        awaitCopies(0, 1, 2, 3, 4);
+        Outcomes.await("there is a beat", () -> cluster.reportOf(1).lineage().lastBeat() > 0);
+        write(1, 0);
+        long written = cluster.reportOf(1).zxid();
+        cluster.stop(0, 1, 2, 3, 4);
+        cluster.start(0, 1, 2, 3, 4);
+
+        Registry registry = cluster.node(1).registry();
+        Lineage lineage = Lineage.of(Outcomes.answer(() -> registry.read(Lineage.KEY)));
+        assertThat(lineage.skips(written)).isFalse();
+        assertThat(lineage.skips(written + 1_000_000)).isTrue();
+    }
+
     /** A node can serve before its own voter has joined, and until then that voter is empty. */
     private void awaitCopies(int... nodes) throws Exception {
         for (int node : nodes) {
