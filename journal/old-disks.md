@@ -41,7 +41,7 @@ A committed write is on three of five disks. Roll one back, and it and the two t
 
 This tolerates one old disk at a time. A disk that is [known to be bad](bugs/voter-fell-back-to-an-old-snapshot.md) does not vote at all, nor does [a copy that has run by itself](bugs/old-copy-that-has-run.md).
 It costs availability: with two of five gone, or one of three, a further
-voter that restarts stays out until one of them is back. `-Dtercet.trustVoterDisk=true` overrides that for one start, on
+voter whose [machine restarts](bugs/restart-beside-an-absent-voter.md) stays out until one of them is back. `-Dtercet.trustVoterDisk=true` overrides that for one start, on
 the operator's word.
 
 Reading ZooKeeper's source showed one more hazard: it does not fsync most snapshots, and does not start from a log without

@@ -103,7 +103,11 @@ public final class ColdStart {
 
     /** Whether starting could do any good, whatever the disks hold. Beside a leader, a voter catches up instead. */
     static boolean couldFormAQuorum(int voters, List<Report> others) {
-        return others.size() >= voters / 2 && others.stream().noneMatch(other -> other.state() == State.LED);
+        return others.size() >= voters / 2 && !haveALeader(others);
+    }
+
+    static boolean haveALeader(List<Report> voters) {
+        return voters.stream().anyMatch(voter -> voter.state() == State.LED);
     }
 
     /** The voters with which this one must not form a quorum until it has caught up. Its own disk may not know of them. */

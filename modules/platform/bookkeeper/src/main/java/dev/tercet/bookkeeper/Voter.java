@@ -38,7 +38,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It starts once the other voters have committed a write without it, for then a quorum of them holds everything and
  * its own disk is not needed. If they cannot, {@link ColdStart} decides. An operator's {@link Vouching}
- * lets it start when too few voters are left for either.
+ * lets it start when too few voters are left for either. So does its {@link VoterMemory}, beside a voter that has kept
+ * running.
  *
  * <p>Every node has one, which is idle until the node is one of the {@link Voters}. Either way of starting needs a reply
  * from another voter, and they reply only to the node that they know by that id. So a voter that was replaced while it
@@ -48,8 +49,19 @@ final class Voter implements AutoCloseable {
     /** @param incarnation a random number that the asking voter draws at each start, so that others notice a restart */
     record Question(String node, long voter, long incarnation) {}
 
-    /** @param usedWords see {@link VoterServer#usedWords} */
-    record Reply(Report report, Map<String, String> usedWords) {}
+    /**
+     * @param usedWords see {@link VoterServer#usedWords}
+     * @param memory see {@link VoterServer#memoryOf} the asking voter
+     */
+    record Reply(Report report, Map<String, String> usedWords, long memory) {}
+
+    private enum Way {
+        JOIN,
+        COLD_START,
+        RESUME
+    }
+
+    private record Permission(Way way, List<Report> others) {}
 
     static final Rpc<Question, Reply> REPORT = new Rpc<>("storage.voter", Question.class, Reply.class);
 
@@ -121,22 +133,30 @@ final class Voter implements AutoCloseable {
             throw new TercetException(ErrorCode.NOT_READY, self.name() + " has not read its voter's disk yet");
         }
         VoterServer server = running;
-        return new Reply(report.get(), server == null ? storedWords : server.usedWords());
+        return server == null
+                ? new Reply(report.get(), storedWords, VoterMemory.NO_TOKEN)
+                : new Reply(report.get(), server.usedWords(), server.memoryOf(question.node()));
     }
 
     private void run() throws IOException, InterruptedException, Supervisor.Fatal {
         while (!voters.includes(self.name())) {
             Thread.sleep(POLL_MILLIS);
         }
+        try (VoterMemory memory = VoterMemory.open(folder)) {
+            runOnce(memory);
+        }
+    }
+
+    private void runOnce(VoterMemory memory) throws IOException, InterruptedException, Supervisor.Fatal {
         VoterServer server = null;
         try {
             Question question = new Question(self.name(), voters.id(self.name()), new Random().nextLong());
-            VoterServer loaded = loadWhenSafe(question);
+            VoterServer loaded = loadWhenSafe(question, memory);
             server = loaded;
             loaded.start();
             running = loaded;
             setReport(() -> loaded.report(identity.cluster()));
-            loaded.maintainUntilBroken(registry, vouching, () -> reportsOfOthers(question));
+            loaded.maintainUntilBroken(registry, vouching, memory, () -> reportsOfOthers(question));
         } finally {
             // First, because a server that is stopping would describe itself to the others as empty.
             running = null;
@@ -148,21 +168,29 @@ final class Voter implements AutoCloseable {
     }
 
     /** Returns a server that is loaded and may start. Nothing on the disk is moved before that is sure. */
-    private VoterServer loadWhenSafe(Question question) throws IOException, InterruptedException {
+    private VoterServer loadWhenSafe(Question question, VoterMemory memory) throws IOException, InterruptedException {
         EarlierState earlier = new EarlierState(folder);
         earlier.takeBackUnlessReplaced();
         Optional<Report> stored = inspect();
         Report own = stored.orElse(new Report(voters.id(self.name()), State.WAITING, 0, 0, 0, identity.cluster()));
-        Optional<List<Report>> coldStart = awaitPermission(own, question);
+        boolean isAsLeft = stored.isPresent() && memory.holds(VoterCheck.readManifest(VoterFiles.stateIn(folder)));
+        Permission permission = awaitPermission(own, question, memory, isAsLeft);
+        boolean joins = permission.way == Way.JOIN;
         vouching.use();
         // With a running quorum, starting from nothing leaves behind any votes and writes that were never committed.
-        if (stored.isEmpty() || coldStart.isEmpty()) {
+        if (stored.isEmpty() || joins) {
             earlier.startFromNothing(stored.isPresent());
         }
         VoterServer server = new VoterServer(voters, self, folder, credentials, identity::cluster);
-        List<Report> others = coldStart.orElse(List.of());
-        server.promise(ColdStart.highestPromise(own, others));
-        coldStart.ifPresent(_ -> server.ignoreUntilCaughtUp(ColdStart.retired(own, others)));
+        if (permission.way == Way.RESUME) {
+            server.trustDisk(memory);
+        } else {
+            memory.forget();
+        }
+        if (!joins) {
+            server.promise(ColdStart.highestPromise(own, permission.others));
+            server.ignoreUntilCaughtUp(ColdStart.retired(own, permission.others));
+        }
         return server;
     }
 
@@ -189,10 +217,16 @@ final class Voter implements AutoCloseable {
         return Optional.empty();
     }
 
-    /** Returns the reports that allow a cold start, or nothing if a quorum is running without this voter. */
-    private Optional<List<Report>> awaitPermission(Report own, Question question)
+    /** @param isAsLeft whether the memory shows that the disk is as this voter left it */
+    private Permission awaitPermission(Report own, Question question, VoterMemory memory, boolean isAsLeft)
             throws IOException, InterruptedException {
-        setReport(() -> own);
+        boolean mayResume = isAsLeft;
+        if (mayResume) {
+            // Others start on the promise that a waiting voter stays out.
+            setReport(() -> own.in(State.LEADERLESS));
+        } else {
+            beginWaiting(own, memory);
+        }
         CompletableFuture<Long> write = write();
         CompletableFuture<Void> recognised = new CompletableFuture<>();
         for (int round = 1; ; round++) {
@@ -211,20 +245,32 @@ final class Voter implements AutoCloseable {
                     .toList());
             if (write.state() == Future.State.SUCCESS && recognised.isDone() && stopWaiting(own, write.resultNow())) {
                 LOG.info("Voter {} joins a running quorum", self.name());
-                return Optional.empty();
+                return new Permission(Way.JOIN, others);
             }
-            if (!forks.holdBack(own)
+            boolean isRemembered = isRemembered(memory, replies);
+            if (mayResume && isRemembered && !forks.holdBack(own) && !ColdStart.haveALeader(others)) {
+                LOG.info("Voter {} finds its disk as it left it, and votes again", self.name());
+                return new Permission(Way.RESUME, others);
+            }
+            if (mayResume && !isRemembered && others.size() >= voters.all().size() / 2) {
+                mayResume = false;
+                beginWaiting(own, memory);
+                // A voter may start only on what it has heard while it was waiting.
+                continue;
+            }
+            if (!mayResume
+                    && !forks.holdBack(own)
                     && ColdStart.mayStart(voters.all().size(), own, others)
                     && stopWaiting(own, asked)) {
                 LOG.info("Voter {} starts without a leader, having heard from {} others", self.name(), others.size());
-                return Optional.of(others);
+                return new Permission(Way.COLD_START, others);
             }
             if (isVouchedFor && ColdStart.couldFormAQuorum(voters.all().size(), others) && stopWaiting(own, asked)) {
                 LOG.warn(
                         "Voter {} starts on the operator's word, having heard from {} others",
                         self.name(),
                         others.size());
-                return Optional.of(others);
+                return new Permission(Way.COLD_START, others);
             }
             if (round % 50 == 0) {
                 LOG.warn(
@@ -239,6 +285,20 @@ final class Voter implements AutoCloseable {
             write = write.isDone() ? write() : write;
             Thread.sleep(POLL_MILLIS);
         }
+    }
+
+    private void beginWaiting(Report own, VoterMemory memory) throws IOException {
+        memory.forget();
+        setReport(() -> own);
+    }
+
+    /** Whether the voters that have kept running agree that this one last ran with this memory. */
+    private static boolean isRemembered(VoterMemory memory, List<Reply> replies) {
+        return replies.stream()
+                .map(Reply::memory)
+                .filter(token -> token != VoterMemory.NO_TOKEN)
+                .collect(Collectors.toSet())
+                .equals(Set.of(memory.token()));
     }
 
     private String describe(Report heard) {

@@ -44,6 +44,7 @@ final class VoterFiles extends FileTxnSnapLog {
     private long snapshotZxid;
     private VoterManifest manifest;
     private @Nullable RandomAccessFile manifestFile;
+    private @Nullable VoterMemory memory;
     private volatile boolean failedToLoad;
 
     private VoterFiles(Path folder, VoterManifest manifest, VoterCheck.Contents contents) throws IOException {
@@ -203,6 +204,14 @@ final class VoterFiles extends FileTxnSnapLog {
         write(manifest.withEpochs(manifest.currentEpoch(), epoch), true);
     }
 
+    /** From now on, the memory has each manifest before the voter acknowledges what that lists. */
+    synchronized void mirrorTo(VoterMemory target) throws IOException {
+        if (memory == null) {
+            target.remember(manifest);
+            memory = target;
+        }
+    }
+
     private void list(long loggedZxid, boolean sync) throws IOException {
         write(manifest.withFiles(snapshotZxid, zxids.isEmpty() ? loggedZxid : zxids.last(), zxids.size()), sync);
     }
@@ -215,6 +224,9 @@ final class VoterFiles extends FileTxnSnapLog {
         }
         manifestFile.seek(0);
         manifestFile.write(next.encode());
+        if (memory != null) {
+            memory.remember(next);
+        }
         if (sync) {
             manifestFile.getFD().sync();
         }

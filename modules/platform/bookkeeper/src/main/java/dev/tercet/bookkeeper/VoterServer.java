@@ -76,6 +76,7 @@ final class VoterServer implements AutoCloseable {
     private CompletableFuture<?> beating = CompletableFuture.completedFuture(true);
     private List<Topology.Node> voting;
     private volatile boolean started;
+    private volatile boolean hasCaughtUp;
 
     /** Loads the voter's newest state. Fails with CORRUPT if the files do not hold it, and otherwise with IOException. */
     VoterServer(Voters voters, Topology.Node self, Path folder, Credentials credentials, LongSupplier labelledCluster)
@@ -115,6 +116,16 @@ final class VoterServer implements AutoCloseable {
             words.put(voter.name(), new String(word, StandardCharsets.UTF_8));
         }
         return words;
+    }
+
+    /** See {@link VoterMemory}. Only a voter that has been in a quorum since its own start says. */
+    long memoryOf(String node) {
+        return hasCaughtUp ? VoterMemory.tokenIn(database.getDataTree(), node) : VoterMemory.NO_TOKEN;
+    }
+
+    /** For a voter whose disk is known to hold all that it has acknowledged. */
+    void trustDisk(VoterMemory memory) throws IOException {
+        files.mirrorTo(memory);
     }
 
     void promise(long epoch) throws IOException {
@@ -203,7 +214,7 @@ final class VoterServer implements AutoCloseable {
     }
 
     /** Also returns if this node turns out to be no voter. */
-    void maintainUntilBroken(Registry registry, Vouching vouching, Supplier<List<Report>> others)
+    void maintainUntilBroken(Registry registry, Vouching vouching, VoterMemory memory, Supplier<List<Report>> others)
             throws IOException, InterruptedException {
         int leaderlessTicks = 0;
         for (long tick = 0; !isBroken() && voters.includes(self.name()); tick++) {
@@ -212,6 +223,9 @@ final class VoterServer implements AutoCloseable {
             majority.maintain(voters, registry);
             if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
                 new EarlierState(folder).markReplaced();
+                trustDisk(memory);
+                hasCaughtUp = true;
+                memory.publish(database.getDataTree(), self.name(), registry);
                 vouching.publish(ZooRegistry.in(database.getDataTree(), Vouching.key(self.name())), registry);
                 beatIfLeading(registry, tick);
             }

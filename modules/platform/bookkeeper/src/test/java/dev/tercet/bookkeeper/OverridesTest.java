@@ -30,6 +30,7 @@ class OverridesTest {
                             .join())
                     .isTrue();
             cluster.stop(1, 2);
+            cluster.reboot(1);
             cluster.launch(1);
             cluster.awaitVoter(1);
             Thread.sleep(2000);
@@ -70,7 +71,8 @@ class OverridesTest {
         }
     }
 
-    private static void assertWaits(TestCluster cluster) throws InterruptedException {
+    private static void assertWaits(TestCluster cluster) throws Exception {
+        cluster.reboot(1);
         cluster.launch(1);
         cluster.awaitVoter(1);
         Thread.sleep(4000);

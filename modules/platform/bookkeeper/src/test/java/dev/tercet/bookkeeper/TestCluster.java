@@ -55,6 +55,10 @@ final class TestCluster implements AutoCloseable {
         this.topology = topology;
         this.root = root;
         this.secrets = secrets;
+        // The voters' memories go with the test's folder.
+        Path memory = root.resolve("memory");
+        memory.toFile().mkdirs();
+        System.setProperty(VoterMemory.PROPERTY, memory.toString());
     }
 
     static Topology topology(int size) {
@@ -169,6 +173,14 @@ final class TestCluster implements AutoCloseable {
                 .report();
     }
 
+    long memoryKnownTo(int node, int voter) {
+        Voter.Question question = new Voter.Question(name(voter), new Voters(topology).id(name(voter)), 0);
+        return new Calls("test")
+                .call(name(node), Voter.REPORT, question, 0)
+                .join()
+                .memory();
+    }
+
     boolean hasStarted(int node) {
         return nodes.get(node).isDone();
     }
@@ -188,6 +200,15 @@ final class TestCluster implements AutoCloseable {
                 })
                 .toList()
                 .forEach(CompletableFuture::join);
+    }
+
+    /** For a node that is stopped. Its machine forgets what the voter kept in memory. */
+    void reboot(int node) throws IOException {
+        Files.deleteIfExists(memory(node));
+    }
+
+    Path memory(int node) {
+        return VoterMemory.pathFor(data(node).resolve("voter"));
     }
 
     Path data(int node) {

@@ -1,0 +1,142 @@
+package dev.tercet.bookkeeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import dev.tercet.platform.Registry;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.server.DataTree;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A copy of a running voter's {@link VoterManifest} in the machine's memory, which outlives the process and is in no copy
+ * of the disk. A voter that finds its disk as it left it has in effect only been paused, and may vote at once.
+ *
+ * <p>The voter may have run on another machine meanwhile. So each memory has a random token, and the registry says with
+ * which one the voter last ran. Thread-safe.
+ *
+ * <pre>
+ * token: 8 | manifest, or zeros
+ * </pre>
+ */
+final class VoterMemory implements AutoCloseable {
+    /** A folder that is held in memory, and so is empty whenever the machine has started. */
+    static final String PROPERTY = "tercet.memoryFolder";
+
+    static final long NO_TOKEN = 0;
+
+    private static final Logger LOG = LoggerFactory.getLogger(VoterMemory.class);
+    private static final byte[] NOTHING = new byte[VoterManifest.EMPTY.encode().length];
+
+    private final @Nullable RandomAccessFile file;
+    private final long token;
+    private CompletableFuture<?> publishing = CompletableFuture.completedFuture(true);
+
+    private VoterMemory(@Nullable RandomAccessFile file, long token) {
+        this.file = file;
+        this.token = token;
+    }
+
+    /** Without a usable file, it remembers nothing. */
+    static VoterMemory open(Path voterFolder) {
+        Path path = pathFor(voterFolder);
+        try {
+            create(path);
+            if (!Files.getOwner(path, LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(voterFolder))) {
+                throw new IOException("it belongs to another user than the voter's folder");
+            }
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                if (file.length() != Long.BYTES + NOTHING.length) {
+                    file.writeLong(new SecureRandom().nextLong());
+                    file.write(NOTHING);
+                    file.seek(0);
+                }
+                long token = file.readLong();
+                return new VoterMemory(new RandomAccessFile(path.toFile(), "rw"), token);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot use {}, so after a restart this voter needs more others: {}", path, e.toString());
+            return new VoterMemory(null, NO_TOKEN);
+        }
+    }
+
+    static Path pathFor(Path voterFolder) {
+        String folder = voterFolder.toAbsolutePath().normalize().toString();
+        return Path.of(
+                System.getProperty(PROPERTY, "/dev/shm"),
+                "tercet-voter-" + Hashing.sha256().hashString(folder, UTF_8));
+    }
+
+    private static void create(Path path) throws IOException {
+        try {
+            Files.createFile(path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        } catch (FileAlreadyExistsException known) {
+            // The voter has run on this machine before.
+        }
+    }
+
+    /** The token with which that voter last ran, by one copy of the registry. */
+    static long tokenIn(DataTree tree, String node) {
+        byte[] bytes = ZooRegistry.in(tree, key(node)).bytes();
+        return bytes.length == Long.BYTES ? Longs.fromByteArray(bytes) : NO_TOKEN;
+    }
+
+    private static String key(String node) {
+        return "memory-" + node;
+    }
+
+    long token() {
+        return token;
+    }
+
+    /** Must be called now and then while the voter runs. It does not block. */
+    synchronized void publish(DataTree tree, String node, Registry registry) {
+        int version = ZooRegistry.in(tree, key(node)).version();
+        if (publishing.isDone() && tokenIn(tree, node) != token) {
+            publishing = registry.write(key(node), Longs.toByteArray(token), version);
+        }
+    }
+
+    synchronized boolean holds(VoterManifest manifest) throws IOException {
+        byte[] bytes = NOTHING.clone();
+        if (file != null) {
+            file.seek(Long.BYTES);
+            file.readFully(bytes);
+        }
+        return Arrays.equals(bytes, manifest.encode());
+    }
+
+    void remember(VoterManifest manifest) throws IOException {
+        write(manifest.encode());
+    }
+
+    void forget() throws IOException {
+        write(NOTHING);
+    }
+
+    private synchronized void write(byte[] bytes) throws IOException {
+        if (file != null) {
+            file.seek(Long.BYTES);
+            file.write(bytes);
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        if (file != null) {
+            file.close();
+        }
+    }
+}
