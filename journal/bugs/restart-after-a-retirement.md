@@ -15,7 +15,7 @@ At first the retired voter still counted in elections. An attack on the fix show
 
 ZooKeeper's own reconfiguration was not used. It would shrink the quorum, and an old disk would then bring an old list of members back.
 
-**What is left.** A quorum is [still a majority of all the sites](retired-sites-keep-their-seats.md). With five sites of which two are retired, all three remaining voters must run. A crash within half a second of a retirement finds it unsettled, and the old rule applies.
+**What is left.** The quorum itself was [made smaller later](retired-sites-keep-their-seats.md). A crash within half a second of a retirement finds it unsettled, and the old rule applies.
 
 **Test.** `RetiredVoterTest`, with real voters, and `ColdStartTest`.
 

@@ -1,13 +1,19 @@
-# With retired sites, one voter's death can stop the cluster
+# With retired sites, one voter's death stopped the cluster
 
-With four sites of which one is retired, or five of which two are, three voters remain, and the registry needs all of them. While one is down, T stands still, and no default answer is given. Nothing is lost, and it ends when that voter is back.
+With four sites of which one was retired, or five of which two were, three voters remained, and the registry needed all of them. While one was down, T stood still, and no default answer was given.
 
 **Found by** a code review, while [a restart after a retirement](restart-after-a-retirement.md) was mended.
 
-**Cause.** A retired site's voter keeps its seat, so a quorum is still a majority of all the sites.
+**Cause.** A retired site's voter kept its seat, so a quorum was still a majority of all the sites.
 
-**Still open.** Only the restart was mended, by a rule that makes quorums stricter and so cannot lose a write. A smaller quorum was not built.
-Two of the three remaining voters would be one, but so would the third together with the retired ones, if its disk came back from before the retirement. The rule for a start would have to exclude that for every mix of old disks.
-A restore would also have to add seats one at a time, since two of three voters and three of five need not share one. Neither was tried, because a mistake there would lose writes, and this stop loses none.
+**Fix.** Once a retirement is settled, the leader takes the seat away, and a quorum is a majority of the seats that are left (`RetiredVoters`). Two things could then lose a write, and each has its rule:
 
-**Test.** `RetiredVoterTest.aMajorityOfTheRemainingVotersIsAQuorum`, which is expected to fail.
+- Two of three voters and three of five need not share one. So seats go and return one at a time, with a committed write between any two steps.
+- A voter with an old disk and one that lags would be a quorum. So a voter that has just started takes part only in a majority of *all* the seats, until it has caught up or [knows its disk to be as it left it](restart-beside-an-absent-voter.md).
+  It still follows a leader that the others have chosen without it.
+
+Three remaining voters now behave like a cluster that was founded with three: any two keep it running, and a start of the whole cluster needs all three.
+
+**Test.** `RetiredVoterTest`, with real voters: `aMajorityOfTheRemainingVotersIsAQuorum` and `theSmallerQuorumLosesNoWriteToAnOldDiskAndEndsWithARestore`. `RetiredVotersTest` tries every order of retirements and restores for three to six voters.
+
+**Cost.** With three voters left, a write is on two disks where it was on three. So a start needs two of them intact, where one was enough. The document has one more list (format 8).

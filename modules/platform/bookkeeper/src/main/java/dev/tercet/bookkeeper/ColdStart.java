@@ -19,9 +19,9 @@ import java.util.stream.Stream;
  * others count it as silent. But if all have been heard and exactly a quorum is intact, that quorum starts, because it
  * includes the most advanced voter that is left.
  *
- * <p>Once {@link RetiredVoters} has settled that some voters count for nothing, every write is on a quorum of the others.
- * Any two such quorums share two voters, and one of those has a good disk, so any quorum of them may start. The most
- * advanced report says who is retired: had a site been restored since, a good disk among that quorum would know.
+ * <p>Once {@link RetiredVoters} has settled that some voters count for nothing, every write is on a majority of the others.
+ * Those that start are a majority of all the seats, so they share two voters with it, and one of those has a good disk.
+ * The most advanced report says who is retired: had a site been restored since, a good disk among them would know.
  */
 public final class ColdStart {
     public enum State {
@@ -102,8 +102,8 @@ public final class ColdStart {
     }
 
     /** Whether starting could do any good, whatever the disks hold. Beside a leader, a voter catches up instead. */
-    static boolean couldFormAQuorum(int voters, List<Report> others) {
-        return others.size() >= voters / 2 && !haveALeader(others);
+    static boolean couldFormAQuorum(int voters, Report self, List<Report> others) {
+        return others.size() >= (voters - retired(self, others).size()) / 2 && !haveALeader(others);
     }
 
     static boolean haveALeader(List<Report> voters) {
@@ -135,9 +135,9 @@ public final class ColdStart {
         long intact = remaining.stream()
                 .filter(report -> report.holdsStateOf(newest.cluster()))
                 .count();
-        // If only a quorum remains, every write is on all of them, and even an empty one is needed.
+        // If only a quorum remains, even an empty one is needed. Every write is on a majority of them.
         return voters - newest.retired().size() == quorum
-                ? remaining.size() == quorum && intact > 0
+                ? remaining.size() == quorum && intact > (quorum - 1) / 2
                 : intact >= quorum && self.holdsStateOf(newest.cluster());
     }
 

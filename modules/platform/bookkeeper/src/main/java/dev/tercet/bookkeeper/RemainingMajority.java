@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
@@ -17,7 +16,12 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.server.util.ZxidUtils;
 
-/** ZooKeeper's test for a quorum, in which {@link RetiredVoters} do not count. It is only ever stricter than the original. */
+/**
+ * ZooKeeper's test for a quorum, in which {@link RetiredVoters} do not count, and in the end have no seats.
+ *
+ * <p>A voter that has just started may have an old disk. Until it has caught up, any quorum that needs its vote must be a
+ * majority of all the seats, which shares two voters with each smaller one.
+ */
 final class RemainingMajority extends QuorumMaj {
     private static final long NO_VOTER = -1;
 
@@ -25,10 +29,12 @@ final class RemainingMajority extends QuorumMaj {
     private final ZKDatabase database;
     private volatile List<Long> ignoredUntilCaughtUp = List.of();
     private volatile List<Long> restoredElsewhere = List.of();
+    private volatile List<Long> retiredElsewhere = List.of();
+    private volatile boolean isTrusted;
 
     // These belong to the thread that calls maintain().
     private CompletableFuture<?> writing = CompletableFuture.completedFuture(true);
-    private List<Long> lastIgnored = List.of();
+    private RetiredVoters last = RetiredVoters.NONE;
     private int recordVersion = Registry.ABSENT;
     private List<Integer> retiredSites = List.of();
 
@@ -43,16 +49,23 @@ final class RemainingMajority extends QuorumMaj {
         ignoredUntilCaughtUp = voters;
     }
 
+    /** For a voter that is known to have forgotten nothing. */
+    void trustDisk() {
+        isTrusted = true;
+    }
+
     /**
-     * For a voter without a leader, which may have missed a restore. In elections, it then counts those whom the most
-     * advanced voter does not know as retired. A leader never goes by that.
+     * For a voter without a leader, which may have missed a retirement or a restore. In elections, it then counts those
+     * whom the most advanced voter does not know as retired. A leader never goes by that.
      */
-    void catchUpWith(Supplier<List<Report>> others) {
+    void catchUpWith(List<Report> others) {
+        retiredElsewhere = others.stream()
+                .filter(other -> other.state() == ColdStart.State.LED)
+                .max(Comparator.comparingLong(Report::zxid))
+                .map(Report::retired)
+                .orElse(List.of());
         List<Long> ignored = RetiredVoters.in(database.getDataTree()).ignored();
-        if (ignored.isEmpty()) {
-            return;
-        }
-        List<Long> retired = others.get().stream()
+        List<Long> retired = others.stream()
                 .filter(other -> other.holdsStateOf(ClusterId.in(database.getDataTree())))
                 .filter(other -> other.zxid() > database.getDataTreeLastProcessedZxid())
                 .max(Comparator.comparingLong(Report::zxid))
@@ -66,14 +79,20 @@ final class RemainingMajority extends QuorumMaj {
     public boolean containsQuorum(Set<Long> acknowledged) {
         Set<Long> counted = new HashSet<>(acknowledged);
         ignoredUntilCaughtUp.forEach(counted::remove);
-        // A voter's copy may be out of date, so it follows any leader that the others have chosen without it.
-        boolean isLeading = peer.leader != null;
-        if (isLeading || acknowledged.contains(peer.getMyId())) {
-            RetiredVoters.in(database.getDataTree()).ignored().stream()
-                    .filter(voter -> isLeading || !restoredElsewhere.contains(voter))
-                    .forEach(counted::remove);
+        int voters = getVotingMembers().size();
+        RetiredVoters stored = RetiredVoters.in(database.getDataTree());
+        RetiredVoters own = isTrusted ? stored : stored.withAllSeats();
+        if (peer.leader != null) {
+            return own.isQuorum(voters, counted);
         }
-        return super.containsQuorum(counted);
+        if (own.without(restoredElsewhere).isQuorum(voters, counted)) {
+            return true;
+        }
+        // A voter's copy may be out of date, so it follows any leader that the others have chosen without it.
+        List<Long> retired = retiredElsewhere;
+        return !acknowledged.contains(peer.getMyId())
+                && (super.containsQuorum(counted)
+                        || new RetiredVoters(retired, retired, retired).isQuorum(voters, counted));
     }
 
     /** Must be called a few times a second. It does not block. */
@@ -81,7 +100,9 @@ final class RemainingMajority extends QuorumMaj {
         if (peer.getZabState() != QuorumPeer.ZabState.BROADCAST) {
             return;
         }
-        boolean mayHaveWidened = !ignoredUntilCaughtUp.isEmpty();
+        boolean mayHaveWidened = !isTrusted || !ignoredUntilCaughtUp.isEmpty();
+        isTrusted = true;
+        retiredElsewhere = List.of();
         ignoredUntilCaughtUp = List.of();
         restoredElsewhere = List.of();
         Leader leader = peer.leader;
@@ -90,12 +111,12 @@ final class RemainingMajority extends QuorumMaj {
         }
         Registry.Document document = ZooRegistry.in(database.getDataTree(), RetiredVoters.KEY);
         RetiredVoters present = RetiredVoters.of(document);
-        if (mayHaveWidened || !present.ignored().equals(lastIgnored)) {
+        if (mayHaveWidened || !present.equals(last)) {
             countAgain(leader);
         }
-        lastIgnored = present.ignored();
+        last = present;
         if (writing.isDone()) {
-            present.towards(voters.idsAt(retiredSites()), retired -> canDoWithout(leader, retired))
+            present.towards(getVotingMembers().size(), voters.idsAt(retiredSites()), inStepWith(leader))
                     // Every read commits a write first.
                     .ifPresent(next -> writing = registry.read(RetiredVoters.KEY)
                             .thenCompose(_ -> registry.write(RetiredVoters.KEY, Json.write(next), document.version())));
@@ -111,21 +132,20 @@ final class RemainingMajority extends QuorumMaj {
         return retiredSites;
     }
 
-    private boolean canDoWithout(Leader leader, List<Long> retired) {
+    private Set<Long> inStepWith(Leader leader) {
         Set<Long> present = new HashSet<>(Set.of(peer.getMyId()));
         leader.getForwardingFollowers().stream()
                 .filter(LearnerHandler::synced)
                 .forEach(follower ->
                         present.add((Long) follower.getLearnerHandlerInfo().get("sid")));
-        retired.forEach(present::remove);
-        return super.containsQuorum(present);
+        return present;
     }
 
     /** ZooKeeper looks at a write only when it is acknowledged. One may have a quorum now that a voter counts again. */
     private void countAgain(Leader leader) {
-        long last = leader.getLastProposed();
+        long proposed = leader.getLastProposed();
         long first = Math.max(database.getDataTreeLastProcessedZxid(), ZxidUtils.makeZxid(leader.getEpoch(), 0)) + 1;
-        for (long zxid = first; zxid <= last; zxid++) {
+        for (long zxid = first; zxid <= proposed; zxid++) {
             leader.processAck(NO_VOTER, zxid, null);
         }
     }

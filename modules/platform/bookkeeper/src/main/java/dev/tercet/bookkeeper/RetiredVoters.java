@@ -3,22 +3,31 @@ package dev.tercet.bookkeeper;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
 
 /**
- * The registry's document that says which voters count for nothing, because their sites are retired. They keep their
- * seats, so a quorum is as large as ever. The leader keeps it in step with the cluster's record.
+ * The registry's document that says which voters count for nothing, because their sites are retired. The leader
+ * keeps it in step with the cluster's record.
  *
  * @param ignored no leader that has this document counts their acknowledgements
  * @param settled those of them without which a write has been committed since, so that all earlier writes are on a
  *     quorum of the others too. {@link ColdStart} need not hear from them.
+ * @param vacant those of the settled ones whose seats are gone. A quorum is a majority of the other seats. Formats before
+ *     8 have none.
  */
-record RetiredVoters(List<Long> ignored, List<Long> settled) {
+record RetiredVoters(List<Long> ignored, List<Long> settled, List<Long> vacant) {
     static final String KEY = "retired-voters";
 
-    private static final RetiredVoters NONE = new RetiredVoters(List.of(), List.of());
+    static final RetiredVoters NONE = new RetiredVoters(List.of(), List.of(), List.of());
+
+    RetiredVoters {
+        vacant = Objects.requireNonNullElse(vacant, List.of());
+    }
 
     static RetiredVoters in(DataTree tree) {
         return of(ZooRegistry.in(tree, KEY));
@@ -35,17 +44,55 @@ record RetiredVoters(List<Long> ignored, List<Long> settled) {
                 : Json.read(clusterRecord.bytes(), Head.class).retired;
     }
 
+    /** Whether these voters are a quorum of the given number. */
+    boolean isQuorum(int voters, Set<Long> present) {
+        return present.stream().filter(voter -> !ignored.contains(voter)).count() > (voters - vacant.size()) / 2;
+    }
+
     /**
-     * The next step, if there is one. The leader must have a write committed between seeing this and storing that.
+     * The next step, if there is one. The leader must have a write committed between seeing this and storing that. A step
+     * adds or takes away one seat at most, so each quorum before it shares a voter with each quorum after it.
      *
-     * @param canDoWithout whether the leader has a quorum without these voters now
+     * @param present the voters that are in step with the leader
      */
-    Optional<RetiredVoters> towards(List<Long> retired, Predicate<List<Long>> canDoWithout) {
-        if (ignored.equals(retired)) {
-            return Optional.of(new RetiredVoters(retired, retired)).filter(next -> !next.equals(this));
+    Optional<RetiredVoters> towards(int voters, List<Long> retired, Set<Long> present) {
+        return Optional.of(stepTowards(voters, retired))
+                .filter(next -> !next.equals(this) && next.isQuorum(voters, present))
+                // A start needs as many voters as ever.
+                .filter(next -> voters - next.ignored.size() > voters / 2);
+    }
+
+    private RetiredVoters stepTowards(int voters, List<Long> retired) {
+        if (!ignored.containsAll(settled)) {
+            return new RetiredVoters(ignored, only(settled, ignored::contains), vacant);
         }
-        return Optional.of(new RetiredVoters(
-                        retired, settled.stream().filter(retired::contains).toList()))
-                .filter(_ -> canDoWithout.test(retired));
+        List<Long> restored = only(vacant, voter -> !retired.contains(voter));
+        if (!restored.isEmpty()) {
+            Predicate<Long> others = voter -> !voter.equals(restored.getFirst());
+            // If the quorum grows, a start must allow for the smaller one until the larger has committed a write.
+            boolean grows = (voters - vacant.size()) % 2 == 1;
+            return new RetiredVoters(
+                    only(ignored, others), grows ? settled : only(settled, others), only(vacant, others));
+        }
+        if (!ignored.equals(retired)) {
+            return new RetiredVoters(retired, only(settled, retired::contains), vacant);
+        }
+        Stream<Long> oneMore =
+                only(retired, voter -> !vacant.contains(voter)).stream().limit(1);
+        return new RetiredVoters(
+                retired, retired, Stream.concat(vacant.stream(), oneMore).toList());
+    }
+
+    RetiredVoters without(List<Long> restored) {
+        Predicate<Long> others = voter -> !restored.contains(voter);
+        return new RetiredVoters(only(ignored, others), only(settled, others), only(vacant, others));
+    }
+
+    RetiredVoters withAllSeats() {
+        return new RetiredVoters(ignored, settled, List.of());
+    }
+
+    private static List<Long> only(List<Long> voters, Predicate<Long> test) {
+        return voters.stream().filter(test).toList();
     }
 }

@@ -187,7 +187,9 @@ final class Voter implements AutoCloseable {
         } else {
             memory.forget();
         }
-        if (!joins) {
+        if (joins) {
+            server.expect(permission.others);
+        } else {
             server.promise(ColdStart.highestPromise(own, permission.others));
             server.ignoreUntilCaughtUp(ColdStart.retired(own, permission.others));
         }
@@ -265,12 +267,14 @@ final class Voter implements AutoCloseable {
                 LOG.info("Voter {} starts without a leader, having heard from {} others", self.name(), others.size());
                 return new Permission(Way.COLD_START, others);
             }
-            if (isVouchedFor && ColdStart.couldFormAQuorum(voters.all().size(), others) && stopWaiting(own, asked)) {
+            if (isVouchedFor
+                    && ColdStart.couldFormAQuorum(voters.all().size(), own, others)
+                    && stopWaiting(own, asked)) {
                 LOG.warn(
                         "Voter {} starts on the operator's word, having heard from {} others",
                         self.name(),
                         others.size());
-                return new Permission(Way.COLD_START, others);
+                return new Permission(Way.RESUME, others);
             }
             if (round % 50 == 0) {
                 LOG.warn(

@@ -126,6 +126,12 @@ final class VoterServer implements AutoCloseable {
     /** For a voter whose disk is known to hold all that it has acknowledged. */
     void trustDisk(VoterMemory memory) throws IOException {
         files.mirrorTo(memory);
+        majority.trustDisk();
+    }
+
+    /** For a voter that joins a running quorum, which may be one without the retired voters. */
+    void expect(List<Report> others) {
+        majority.catchUpWith(others);
     }
 
     void promise(long epoch) throws IOException {
@@ -233,7 +239,7 @@ final class VoterServer implements AutoCloseable {
             if (leaderlessTicks == REDIAL_TICKS) {
                 // Election connections have no timeout, and after an outage TCP may not resend for a minute.
                 peer.getQuorumCnxManager().softHalt();
-                majority.catchUpWith(others);
+                majority.catchUpWith(others.get());
                 leaderlessTicks = 0;
             }
             if (tick % PURGE_TICKS == 0) {

@@ -4,7 +4,6 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static dev.tercet.bookkeeper.Outcomes.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
@@ -100,7 +99,6 @@ class RetiredVoterTest {
     }
 
     @Test
-    @KnownBug(page = "retired-sites-keep-their-seats", failsWith = "two of the three remaining voters")
     void aMajorityOfTheRemainingVotersIsAQuorum(@TempDir Path root) throws Exception {
         cluster = new TestCluster(4, root, null);
         cluster.start(0, 1, 2, 3);
@@ -113,6 +111,52 @@ class RetiredVoterTest {
         assertThat(failure(cluster.node(0).registry().read("key")))
                 .as("the failure of a read with two of the three remaining voters")
                 .isNull();
+    }
+
+    /** Two of five are retired. Node 1 holds a write with node 0 alone, and then comes back old. */
+    @Test
+    void theSmallerQuorumLosesNoWriteToAnOldDiskAndEndsWithARestore(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(5, root, null);
+        cluster.start(0, 1, 2, 3, 4);
+        for (int node = 0; node < 5; node++) {
+            awaitCopy(node);
+        }
+        retire(List.of(3, 4));
+        awaitVacant(2);
+        cluster.stop(3, 4);
+        cluster.backUp(1);
+        cluster.stop(2);
+        put("key", new byte[] {7});
+
+        cluster.stop(0, 1);
+        cluster.rollBack(1);
+        cluster.launch(1, 2, 3, 4);
+        cluster.awaitVoter(1);
+        cluster.awaitVoter(2);
+        Thread.sleep(1000);
+        assertThat(List.of(1, 2, 3, 4)).noneMatch(cluster::hasStarted);
+        cluster.start(0);
+        assertThat(read(0, "key").bytes()).containsExactly(7);
+
+        // The sites return while one of the three is away.
+        for (int node = 0; node < 5; node++) {
+            cluster.node(node);
+            awaitCopy(node);
+        }
+        cluster.stop(2);
+        retire(List.of());
+        cluster.stop(1);
+        assertThat(read(0, "key").bytes()).containsExactly(7);
+    }
+
+    private void awaitVacant(int seats) throws Exception {
+        Registry registry = cluster.node(0).registry();
+        Outcomes.await(
+                "the seats are gone",
+                () -> registry.read(RetiredVoters.KEY)
+                        .handle((found, _) -> found != null
+                                && RetiredVoters.of(found).vacant().size() == seats)
+                        .join());
     }
 
     private void retire(List<Integer> sites) throws Exception {

@@ -1,0 +1,62 @@
+package dev.tercet.bookkeeper;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.platform.Registry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tries every order of retirements and restores, also while the steps for the last one are under way. */
+class RetiredVotersTest {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5, 6})
+    void quorumsBeforeAndAfterEachStepShareAVoter(int voters) {
+        List<List<Long>> subsets = IntStream.range(0, 1 << voters)
+                .mapToObj(bits -> LongStream.range(0, voters)
+                        .filter(voter -> (bits >> voter & 1) == 1)
+                        .boxed()
+                        .toList())
+                .toList();
+        Set<Long> all = Set.copyOf(subsets.getLast());
+        List<RetiredVoters> reached = new ArrayList<>(List.of(RetiredVoters.NONE));
+        for (int index = 0; index < reached.size(); index++) {
+            RetiredVoters before = reached.get(index);
+            subsets.stream()
+                    .flatMap(retired -> before.towards(voters, retired, all).stream())
+                    .distinct()
+                    .forEach(after -> {
+                        assertThat(subsets)
+                                .as("from %s to %s", before, after)
+                                .noneMatch(some -> before.isQuorum(voters, Set.copyOf(some))
+                                        && after.isQuorum(voters, others(all, some)));
+                        if (!reached.contains(after)) {
+                            reached.add(after);
+                        }
+                    });
+            assertThat(settle(voters, before, all)).isEqualTo(RetiredVoters.NONE);
+        }
+    }
+
+    @Test
+    void theDocumentOfFormat7HasAllItsSeats() {
+        byte[] stored = "{\"ignored\":[1],\"settled\":[1]}".getBytes(UTF_8);
+        assertThat(RetiredVoters.of(new Registry.Document(0, stored)).vacant()).isEmpty();
+    }
+
+    private static Set<Long> others(Set<Long> all, List<Long> some) {
+        return Set.copyOf(all.stream().filter(voter -> !some.contains(voter)).toList());
+    }
+
+    private static RetiredVoters settle(int voters, RetiredVoters from, Set<Long> all) {
+        Optional<RetiredVoters> next = from.towards(voters, List.of(), all);
+        return next.isEmpty() ? from : settle(voters, next.get(), all);
+    }
+}
