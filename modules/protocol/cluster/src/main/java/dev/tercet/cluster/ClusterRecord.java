@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -191,9 +192,17 @@ public record ClusterRecord(
         return with(topology, retired, layout, pending.withInvited(others));
     }
 
+    /** Whether these sites are enough for the registry: most of those that have a voter and are not retired. */
+    public boolean isMajority(IntPredicate sites) {
+        int[] voting = IntStream.range(0, topology.regions())
+                .filter(site -> !isRetired(site))
+                .toArray();
+        return 2 * IntStream.of(voting).filter(sites).count() > voting.length;
+    }
+
+    /** See {@link Revocation#merge}. */
     public ClusterRecord revoking(List<Revocation> more) {
-        List<Revocation> all =
-                Stream.concat(revocations.stream(), more.stream()).distinct().toList();
+        List<Revocation> all = Revocation.merge(revocations, more);
         return new ClusterRecord(
                 format,
                 version + 1,

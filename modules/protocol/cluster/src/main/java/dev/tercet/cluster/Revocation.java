@@ -1,5 +1,11 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,11 +15,32 @@ import org.jspecify.annotations.Nullable;
  * @param issuedUpTo the moment of the revocation; null if the text is known to be an id
  */
 public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
+    /** One takes under 1 kB, and the registry holds a record of 16 MB. Other changes must still fit beside them. */
+    static final int MAX_LISTED = 12_000;
+
     /** No name is empty. */
     private static final String EVERY_NAME = "";
 
     public static Revocation ofEveryToken(long issuedUpTo) {
         return new Revocation(EVERY_NAME, issuedUpTo);
+    }
+
+    /** Keeps the widest for each text. Fails with CONFLICT if the list would grow beyond its limit. */
+    static List<Revocation> merge(List<Revocation> listed, List<Revocation> more) {
+        Map<String, Revocation> byText = new LinkedHashMap<>();
+        Stream.concat(listed.stream(), more.stream())
+                .forEach(next -> byText.merge(next.idOrName, next, Revocation::orWider));
+        if (byText.size() > Math.max(MAX_LISTED, listed.size())) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "nothing is revoked: a cluster lists at most " + MAX_LISTED
+                            + " revoked names and ids; replace the token key instead, as docs/security.md describes");
+        }
+        return List.copyOf(byText.values());
+    }
+
+    private Revocation orWider(Revocation other) {
+        return issuedUpTo == null || (other.issuedUpTo != null && other.issuedUpTo > issuedUpTo) ? other : this;
     }
 
     public boolean covers(String id, String name, long issued) {

@@ -17,7 +17,7 @@ final class TokenRegistry {
     private static final String QUOTA_KEY = "ingest-quota";
     private static final long DAY_MILLIS = 86_400_000;
     private static final long LISTED_AFTER_EXPIRY_MILLIS = 30 * DAY_MILLIS;
-    /** An entry takes 220 bytes at most, and a ZooKeeper document holds 1 MB. */
+    /** An entry takes 220 bytes at most, so the list stays under 1 MB. */
     private static final int MAX_TOKENS = 4_000;
 
     record Listed(List<Token> tokens) {}

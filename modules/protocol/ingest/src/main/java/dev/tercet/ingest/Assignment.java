@@ -160,8 +160,7 @@ final class Assignment {
     }
 
     private boolean reachesMajority() {
-        int voters = state.record().topology().regions();
-        return 2 * IntStream.range(0, voters).filter(peers::isReachable).count() > voters;
+        return state.record().isMajority(peers::isReachable);
     }
 
     private boolean isNewCluster() {

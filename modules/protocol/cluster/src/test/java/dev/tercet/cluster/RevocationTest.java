@@ -1,0 +1,33 @@
+package dev.tercet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.model.Json;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RevocationTest {
+    @Test
+    void aTextIsListedOnceAndCoversAllThatItEverDid() {
+        List<Revocation> again = List.of(
+                new Revocation("nils", null),
+                new Revocation("nils", 9L),
+                new Revocation("nils", 7L),
+                new Revocation("nils", null));
+        assertThat(Revocation.merge(List.of(new Revocation("nils", 5L)), again))
+                .containsExactly(new Revocation("nils", 9L));
+    }
+
+    @Test
+    void aFullListLeavesRoomInTheRecordAndTakesNoNewText() {
+        List<Revocation> full = IntStream.range(0, Revocation.MAX_LISTED)
+                .mapToObj(number -> new Revocation("\u20ac".repeat(123) + number, Long.MAX_VALUE))
+                .toList();
+        assertThat(Json.write(full).length).isLessThan(12 << 20);
+        assertThat(Revocation.merge(full, List.of(full.getFirst()))).hasSameSizeAs(full);
+        assertThatThrownBy(() -> Revocation.merge(full, List.of(new Revocation("nils", 1L))))
+                .hasMessageContaining("replace the token key");
+    }
+}
