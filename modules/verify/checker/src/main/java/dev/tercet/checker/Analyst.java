@@ -71,6 +71,8 @@ record Analyst(Recording recording, String site, long historyS) {
             page = get(pathOf(question) + "&cursor=" + URLEncoder.encode(page.text("next"), StandardCharsets.UTF_8));
             if (page.succeeded()) {
                 laterPages.add(page);
+            } else {
+                recording.write(Answer.of(question, page, List.of()));
             }
         }
         Answer answer = Answer.of(question, reply, laterPages);

@@ -29,6 +29,7 @@ final class ExactnessChecks {
     private final Traffic traffic;
     private final Recount recount = new Recount();
     private final @Nullable Departures departures;
+    private final @Nullable PaceChecks paces;
     private final NavigableMap<Long, List<Batch>> waiting = new TreeMap<>();
     private final Map<Integer, BitSet> replayed = new HashMap<>();
 
@@ -36,13 +37,15 @@ final class ExactnessChecks {
         this.history = history;
         this.verdict = verdict;
         traffic = new Traffic(history.seed());
-        departures = history.retentions().isEmpty()
-                ? null
-                : new Departures(
-                        traffic,
-                        Timetable.of(history.retentions().getLast().reply().json()),
-                        SavedErasures.check(history, verdict),
-                        recount);
+        if (history.retentions().isEmpty()) {
+            departures = null;
+            paces = null;
+        } else {
+            Timetable timetable =
+                    Timetable.of(history.retentions().getLast().reply().json());
+            departures = new Departures(traffic, timetable, SavedErasures.check(history, verdict), recount);
+            paces = new PaceChecks(timetable, history.start());
+        }
         history.stamps()
                 .forEach((batch, stamp) ->
                         waiting.computeIfAbsent(stamp, _ -> new ArrayList<>()).add(batch));
@@ -78,6 +81,9 @@ final class ExactnessChecks {
         if (departures != null) {
             verdict.add("edges departed", departures.departed());
         }
+        if (paces != null) {
+            paces.run(verdict);
+        }
         checkEnd(lastCount, edgesThen);
     }
 
@@ -88,6 +94,9 @@ final class ExactnessChecks {
             Stream<Traffic.Edge> records =
                     next.getValue().stream().filter(batch -> !batch.isCostly()).flatMap(this::unreplayedRecords);
             recount.add(next.getKey(), departures == null ? records : departures.admit(next.getKey(), records));
+            if (paces != null) {
+                paces.note(next.getKey(), recount);
+            }
         }
         if (departures != null) {
             departures.leaveThrough(watermark);

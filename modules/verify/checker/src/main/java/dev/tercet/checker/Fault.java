@@ -13,13 +13,15 @@ import java.util.Locale;
  */
 public record Fault(Kind kind, List<String> targets, long from, long until) {
     public enum Kind {
-        /** One node was killed, paused, isolated, or given a bad disk. This excuses nothing. */
+        /** One node was killed, paused, isolated, or given a bad disk. This excuses only the nodes that its label names. */
         NODE,
         /** A link was starved or dead, with a way round. This excuses nothing. */
         LINK,
-        /** Nodes were added, or the plan changed. This excuses nothing. */
+        /** Nodes were added, or the plan changed. Single nodes may fail to reply, but no site may. */
         CHANGE,
-        /** More was offered than fits. Ingest may be refused, but T must stay fresh. */
+        /** More was offered than can be counted. Batches may be refused, but each site must go on saving some. */
+        OVERLOAD,
+        /** A buffer or a disk is full. Every batch may be refused, but T must stay fresh. */
         FULL,
         /** These sites were cut off from a majority, but could reach each other. */
         CUT,
@@ -68,6 +70,15 @@ public record Fault(Kind kind, List<String> targets, long from, long until) {
 
     boolean silences(String site) {
         return (removesSites() || kind == Kind.RETIRED || kind == Kind.JOINING) && targets.contains(site);
+    }
+
+    /** Whether the node that was asked may have been down, paused, starting or alone because of it. */
+    boolean mayStop(Reply reply) {
+        return switch (kind) {
+            case NODE -> targets.stream().anyMatch(label -> label.contains(reply.node()));
+            case CHANGE, STARVED -> true;
+            default -> silences(reply.site());
+        };
     }
 
     boolean spans(Reply reply) {

@@ -28,8 +28,8 @@ record History(
         List<Event.Retention> retentions) {
     static final ObjectMapper JSON = new ObjectMapper();
 
-    static History read(List<Path> files) throws IOException {
-        History history = new History(
+    static History empty() {
+        return new History(
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
@@ -37,6 +37,10 @@ record History(
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>());
+    }
+
+    static History read(List<Path> files) throws IOException {
+        History history = empty();
         for (Path file : files) {
             try (var events = JSON.readerFor(Event.class).<Event>readValues(file.toFile())) {
                 events.forEachRemaining(history::add);
@@ -67,6 +71,19 @@ record History(
 
     long seed() {
         return runs.getFirst().seed();
+    }
+
+    long start() {
+        return runs.stream().mapToLong(Run::from).min().orElseThrow();
+    }
+
+    /** When the load stopped. */
+    long end() {
+        return runs.stream().mapToLong(Run::until).max().orElseThrow();
+    }
+
+    long sites() {
+        return runs.stream().flatMap(run -> run.sites().stream()).distinct().count();
     }
 
     List<Answer> currentAnswers() {

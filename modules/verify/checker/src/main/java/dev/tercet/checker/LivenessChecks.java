@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The promises about time: T stays fresh, and every site is served, except as far as a fault excuses it. */
@@ -41,7 +40,7 @@ final class LivenessChecks {
     }
 
     void run() {
-        long end = history.runs().stream().mapToLong(Run::until).max().orElseThrow();
+        long end = history.end();
         for (Fault fault : faults) {
             if (fault.until() <= end || fault.kind() != Fault.Kind.RETIRED) {
                 checkRecovery(fault);
@@ -50,13 +49,8 @@ final class LivenessChecks {
             }
         }
         checkFreshness();
-        long sites = history.runs().stream()
-                .flatMap(run -> run.sites().stream())
-                .distinct()
-                .count();
-        faults.stream()
-                .filter(fault -> fault.removesSites() && fault.targets().size() == 1 && sites > 2)
-                .forEach(this::checkEveryKindOfAnswer);
+        new ReplyChecks(history, faults, recovered, verdict).run();
+        long sites = history.sites();
         for (Run run : history.runs()) {
             for (String site : run.sites()) {
                 Predicate<Fault> absent = fault -> fault.stallsBriefly()
@@ -141,32 +135,6 @@ final class LivenessChecks {
         }
     }
 
-    /**
-     * Once the others have noticed that a site is away, they answer about its subscribers too. A busy node may still time
-     * out now and then, but far less often than a question is about any one of the sites.
-     */
-    private void checkEveryKindOfAnswer(Fault fault) {
-        Map<Event.Kind, List<Answer>> byKind = history.answers().stream()
-                .filter(answer -> fault.spans(answer.reply())
-                        && answer.reply().sent() > fault.from() + FRESH_MS
-                        && faults.stream()
-                                .noneMatch(any -> any.silences(answer.reply().site()) && any.spans(answer.reply()))
-                        && answer.question().kind() != Event.Kind.WATCH
-                        && answer.question().minWatermark() == 0)
-                .collect(Collectors.groupingBy(answer -> answer.question().kind()));
-        byKind.forEach((kind, answers) -> {
-            List<Reply> failed = answers.stream()
-                    .map(Answer::reply)
-                    .filter(reply -> !reply.succeeded())
-                    .toList();
-            verdict.check(
-                    Promise.EVERYTHING_IS_ANSWERED_WITHOUT_A_SITE,
-                    failed.size() <= 1 + answers.size() / 20,
-                    () -> "%d of %d questions for %s failed during %s, such as %s"
-                            .formatted(failed.size(), answers.size(), kind, fault, failed.getFirst()));
-        });
-    }
-
     /** Even and odd sequences go to different lanes, and one that works must not hide one that does not. */
     private void checkAcknowledgements(Run run, String site, Predicate<Fault> absent) {
         Span whole = new Span(run.from(), run.until());
@@ -180,7 +148,7 @@ final class LivenessChecks {
             gapMs = Math.max(gapMs, checkGaps(Promise.INGEST_GOES_ON, site, whole, replies, excused));
         }
         verdict.add("longest gap in acknowledgements at " + site + ", ms", gapMs);
-        // Reported, not judged: it includes the upload, the recorder's own delays, and any pause of the node itself.
+        // Only reported, since it includes large uploads and any pause of the node itself. ReplyChecks judges the rest.
         verdict.add(
                 "longest wait for a batch's reply at " + site + ", ms",
                 history.attempts().stream()

@@ -20,9 +20,10 @@ public final class Main {
             checker judge HISTORY... [--faults FILE] [--clock-error-ms 0]
                 Exits with 1 if a promise is broken. FILE has a line "KIND TARGETS FROM_MS UNTIL_MS" for each
                 fault, spanning the time in which it was surely in force:
-                  node NAME, link A,B or change WHAT   excuses nothing
+                  node NAME, link A,B or change WHAT   excuses nothing but the silence of single nodes
                   clock SITE                           its clocks stepped, which excuses nothing either
-                  full WHAT                            ingest may be refused
+                  overload WHAT                        some batches may be refused
+                  full WHAT                            all batches may be refused
                   cut SITES or down SITES              T must freeze, and be fresh a minute and a tenth of its length later
                   lost SITE                            the same, up to just before the command to retire it
                   retired SITE                         from that command's return until it is restored, or for good

@@ -86,7 +86,7 @@ record Timetable(long retentionS, long epochMs, long parts, long seed, Navigable
         return new Visits(stride, slackMs() / epochMs / stride / laps, laps);
     }
 
-    private long slackMs() {
+    long slackMs() {
         return Math.max(1_000 * retentionS / 30, 20_000);
     }
 

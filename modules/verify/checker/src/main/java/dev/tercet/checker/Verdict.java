@@ -2,6 +2,7 @@ package dev.tercet.checker;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +27,17 @@ public final class Verdict {
 
     void add(String figure, long amount) {
         figures.merge(figure, amount, Long::sum);
+    }
+
+    void raise(String figure, long atLeast) {
+        figures.merge(figure, atLeast, Math::max);
+    }
+
+    /** These neither held nor broke. */
+    public Set<Promise> untried() {
+        Set<Promise> untried = EnumSet.allOf(Promise.class);
+        untried.removeAll(checks.keySet());
+        return untried;
     }
 
     public Set<Promise> broken() {

@@ -45,6 +45,17 @@ class MissingSiteTest {
     }
 
     @Test
+    void questionsMustBeAnsweredOnceTheFaultIsOverToo() {
+        Fault death = new Fault(Fault.Kind.NODE, List.of("a-1"), LOST_MS, LOST_MS + 10_000);
+        assertThat(judge(death, at -> answer(at, at < death.until() ? 503 : 200, at))
+                        .broken())
+                .doesNotContain(Promise.EVERYTHING_IS_ANSWERED);
+        assertThat(judge(death, at -> answer(at, at % 5_000 == 0 ? 503 : 200, at))
+                        .broken())
+                .contains(Promise.EVERYTHING_IS_ANSWERED);
+    }
+
+    @Test
     void aStepOfTheClocksIsNoOutage() {
         Fault step = new Fault(Fault.Kind.CLOCK, List.of("c"), LOST_MS, LOST_MS + 2_000);
         assertThat(judge(step, at -> answer(at, 200, at > LOST_MS + 20_000 ? at : LOST_MS))

@@ -1,6 +1,7 @@
 package dev.tercet.e2e;
 
 import dev.tercet.checker.Fault.Kind;
+import dev.tercet.checker.Promise;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -12,6 +13,7 @@ class ClockTest {
     @Test
     void aSitesClocksMayBeWrongOrStep() throws Exception {
         Scenario.onThreeSites("clocks", scenario -> {
+            scenario.mustTry(Promise.WATERMARK_FREEZES_WITHOUT_A_SITE, Promise.LONE_SITE_ACKNOWLEDGES_NOTHING);
             for (long offsetMs : new long[] {5_000, HOURS_MS, -HOURS_MS, 0}) {
                 step(scenario, "oslo", offsetMs);
             }

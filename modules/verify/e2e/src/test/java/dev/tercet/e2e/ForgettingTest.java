@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.checker.Fault.Kind;
+import dev.tercet.checker.Promise;
 import dev.tercet.checker.Recorder;
 import dev.tercet.checker.Verdict;
 import dev.tercet.fakes.NumberSearch;
@@ -82,6 +83,7 @@ class ForgettingTest {
         Topology sites =
                 Clique.threeSites().with(Settings.DEFAULT.withParts(2, 4).withForgetting(15, 86_400));
         Verdict verdict = Scenario.run("departures", sites, Scenario.TWO_NODES_A_SITE, scenario -> {
+            scenario.mustTry(Promise.ERASURES_ARE_LISTED, Promise.EXPIRY_IS_ON_TIME);
             scenario.recorder.offer(new Recorder.Load(20_000, false));
             scenario.recorder.expectDepartures();
             scenario.hold(15, 60);

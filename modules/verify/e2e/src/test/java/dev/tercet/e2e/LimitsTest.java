@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.checker.Fault.Kind;
+import dev.tercet.checker.Promise;
 import dev.tercet.checker.Recorder;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
@@ -26,6 +27,7 @@ class LimitsTest {
     void aFullBufferRefusesAndRecovers() throws Exception {
         Topology small = Clique.threeSites().with(new Settings(null, null, 8L, null, null));
         Scenario.run("full-buffer", small, Scenario.TWO_NODES_A_SITE, scenario -> {
+            scenario.mustTry(Promise.WATERMARK_FREEZES_WITHOUT_A_SITE, Promise.LONE_SITE_ACKNOWLEDGES_NOTHING);
             scenario.cluster.cut("virginia");
             scenario.during(Kind.FULL, "buffers", () -> {
                 scenario.during(Kind.CUT, "virginia", () -> {
@@ -85,10 +87,12 @@ class LimitsTest {
                     "may not mount a small file system");
             Scenario.onThreeSites("full-disk", scenario -> {
                 scenario.cluster.kill("madrid-2");
-                Disks.delete(scenario.data("madrid-2"));
-                Files.createSymbolicLink(scenario.data("madrid-2"), disk);
-                scenario.cluster.start("madrid-2");
-                scenario.awaitWhole();
+                scenario.during(Kind.NODE, "empty:madrid-2", () -> {
+                    Disks.delete(scenario.data("madrid-2"));
+                    Files.createSymbolicLink(scenario.data("madrid-2"), disk);
+                    scenario.cluster.start("madrid-2");
+                    scenario.awaitWhole();
+                });
                 scenario.during(Kind.FULL, "disk", () -> {
                     resize(disk, Disks.bytesIn(disk.toFile()) + (200 << 20));
                     scenario.awaitRefusal("disk_full");

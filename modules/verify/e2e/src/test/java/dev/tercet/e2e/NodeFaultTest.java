@@ -68,8 +68,10 @@ class NodeFaultTest {
     static Path backUp(Scenario scenario, String node) throws Exception {
         Path backup = scenario.cluster.directory().resolveSibling(node + ".old");
         scenario.cluster.pause(node);
-        Thread.sleep(100);
-        Disks.copy(scenario.data(node), backup);
+        scenario.during(Kind.NODE, "paused:" + node, () -> {
+            Thread.sleep(100);
+            Disks.copy(scenario.data(node), backup);
+        });
         scenario.cluster.resume(node);
         scenario.awaitWhole();
         return backup;

@@ -50,7 +50,7 @@ class OverloadTest {
 
     /** Raises a flood until it is refused, takes the step in the middle of it, and lets the cluster recover. */
     private static void overload(Scenario scenario, Supplier<Flood> floods, Scenario.Step step) throws Exception {
-        scenario.during(Kind.FULL, "flood", () -> {
+        scenario.during(Kind.OVERLOAD, "flood", () -> {
             try (Flood flood = floods.get()) {
                 scenario.await("the flood is refused", () -> flood.refusals() > 0);
                 step.run();

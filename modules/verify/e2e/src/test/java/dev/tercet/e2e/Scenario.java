@@ -4,6 +4,7 @@ import dev.tercet.api.Status;
 import dev.tercet.checker.Fault;
 import dev.tercet.checker.Fault.Kind;
 import dev.tercet.checker.Judge;
+import dev.tercet.checker.Promise;
 import dev.tercet.checker.Recorder;
 import dev.tercet.checker.Recorder.Load;
 import dev.tercet.checker.Verdict;
@@ -20,10 +21,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A cluster of real processes, under load and with 40 analysts, into which a script injects faults. The checker then judges
@@ -58,6 +62,15 @@ final class Scenario {
 
     private final List<Fault> faults = new ArrayList<>();
     private final StringBuilder waits = new StringBuilder();
+
+    /** These take a particular fault or setting. Any other promise that a run never tries fails it. */
+    private final Set<Promise> mayStayUntried = EnumSet.of(
+            Promise.WATERMARK_FREEZES_WITHOUT_A_SITE,
+            Promise.LONE_SITE_ACKNOWLEDGES_NOTHING,
+            Promise.EVERYTHING_IS_ANSWERED_WITHOUT_A_SITE,
+            Promise.ERASURES_ARE_LISTED,
+            Promise.EXPIRY_IS_ON_TIME);
+
     private double highestLoadAverage;
     private boolean recovers = true;
 
@@ -121,6 +134,9 @@ final class Scenario {
         if (stopped != null || !verdict.broken().isEmpty()) {
             throw new AssertionError(report, stopped);
         }
+        if (!scenario.mayStayUntried.containsAll(verdict.untried())) {
+            throw new AssertionError("only " + scenario.mayStayUntried + " may stay untried in " + report);
+        }
         for (ClusterFile.Node node : scenario.cluster.describe().nodes()) {
             Disks.delete(Path.of(node.data()));
         }
@@ -135,6 +151,11 @@ final class Scenario {
         } finally {
             faults.add(new Fault(kind, List.of(targets.split(",")), from, System.currentTimeMillis()));
         }
+    }
+
+    /** The run fails unless it puts these to the test too. */
+    void mustTry(Promise... promises) {
+        Stream.of(promises).forEach(mayStayUntried::remove);
     }
 
     /** The last fault outlasts the script, so the run ends with it. */

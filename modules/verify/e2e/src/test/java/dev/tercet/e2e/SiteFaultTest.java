@@ -40,6 +40,7 @@ class SiteFaultTest {
     @Test
     void aSiteMayBeDownForLongAndCrashAgainWhileReplaying() throws Exception {
         Verdict verdict = Scenario.onThreeSites("long-outage", scenario -> {
+            scenario.mustTry(Promise.WATERMARK_FREEZES_WITHOUT_A_SITE);
             String[] nodes = scenario.nodesOf("virginia");
             scenario.cluster.kill(nodes);
             scenario.during(Kind.DOWN, "virginia", () -> scenario.hold(45, 600));
@@ -58,6 +59,7 @@ class SiteFaultTest {
     @Test
     void aSiteMayBeCutOffAndTheSitesMaySplit() throws Exception {
         Verdict verdict = Scenario.run("cuts", scenario -> {
+            scenario.mustTry(Promise.EVERYTHING_IS_ANSWERED_WITHOUT_A_SITE);
             String alone = scenario.siteOf(scenario.leader());
             scenario.cluster.cut(alone);
             scenario.during(Kind.CUT, alone, () -> scenario.hold(25, 120));
@@ -84,6 +86,7 @@ class SiteFaultTest {
     @Test
     void aLostSiteMayBeRetiredReappearAndBeReplaced() throws Exception {
         Scenario.run("retire", scenario -> {
+            scenario.mustTry(Promise.LONE_SITE_ACKNOWLEDGES_NOTHING);
             String[] nodes = scenario.nodesOf("singapore");
             scenario.cluster.cut("singapore");
             scenario.during(Kind.LOST, "singapore", () -> scenario.hold(10, 120));
@@ -111,6 +114,7 @@ class SiteFaultTest {
     }
 
     static void destroy(Scenario scenario, String site) throws Exception {
+        scenario.mustTry(Promise.WATERMARK_FREEZES_WITHOUT_A_SITE);
         scenario.cluster.kill(scenario.nodesOf(site));
         scenario.during(Kind.LOST, site, () -> scenario.hold(8, 60));
         scenario.cluster.client().atSite("oslo").retire(site);
