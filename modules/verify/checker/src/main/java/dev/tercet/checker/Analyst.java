@@ -67,7 +67,7 @@ record Analyst(Recording recording, String site, long historyS) {
         Reply reply = get(pathOf(question));
         List<Reply> laterPages = new ArrayList<>();
         Reply page = reply;
-        while (question.kind() == Kind.TRIANGLES && page.json().hasNonNull("next") && laterPages.size() < MAX_PAGES) {
+        while (page.json().hasNonNull("next") && laterPages.size() < MAX_PAGES) {
             page = get(pathOf(question) + "&cursor=" + URLEncoder.encode(page.text("next"), StandardCharsets.UTF_8));
             if (page.succeeded()) {
                 laterPages.add(page);
@@ -96,6 +96,7 @@ record Analyst(Recording recording, String site, long historyS) {
             case SUBSCRIBERS -> question.numbers().size() == 1 ? "subscribers/" + numbers : "subscribers";
             case SURGES -> "surges";
             case TRIANGLES -> "subscribers/" + numbers + "/triangles";
+            case CONTACTS -> "subscribers/" + numbers + "/contacts";
             case WATCH -> "watch";
         };
         if (question.numbers().size() > 1) {

@@ -123,6 +123,15 @@ final class Endpoints implements AutoCloseable {
                         .build());
     }
 
+    Reply patch(Node node, String path, byte[] json) throws InterruptedException {
+        return exchange(
+                node,
+                request(node, path)
+                        .header("Content-Type", Format.JSON.type)
+                        .method("PATCH", HttpRequest.BodyPublishers.ofByteArray(json))
+                        .build());
+    }
+
     Reply delete(Node node, String path) throws InterruptedException {
         return exchange(node, request(node, path).DELETE().build());
     }

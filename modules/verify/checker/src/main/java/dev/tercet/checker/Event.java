@@ -3,6 +3,8 @@ package dev.tercet.checker;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One line of a history. Times are the recorder's, in ms since 1970. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
@@ -13,6 +15,7 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Erasure.class),
     @JsonSubTypes.Type(Event.ErasurePage.class),
     @JsonSubTypes.Type(Event.Retention.class),
+    @JsonSubTypes.Type(Event.Review.class),
     @JsonSubTypes.Type(Event.Answer.class)
 })
 sealed interface Event {
@@ -78,11 +81,18 @@ sealed interface Event {
     /** What {@code /v1/retention} said. Only a history in which edges leave has one. */
     record Retention(Reply reply) implements Event {}
 
+    /** It sets the state, adds the note, and makes the note's text the owner, all at once. */
+    record Edit(String note, String state) {}
+
+    /** @param edit null if the alert was only read */
+    record Review(String alert, @Nullable Edit edit, Reply reply) implements Event {}
+
     enum Kind {
         COUNT,
         SUBSCRIBERS,
         SURGES,
         TRIANGLES,
+        CONTACTS,
         WATCH
     }
 
@@ -133,6 +143,10 @@ sealed interface Event {
         /** Whether it is a successful answer at the newest T, with the default consistency. */
         boolean current() {
             return reply.succeeded() && question.kind() != Kind.WATCH && !question.local() && question.at() == 0;
+        }
+
+        List<Reply> pages() {
+            return Stream.concat(Stream.of(reply), laterPages.stream()).toList();
         }
 
         long stalenessMs() {

@@ -68,6 +68,7 @@ final class ExactnessChecks {
                 case SUBSCRIBERS -> checkSubscribers(answer, body);
                 case SURGES -> checkSurges(answer, body);
                 case TRIANGLES -> checkTriangles(answer);
+                case CONTACTS -> checkContacts(answer);
                 case WATCH -> {
                     checkCount(answer, body);
                     checkSubscribers(answer, body);
@@ -189,8 +190,7 @@ final class ExactnessChecks {
 
     private void checkTriangles(Answer answer) {
         long number = answer.question().numbers().getFirst();
-        List<Reply> pages = Stream.concat(Stream.of(answer.reply()), answer.laterPages().stream())
-                .toList();
+        List<Reply> pages = answer.pages();
         Set<Set<Long>> listed = new HashSet<>();
         for (Reply page : pages) {
             expect(answer, answer.watermark(), page.number("watermark"));
@@ -208,6 +208,22 @@ final class ExactnessChecks {
         if (!pages.getLast().json().hasNonNull("next")) {
             expect(answer, recount.trianglesOf(traffic.vertexOf(number)), (long) listed.size());
         }
+    }
+
+    /** They come in ascending order, so the pages that were read must be the beginning of the true list. */
+    private void checkContacts(Answer answer) {
+        List<Reply> pages = answer.pages();
+        pages.forEach(page -> expect(answer, answer.watermark(), page.number("watermark")));
+        List<Long> listed = pages.stream()
+                .flatMap(page -> page.json().path("contacts").valueStream())
+                .map(contact -> contact.path("subscriber").asLong())
+                .toList();
+        LongStream.Builder all = LongStream.builder();
+        recount.forEachContact(
+                traffic.vertexOf(answer.question().numbers().getFirst()),
+                contact -> all.add(traffic.numberOf(contact)));
+        long length = pages.getLast().json().hasNonNull("next") ? listed.size() : Long.MAX_VALUE;
+        expect(answer, all.build().sorted().limit(length).boxed().toList(), listed);
     }
 
     private boolean isTriangle(List<Long> members) {

@@ -25,11 +25,13 @@ record History(
         List<Answer> answers,
         List<Event.Erasure> erasures,
         List<Event.ErasurePage> erasurePages,
-        List<Event.Retention> retentions) {
+        List<Event.Retention> retentions,
+        List<Event.Review> reviews) {
     static final ObjectMapper JSON = new ObjectMapper();
 
     static History empty() {
         return new History(
+                new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
@@ -66,6 +68,7 @@ record History(
             case Event.Erasure erasure -> erasures.add(erasure);
             case Event.ErasurePage page -> erasurePages.add(page);
             case Event.Retention retention -> retentions.add(retention);
+            case Event.Review review -> reviews.add(review);
         }
     }
 

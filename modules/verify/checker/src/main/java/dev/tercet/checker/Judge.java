@@ -21,6 +21,7 @@ public final class Judge {
         new IngestChecks(history, faults, clockErrorMs, verdict).run();
         new ExactnessChecks(history, verdict).run();
         new WatermarkChecks(history, faults, clockErrorMs, verdict).run();
+        new ReviewChecks(history, clockErrorMs, verdict).run();
         new LivenessChecks(history, faults, verdict).run();
         return verdict;
     }

@@ -3,6 +3,7 @@ package dev.tercet.checker;
 /** The promises that the checker judges. docs/guarantees.md explains each. */
 public enum Promise {
     ACKNOWLEDGED_EDGES_SURVIVE,
+    NOTES_AND_VERDICTS_SURVIVE,
     ANSWERS_ARE_EXACT,
     WATERMARK_NEVER_GOES_BACK,
     LOCAL_WATERMARK_NEVER_GOES_BACK,

@@ -74,6 +74,7 @@ public final class Recorder implements AutoCloseable {
             for (int i = 1; i < Math.ceilDiv(options.analysts(), all.size()); i++) {
                 run(asking, analyst::keepAsking);
             }
+            run(asking, new Reviewer(recording, analyst)::keepReviewing);
             run(asking, new Watcher(recording, site)::keepWatching);
         }
         run(
@@ -186,6 +187,7 @@ public final class Recorder implements AutoCloseable {
             askUntil(deadline, Question.of(Kind.SUBSCRIBERS, recording.someNumbers(200)));
         }
         stop(asking);
+        readEditedAlerts(System.currentTimeMillis() + patience.toMillis());
         if (erasures.stream().anyMatch(Event.Erasure::unknown)) {
             Thread.sleep(LISTING_MS);
         }
@@ -201,6 +203,18 @@ public final class Recorder implements AutoCloseable {
         recording.write(new Event.Run(Event.VERSION, recording.traffic.seed(), sites, began, until));
     }
 
+    private void readEditedAlerts(long deadline) throws InterruptedException {
+        for (String alert : recording.editedAlerts) {
+            while (!new Reviewer(recording, anyAnalyst()).read(alert) && System.currentTimeMillis() < deadline) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private Analyst anyAnalyst() {
+        return new Analyst(recording, recording.endpoints.pickAnywhere().site(), historyS);
+    }
+
     private void readErasures(long deadline) throws InterruptedException {
         for (String cursor = "0"; !cursor.isEmpty() && System.currentTimeMillis() < deadline; Thread.sleep(100)) {
             Reply reply = recording.endpoints.get(recording.endpoints.pickAnywhere(), "/v1/erasures?cursor=" + cursor);
@@ -213,9 +227,7 @@ public final class Recorder implements AutoCloseable {
 
     private void askUntil(long deadline, Question question) throws InterruptedException {
         while (System.currentTimeMillis() < deadline) {
-            Analyst analyst =
-                    new Analyst(recording, recording.endpoints.pickAnywhere().site(), historyS);
-            if (analyst.ask(question.atLeast(recording.newestStamp.get())).current()) {
+            if (anyAnalyst().ask(question.atLeast(recording.newestStamp.get())).current()) {
                 return;
             }
             Thread.sleep(100);

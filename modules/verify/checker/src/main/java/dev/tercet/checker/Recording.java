@@ -27,6 +27,8 @@ final class Recording implements AutoCloseable {
     final AtomicLong newestWatermark = new AtomicLong();
     final AtomicInteger newestVertex = new AtomicInteger(Traffic.HUBS);
 
+    final Set<String> editedAlerts = ConcurrentHashMap.newKeySet();
+
     final Set<String> refusalCodes = ConcurrentHashMap.newKeySet();
     /** Attempts of a {@link Flood} that were refused because counting was behind, or, for repeats, the buffers were full. */
     final AtomicLong floodRefusals = new AtomicLong();

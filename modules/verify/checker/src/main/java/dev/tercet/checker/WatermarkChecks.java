@@ -114,7 +114,7 @@ record WatermarkChecks(History history, List<Fault> faults, long clockErrorMs, V
         return switch (question.kind()) {
             case COUNT, WATCH -> question.numbers().isEmpty();
             case SUBSCRIBERS -> question.numbers().size() == 1 && question.at() == 0;
-            case SURGES, TRIANGLES -> false;
+            case SURGES, TRIANGLES, CONTACTS -> false;
         };
     }
 }

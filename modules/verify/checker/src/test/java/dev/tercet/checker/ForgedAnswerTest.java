@@ -85,6 +85,22 @@ class ForgedAnswerTest {
     }
 
     @Test
+    void contactsMustBeWholeAndInOrder() throws IOException {
+        var all = CONTACTS.get(HUB).stream()
+                .sorted()
+                .map(number -> Map.of("subscriber", number))
+                .toList();
+        Question question = Question.of(Kind.CONTACTS, List.of(HUB));
+        assertThat(broken(question, Map.of("contacts", all))).isEmpty();
+        assertThat(broken(question, Map.of("contacts", all.subList(0, 3), "next", "more")))
+                .isEmpty();
+
+        assertThat(broken(question, Map.of("contacts", all.subList(0, 3)))).containsExactly(Promise.ANSWERS_ARE_EXACT);
+        assertThat(broken(question, Map.of("contacts", all.subList(1, 4), "next", "more")))
+                .containsExactly(Promise.ANSWERS_ARE_EXACT);
+    }
+
+    @Test
     void aWatchMustResumeWhereItEnded() throws IOException {
         Question question = Question.of(Kind.WATCH, List.of()).after(500);
         assertThat(broken(question, Map.of("since", 500))).doesNotContain(Promise.WATCH_HAS_NO_GAPS);
@@ -143,7 +159,8 @@ class ForgedAnswerTest {
                 List.of(Answer.of(question, reply(body), List.of())),
                 erasures,
                 list,
-                erasures.isEmpty() ? List.of() : List.of(new Event.Retention(retention)));
+                erasures.isEmpty() ? List.of() : List.of(new Event.Retention(retention)),
+                List.of());
         Verdict verdict = new Verdict();
         new ExactnessChecks(history, verdict).run();
         new WatermarkChecks(history, List.of(), 0, verdict).run();

@@ -78,6 +78,7 @@ class MissingSiteTest {
                         .toList(),
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of());
         Verdict verdict = new Verdict();
         new LivenessChecks(history, List.of(fault), verdict).run();

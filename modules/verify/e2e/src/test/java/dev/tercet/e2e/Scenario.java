@@ -68,6 +68,7 @@ final class Scenario {
             Promise.WATERMARK_FREEZES_WITHOUT_A_SITE,
             Promise.LONE_SITE_ACKNOWLEDGES_NOTHING,
             Promise.EVERYTHING_IS_ANSWERED_WITHOUT_A_SITE,
+            Promise.NOTES_AND_VERDICTS_SURVIVE,
             Promise.ERASURES_ARE_LISTED,
             Promise.EXPIRY_IS_ON_TIME);
 

@@ -56,6 +56,24 @@ class SiteFaultTest {
                 .isPositive();
     }
 
+    /** The second fault waits only for a fresh T, and not until status says that redundancy is back. */
+    @Test
+    void aNodeMayDieJustAfterASiteHasReturned() throws Exception {
+        Scenario.onThreeSites("death-after-a-return", scenario -> {
+            String[] nodes = scenario.nodesOf("virginia");
+            scenario.cluster.kill(nodes);
+            scenario.during(Kind.DOWN, "virginia", () -> scenario.hold(15, 300));
+            scenario.cluster.start(nodes);
+            long started = System.currentTimeMillis();
+            scenario.awaitStatus(
+                    "T is fresh", status -> status.watermark() > started && status.state() == Status.State.FRESH);
+            scenario.cluster.kill("madrid-2");
+            scenario.during(Kind.NODE, "killed:madrid-2", scenario::outlast);
+            scenario.cluster.start("madrid-2");
+            scenario.awaitWhole();
+        });
+    }
+
     @Test
     void aSiteMayBeCutOffAndTheSitesMaySplit() throws Exception {
         Verdict verdict = Scenario.run("cuts", scenario -> {
