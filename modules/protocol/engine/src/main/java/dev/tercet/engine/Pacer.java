@@ -140,7 +140,7 @@ final class Pacer {
         long at = nextHorizon();
         RetentionPolicy policy = record.newestRulesIn(progress.schedule()).retention();
         Era era = policy.eras().getLast();
-        Pace next = nextPace(era, policy.freeSlots(progress.watermark(), settings), progress.watermark());
+        Pace next = nextPace(policy, progress.watermark());
         if (Objects.equals(next, era.pace())) {
             surveyedRules = record.newestRules().number();
             surveyedAt = at;
@@ -149,7 +149,12 @@ final class Pacer {
         }
     }
 
-    private @Nullable Pace nextPace(Era era, long freeSlots, long watermark) {
+    private @Nullable Pace nextPace(RetentionPolicy policy, long watermark) {
+        Era era = policy.eras().getLast();
+        long freeSlots = policy.freeSlots(watermark, settings);
+        if (freeSlots >= SLOTS_TO_SLOW_DOWN && pacing.hasInheritedEdges(policy, watermark)) {
+            return pacing.forWindow(era.seconds(), dueUnder(era.sweep(settings)));
+        }
         Sweep sweep = era.sweep(settings);
         Pace slower = freeSlots < SLOTS_TO_SLOW_DOWN ? null : pacing.slowerThan(era, dueUnder(sweep));
         if (slower != null) {

@@ -1,11 +1,13 @@
 package dev.tercet.engine;
 
 import dev.tercet.closing.AgeSurvey.Backlog;
+import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.RetentionPolicy.Era;
 import dev.tercet.model.RetentionPolicy.Pace;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Sweep;
 import dev.tercet.platform.tuning.ForgettingTuning;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Says how slowly the edges that fall due in one period must leave, so that T stays fresh and each step fits a heap. */
@@ -43,6 +45,25 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
         return due.workMillis() > periodMillis + 2 * tuning.toleratedWorkMillis
                 ? pace(SLOWING * sweep.period(), sweep.laps(), due)
                 : null;
+    }
+
+    /**
+     * Whether edges from before the window was turned on, or shortened, may still be waiting under its own timetable.
+     * They fall due together, however slowly they came.
+     */
+    boolean hasInheritedEdges(RetentionPolicy policy, long watermark) {
+        List<Era> eras = policy.eras();
+        int first = eras.size() - 1;
+        while (first > 0 && eras.get(first - 1).seconds() == policy.seconds()) {
+            first--;
+        }
+        long secondsBefore = first == 0 ? 0 : eras.get(first - 1).seconds();
+        long from = eras.get(first).from();
+        Sweep usual = Sweep.of(policy.seconds(), settings);
+        return eras.getLast().pace() == null
+                && from > 0
+                && (secondsBefore == 0 || secondsBefore > policy.seconds())
+                && watermark <= from + usual.window() + usual.period();
     }
 
     /** For a new window that takes over from a paced era. */

@@ -139,7 +139,6 @@ class UnpacedWorkTest {
     }
 
     @Test
-    @KnownBug(page = "expiry-paced-too-late", failsWith = "the age of T during expiry")
     void expiryLeavesTFreshIfTheEdgesFallDueLater() {
         startWithSlowCounting();
         assertThat(offer(1, 120)).as("the age of T while loading").isLessThan(5_000);

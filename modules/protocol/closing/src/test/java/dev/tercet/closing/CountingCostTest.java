@@ -1,0 +1,24 @@
+package dev.tercet.closing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CountingCostTest {
+    private final CountingCost cost = new CountingCost();
+
+    @Test
+    void lightTrafficDoesNotHideWhatADenseGraphCost() {
+        IntStream.range(0, 100).forEach(_ -> cost.add(50_000, 1_000));
+        IntStream.range(0, 1_000).forEach(_ -> cost.add(1_000, 1));
+        assertThat(cost.millisPerEntry()).isBetween(0.018, 0.02);
+    }
+
+    @Test
+    void aMachineThatHasSlowedDownCountsAtOnce() {
+        IntStream.range(0, 1_000).forEach(_ -> cost.add(50_000, 0));
+        IntStream.range(0, 64).forEach(_ -> cost.add(1_000, 20));
+        assertThat(cost.millisPerEntry()).isEqualTo(0.02);
+    }
+}
