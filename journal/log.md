@@ -32,6 +32,7 @@ simply repeated, and one that lands late is either recognised or stale.
 
 A roll sends the entries in flight a second time, so those few wait up to one more round trip. Letting them finish in
 the old ledger would avoid that, but then a takeover needs the old bookies even after a move away from them.
+A move away from a slow ledger [withdraws large batches](bugs/uplink-that-has-just-narrowed.md) instead of sending them again.
 
 A takeover also *claims* the document, at the same time as it fences. Without the claim, a live old writer could move
 to a fresh ledger in three round trips and always beat a takeover of five. That matters for a retired site that reappears.

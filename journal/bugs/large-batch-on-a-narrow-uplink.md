@@ -9,7 +9,7 @@ A site's links carried 2 Mbit/s, and one valid batch of a million records arrive
 **Fix.** A batch is stamped only if the link to the partner has shown, within the last 10 s, that it can carry it in 3 s. Confirmed batches show that. An idle lane sends filler first, which grows only as the link proves fast.
 Otherwise the batch is refused with `buffers_full`, and the size that would fit.
 
-**What is left.** A link that narrows within 10 s of having been measured [can still get one large batch](uplink-that-has-just-narrowed.md).
+**Later,** a link that narrowed within 10 s of having been measured [still got one large batch](uplink-that-has-just-narrowed.md).
 
 **Test.** `NarrowUplinkTest`.
 

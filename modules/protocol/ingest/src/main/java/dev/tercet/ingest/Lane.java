@@ -23,6 +23,7 @@ import dev.tercet.platform.tuning.IngestTuning;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -58,6 +59,7 @@ final class Lane {
     private @Nullable Receipts receipts;
     private long records;
     private long lastConfirmMillis;
+    private long withdrawnMillis = Long.MIN_VALUE;
 
     private record Unconfirmed(long contentHash, Stamper.Append append) {}
 
@@ -178,6 +180,15 @@ final class Lane {
      * @param heard by the node that passed the batch on, or null if this node has read it
      */
     long save(StoredBatch batch, Deadline deadline, Denials.@Nullable Heard heard) {
+        OptionalLong epoch = attempt(batch, deadline, heard);
+        while (epoch.isEmpty()) {
+            epoch = attempt(batch, deadline, heard);
+        }
+        return settings.stampOf(epoch.getAsLong());
+    }
+
+    /** Returns the batch's epoch, or nothing if the log has withdrawn it. */
+    private OptionalLong attempt(StoredBatch batch, Deadline deadline, Denials.@Nullable Heard heard) {
         // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
         Deadline stampBy = deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.confirmMillis));
         BatchId batchId = batch.id();
@@ -192,7 +203,7 @@ final class Lane {
         }
         // Another attempt at the same batch may have been stamped while this one waited.
         if (batchId != null && isResend(batchId)) {
-            return settings.stampOf(originalEpoch(batchId, batch.contentHash(), deadline));
+            return originalEpoch(batchId, batch.contentHash(), deadline);
         }
         // The producer may have given this attempt up, and been told by a look-up that the batch is not saved.
         if (deadline.remainingMillis() == 0) {
@@ -202,7 +213,7 @@ final class Lane {
             throw new TercetException(
                     ErrorCode.NOT_READY, "a look-up may have denied the batch on its way to lane " + name);
         }
-        return settings.stampOf(awaitSaved(append(batch, epoch), deadline));
+        return awaitSaved(append(batch, epoch), deadline);
     }
 
     /** @param batch null for one without a producer */
@@ -240,7 +251,7 @@ final class Lane {
                 && (inFlight.containsKey(batch) || receipts().find(batch).isPresent());
     }
 
-    private long originalEpoch(BatchId batch, long contentHash, Deadline deadline) {
+    private OptionalLong originalEpoch(BatchId batch, long contentHash, Deadline deadline) {
         Unconfirmed first = inFlight.get(batch);
         Optional<ReceiptTable.Receipt> receipt = receipts().find(batch);
         if (contentHash
@@ -249,7 +260,7 @@ final class Lane {
         }
         return first != null
                 ? awaitSaved(first.append, deadline)
-                : receipt.orElseThrow().epoch();
+                : OptionalLong.of(receipt.orElseThrow().epoch());
     }
 
     private void checkRoom() {
@@ -277,7 +288,7 @@ final class Lane {
         if (batchId != null) {
             receipts().checkRoomFor(batchId, batch.sender());
         }
-        Stamper.Append append = stamper.stamp(batch, epoch);
+        Stamper.Append append = stamper.stamp(batch, epoch, uplink.isBulky(batch));
         gate.stamped(append.epoch(), batch.records());
         if (batchId != null) {
             inFlight.put(batchId, new Unconfirmed(batch.contentHash(), append));
@@ -285,10 +296,10 @@ final class Lane {
         return append;
     }
 
-    private long awaitSaved(Stamper.Append append, Deadline deadline) {
+    private OptionalLong awaitSaved(Stamper.Append append, Deadline deadline) {
         try {
             scheduler.await(append.done(), deadline.remainingMillis());
-            return append.epoch();
+            return append.wasWithdrawn() ? OptionalLong.empty() : OptionalLong.of(append.epoch());
         } catch (TercetException unconfirmed) {
             throw new TercetException(
                     ErrorCode.IN_DOUBT,
@@ -313,11 +324,19 @@ final class Lane {
 
     private void confirmed(Stamper.Append append, LogRecord record) {
         StoredBatch batch = append.batch();
+        if (batch != null && append.wasWithdrawn()) {
+            inFlight.remove(batch.id());
+            uplink.forget();
+            withdrawnMillis = scheduler.monotonicMillis();
+            batch = null;
+        }
         byte[] edges = batch == null ? StoredBatch.SEAL : batch.edges();
         feed.confirmed(record, edges);
         lastConfirmMillis = scheduler.monotonicMillis() - append.atMillis();
-        uplink.carried(append.inFlightBytes(), lastConfirmMillis);
-        gate.confirmed(append.inFlightBytes(), lastConfirmMillis);
+        // What was in flight with a withdrawn batch has not all crossed the link.
+        long carriedBytes = append.atMillis() > withdrawnMillis ? append.inFlightBytes() : 0;
+        uplink.carried(carriedBytes, lastConfirmMillis);
+        gate.confirmed(carriedBytes, lastConfirmMillis);
         if (batch != null) {
             records += batch.records();
             traffic.add(edges);

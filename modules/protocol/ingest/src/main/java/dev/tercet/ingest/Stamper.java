@@ -30,7 +30,13 @@ final class Stamper {
             long atMillis,
             long inFlightBytes,
             CompletableFuture<LogRecord> written,
-            CompletableFuture<Void> done) {}
+            CompletableFuture<Void> done) {
+
+        /** Once it is done: whether the log has put a seal in the batch's place, because its link was too slow. */
+        boolean wasWithdrawn() {
+            return batch != null && StoredBatch.isSeal(written.resultNow());
+        }
+    }
 
     private final Scheduler scheduler;
     private final long lateMillis;
@@ -67,11 +73,11 @@ final class Stamper {
     }
 
     /** Puts the batch into an epoch that has been the open or the present one since the last wait. Never waits. */
-    Append stamp(StoredBatch batch, long epoch) {
+    Append stamp(StoredBatch batch, long epoch, boolean isBulky) {
         clock.checkFitToStamp(settings.stampOf(mark + 1));
         // An erasure must not get an earlier stamp than a record that another lane has just acknowledged.
         mark = (batch.erasures().isEmpty() ? Math.max(mark + 1, epoch) : presentEpoch()) - 1;
-        return append(batch, batch.bytes());
+        return append(batch, batch.bytes(), isBulky);
     }
 
     /** Done once something that is appended after this call has been confirmed, and with it everything before. */
@@ -100,7 +106,7 @@ final class Stamper {
             long sealable = coarseness.sealable(ended);
             if (clock.isKnown() && sealable > mark && stalledMillis() < lateMillis) {
                 mark = sealable;
-                append(null, StoredBatch.SEAL);
+                append(null, StoredBatch.SEAL, false);
             }
             scheduler.sleep(Math.max(1, settings.stampOf(ended + 1) - clock.nowMillis()));
         }
@@ -127,8 +133,8 @@ final class Stamper {
         return new TercetException(ErrorCode.FENCED, "the lane has failed over to another node");
     }
 
-    private Append append(@Nullable StoredBatch batch, byte[] record) {
-        CompletableFuture<LogRecord> written = log.append(mark, record);
+    private Append append(@Nullable StoredBatch batch, byte[] record, boolean isBulky) {
+        CompletableFuture<LogRecord> written = log.append(mark, record, isBulky);
         Append append =
                 new Append(batch, mark + 1, scheduler.monotonicMillis(), log.unconfirmedBytes(), written, nextDone);
         nextDone = new CompletableFuture<>();

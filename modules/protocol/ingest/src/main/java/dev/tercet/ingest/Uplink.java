@@ -16,6 +16,8 @@ import java.util.function.Supplier;
  *
  * <p>The link's speed is known from what the log has lately confirmed. If that is too little to go by, filler is sent
  * first. It grows only as the link proves to be fast, so it never builds a long queue.
+ *
+ * <p>A link can narrow at any moment after that. The log then withdraws the batch, and the link must be proven anew.
  */
 final class Uplink {
     private static final Rpc<byte[], Boolean> FILLER = new Rpc<>("lane-filler", byte[].class, Boolean.class);
@@ -56,8 +58,17 @@ final class Uplink {
         }
     }
 
+    /** Whether the batch is too large for a link of which nothing is known. */
+    boolean isBulky(StoredBatch batch) {
+        return neededBytesPerS(batch) > tuning.leastUplinkBytesPerS;
+    }
+
+    void forget() {
+        provenUntilMillis = Long.MIN_VALUE;
+    }
+
     void requireRoom(StoredBatch batch, Deadline deadline) {
-        long neededBytesPerS = 1_000L * batch.bytes().length / tuning.carryMillis;
+        long neededBytesPerS = neededBytesPerS(batch);
         while (bytesPerS() < neededBytesPerS) {
             if (scheduler.monotonicMillis() < narrowUntilMillis) {
                 throw new TercetException(
@@ -93,6 +104,10 @@ final class Uplink {
             }
         }
         return true;
+    }
+
+    private long neededBytesPerS(StoredBatch batch) {
+        return 1_000L * batch.bytes().length / tuning.carryMillis;
     }
 
     private long bytesPerS() {

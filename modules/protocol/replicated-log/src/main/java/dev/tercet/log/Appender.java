@@ -14,11 +14,11 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The pipeline into the open ledger. Entries wait, are sent as the window allows, and are confirmed in order. Those
- * that a ledger leaves unconfirmed are sent again to the next.
+ * that a ledger leaves unconfirmed are sent again to the next, unless their record is withdrawn.
  */
 final class Appender {
     /** @param done fails if the log closes first, and is completed by the record's last entry */
-    private record Pending(Entry entry, byte[] record, CompletableFuture<LogRecord> done) {}
+    private record Pending(Entry entry, byte[] record, boolean isBulky, CompletableFuture<LogRecord> done) {}
 
     private record Sent(Pending pending, long entryId, long atMillis, CompletableFuture<Void> confirmed) {}
 
@@ -38,6 +38,7 @@ final class Appender {
     private long mark;
     private long confirmedMillis;
     private boolean broken;
+    private boolean isHeld;
 
     /** Continues a ledger that holds exactly the given segment. */
     Appender(Platform platform, Scope scope, Ledgers.Writer writer, Segment segment, long windowBytes) {
@@ -51,28 +52,45 @@ final class Appender {
         use(writer, segment, segment.last() + 1, windowBytes);
     }
 
-    CompletableFuture<LogRecord> append(long recordMark, byte[] record) {
+    CompletableFuture<LogRecord> append(long recordMark, byte[] record, boolean isBulky) {
         if (recordMark < mark) {
             throw new IllegalArgumentException("mark " + recordMark + " would follow " + mark);
         }
         mark = recordMark;
         CompletableFuture<LogRecord> done = new CompletableFuture<>();
         for (Entry entry : Entry.split(record, mark, offsetBytes, tuning.entryBytes)) {
-            offsetBytes = entry.offsetBytes();
-            waiting.add(new Pending(entry, record, done));
+            enqueue(new Pending(entry, record, isBulky, done));
         }
         fillWindow();
         return done;
     }
 
-    /** Ends the present segment at its last confirmed entry, returns it, and goes on in a reserved ledger. */
-    Segment switchTo(Ledgers.Writer next, List<Copy> copies, long nextWindowBytes) {
+    /**
+     * Ends the present segment at its last confirmed entry, returns it, and goes on in a reserved ledger.
+     *
+     * @param withdraws whether unconfirmed bulky records become empty ones. If any does, the pipeline {@link #isHeld}.
+     */
+    Segment switchTo(Ledgers.Writer next, List<Copy> copies, long nextWindowBytes, boolean withdraws) {
         Segment ended = confirmed;
         leaveLedger();
+        if (withdraws && waiting.stream().anyMatch(Pending::isBulky)) {
+            withdrawBulkyRecords();
+            isHeld = true;
+        }
         use(next, ended.next(next.id(), copies), 1, nextWindowBytes);
-        send(new Pending(Entry.opening(ended), new byte[0], new CompletableFuture<>()));
+        send(new Pending(Entry.opening(ended), new byte[0], false, new CompletableFuture<>()));
         fillWindow();
         return ended;
+    }
+
+    /** Whether no record is sent until {@link #release}. */
+    boolean isHeld() {
+        return isHeld;
+    }
+
+    void release() {
+        isHeld = false;
+        fillWindow();
     }
 
     /** The open segment, as far as it is confirmed. */
@@ -132,8 +150,30 @@ final class Appender {
         inFlightBytes = 0;
     }
 
+    /** Readers skip the parts that were confirmed already, as they do after a crash. */
+    private void withdrawBulkyRecords() {
+        List<Pending> unconfirmed = List.copyOf(waiting);
+        waiting.clear();
+        offsetBytes = confirmed.offsetBytes();
+        for (Pending pending : unconfirmed) {
+            Entry entry = pending.entry();
+            if (!pending.isBulky()) {
+                enqueue(new Pending(entry.movedAfter(offsetBytes), pending.record(), false, pending.done()));
+            } else if (entry.endsRecord()) {
+                Entry empty = Entry.split(new byte[0], entry.mark(), offsetBytes, tuning.entryBytes)
+                        .getFirst();
+                enqueue(new Pending(empty, new byte[0], false, pending.done()));
+            }
+        }
+    }
+
+    private void enqueue(Pending pending) {
+        offsetBytes = pending.entry().offsetBytes();
+        waiting.add(pending);
+    }
+
     private void fillWindow() {
-        while (!broken && !waiting.isEmpty() && inFlightBytes < windowBytes) {
+        while (!broken && !isHeld && !waiting.isEmpty() && inFlightBytes < windowBytes) {
             send(waiting.removeFirst());
         }
     }

@@ -89,6 +89,12 @@ record Entry(int part, int parts, long mark, long offsetBytes, byte[] encoded) {
         return out.array();
     }
 
+    /** The same entry at another place in the log. */
+    Entry movedAfter(long afterBytes) {
+        ByteBuffer body = ByteBuffer.wrap(encoded, HEADER_BYTES, encoded.length - HEADER_BYTES);
+        return of(part, parts, mark, afterBytes + encoded.length, body);
+    }
+
     /** Also true of a reservation. */
     boolean isOpening() {
         return parts == 0;

@@ -137,7 +137,15 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
      * the log is closed, and its record may then be in the log or not, but never in part.
      */
     public CompletableFuture<LogRecord> append(long mark, byte[] record) {
-        return isClosed() ? CompletableFuture.failedFuture(closed()) : appender.append(mark, record);
+        return append(mark, record, false);
+    }
+
+    /**
+     * @param isBulky whether the record would hold up a narrow link for too long. If its ledger proves too slow, it is
+     *     <i>withdrawn</i>: an empty record with the same mark takes its place, and is what the future gives.
+     */
+    public CompletableFuture<LogRecord> append(long mark, byte[] record, boolean isBulky) {
+        return isClosed() ? CompletableFuture.failedFuture(closed()) : appender.append(mark, record, isBulky);
     }
 
     @Override
@@ -313,7 +321,8 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
             next.writer().abandon();
             throw failure;
         }
-        Segment ended = appender.switchTo(next.writer(), next.copies(), bookies.windowBytes(next.copies()));
+        boolean isSlow = appender.isSlow(bookies.timeoutMillis());
+        Segment ended = appender.switchTo(next.writer(), next.copies(), bookies.windowBytes(next.copies()), isSlow);
         catalog.close(ended);
         catalog.setOpen(List.of(appender.confirmed()));
         openedMillis = scheduler.monotonicMillis();
@@ -324,7 +333,13 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
                     ended.nodes(),
                     appender.confirmed().nodes());
         }
-        scope.spawn("log-save", this::saveOrClose);
+        if (appender.isHeld()) {
+            // The old ledger may have a withdrawn record, so nobody may read past its end once the log has gone on.
+            saveOrClose();
+            appender.release();
+        } else {
+            scope.spawn("log-save", this::saveOrClose);
+        }
     }
 
     /** Saves the move at once, since until then a takeover would have to ask the old bookies too. */
