@@ -44,7 +44,7 @@ comes from gossip, so the lane's next leader knows it too.
 | `NORMAL` | | None |
 | `SHEDDING` | A batch was refused in the last 5 s | None. Overload makes nodes look dead, so no fault is allowed for until T is 15 s old. From 10 s on, [a batch every 5 s](bugs/one-refusal-hid-an-outage.md) may get in |
 | `FAILOVER` | T stands still after a node's death or for an election, and is under 10 s old | 1.25 times the usual |
-| `OUTAGE` | A site is out of reach and the others do not count on yet, or a role has been missing until T is 15 s old | Any, until T is 15 s old; then the cap |
+| `OUTAGE` | A site is out of reach and the others do not count on yet, or a role has been missing until T is 15 s old | The cap, once T is 15 s old. While a site is missing, also [what the leaders had to spare](bugs/flood-as-an-outage-begins.md), for a minute at most |
 | `CATCHING_UP` | T is moving again, and is still late | The cap, halved for each 5 s over which T [gained too slowly](bugs/overload-kept-t-stale.md), and doubled again for each good 5 s |
 
 The cap is twice the usual rate, or 1.25 times the lane's share of the site's `records_per_s` if that is more. It spreads

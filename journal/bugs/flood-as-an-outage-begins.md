@@ -1,11 +1,17 @@
-# A flood in the first 15 s of an outage can leave T stale after a prompt retirement
+# A flood in the first 15 s of an outage left T stale after a prompt retirement
 
 **Found by** a code review, while mending [an overload during an outage](overload-during-an-outage.md), and shown on the simulated runtime.
 
-**Cause.** The other sites count on only once the missing site's lanes have been taken over, about 15 s after its loss. Until then nothing shows how fast they count, and `AdmissionController` sets no limit. That lasts until they have counted the outage's first 7.5 s.
+**Cause.** The other sites count on only once the missing site's lanes have been taken over, about 15 s after its loss. Until they had counted the outage's first 7.5 s, nothing showed how fast they count, and `AdmissionController` set no limit.
 
-**Still open.** A limit of 1.25 times the usual rate was tried for those seconds. It refused ordinary traffic that began during an outage, which `AdmissionTest` forbids.
-A limit of twice the usual rate, for busy lanes only, was tried too. The test below still failed, for a reason that was not traced, and in one form that limit refused traffic that could be counted.
-The backlog is worked off while the outage lasts, so only a retirement that follows at once is slow.
+Two fixed limits failed. One of 1.25 times the usual rate refused ordinary traffic that began during an outage. One of twice that rate was still too much, because a retirement gives the lost site's work to the others:
+two sites of three count only two thirds as fast.
 
-**Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodAsTheOutageBegins` is expected to fail.
+**Fix.** In those seconds a lane goes by how busy the busiest leader was before the outage, which gossip already carried for status. The usual rate, divided by that share and multiplied by the share of the sites that are left, is what can be counted.
+The lanes divide the surplus evenly, and each may take at least a quarter more than usual.
+
+**What is left.** A cluster that was nearly idle has shown no speed. Each of its lanes may take its [initial allowance](../admission.md) every 4 s, which is at least 75,000 records a second. Machines that count more slowly than that can still need over 30 s after a prompt retirement.
+
+**Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodAsTheOutageBegins` and `AdmissionControllerTest`.
+
+**Cost.** Traffic that rises sharply in an outage's first 25 s or so can be refused. The estimate is low when the load is light, since an epoch's fixed work counts as busy time.

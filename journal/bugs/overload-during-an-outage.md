@@ -6,7 +6,7 @@
 
 **Fix.** Once the other sites count on without the missing one, admission goes by the epoch that all tallies have passed (`Counted`), which is where a retirement takes T.
 A pause of that epoch is not taken for a failover, which would let in more than was being counted.
-While that epoch is catching up, a lane may take 1.25 times its usual rate, and less if that loses ground. [The first 15 s of an outage](flood-as-an-outage-begins.md) still have no limit.
+While that epoch is catching up, a lane may take 1.25 times its usual rate, and less if that loses ground. [The first 15 s of an outage](flood-as-an-outage-begins.md) got their limit later.
 
 **Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAnOverloadDuringTheOutage`. `anOutageRefusesNothingThatCanBeCounted` guards the other side. On real processes with three cores, T was 5 s old at the retirement, and at most 8 s old afterwards.
 

@@ -1,14 +1,20 @@
 package dev.tercet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.platform.Stage;
 import java.util.List;
 
 /**
- * What a node's graphs use. Only status looks at it.
+ * What a node's graphs use. Status shows it, and admission goes by it as an outage begins.
  *
- * @param stagePercents the recent time of its busiest leader, by {@link dev.tercet.platform.Stage}; empty if it has none
+ * @param stagePercents the recent time of its busiest leader, by {@link Stage}; empty if it has none
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Usage(List<Integer> stagePercents, long deltaBytes, long cacheBytes) {
     public static final Usage NONE = new Usage(List.of(), 0, 0);
+
+    /** The share of its time for which the busiest leader is not idle, or 0 if there is none. */
+    public int busyPercent() {
+        return stagePercents.isEmpty() ? 0 : 100 - stagePercents.get(Stage.IDLE.ordinal());
+    }
 }

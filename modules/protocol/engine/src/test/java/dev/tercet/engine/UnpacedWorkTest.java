@@ -6,7 +6,6 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -163,7 +162,6 @@ class UnpacedWorkTest {
     }
 
     @Test
-    @KnownBug(page = "flood-as-an-outage-begins", failsWith = "the age of T after the retirement")
     void aRetirementMakesTFreshAfterAFloodAsTheOutageBegins() {
         startWithSlowCounting();
         assertThat(offer(1, 20)).as("the age of T while loading").isLessThan(5_000);

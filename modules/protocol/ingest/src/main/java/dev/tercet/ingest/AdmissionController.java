@@ -93,6 +93,8 @@ final class AdmissionController {
     private boolean isSiteMissing;
     private boolean mayBeOutage;
     private boolean countsOn;
+    private double sitesLeft = 1;
+    private int usualBusyPercent;
     private long periodStartMillis;
     private long periodStartLagMillis = Long.MAX_VALUE;
     private boolean losesGround;
@@ -149,6 +151,16 @@ final class AdmissionController {
         countsOn = value;
     }
 
+    /** The share of the sites that are within reach. A retirement gives them the work of the others too. */
+    void setSitesLeft(double share) {
+        sitesLeft = share;
+    }
+
+    /** Notes how busy the busiest leader is, while counting moves as usual. */
+    void noteBusy(int percent) {
+        usualBusyPercent = percent;
+    }
+
     State state() {
         return state;
     }
@@ -179,6 +191,23 @@ final class AdmissionController {
         }
         // The cap spreads out the producers' own backlog, which would fill a few epochs so full that T lost ground.
         return Math.max(1.25 * configuredPerS, 2 * usualPerS) / Math.pow(2, halvings);
+    }
+
+    /**
+     * A second limit, for the start of an outage. The other sites do not show their speed until they count on, and a
+     * retirement must find little left to count. So it goes by the time that the leaders had to spare before.
+     *
+     * @param meanPerS the usual rate of an average lane
+     * @param trustedPerS what a lane may take if the leaders have shown nothing
+     */
+    double unseenPerS(double usualPerS, double meanPerS, double trustedPerS) {
+        if (sitesLeft == 1 || countsOn || lagMillis >= tuning.catchUpMillis) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double sparePerS = usualBusyPercent < tuning.leastBusyPercent || meanPerS < tuning.leastShownPerS
+                ? trustedPerS
+                : meanPerS * (100 * sitesLeft / usualBusyPercent - 1);
+        return usualPerS + Math.max(sparePerS, 0.25 * Math.max(usualPerS, meanPerS));
     }
 
     /**

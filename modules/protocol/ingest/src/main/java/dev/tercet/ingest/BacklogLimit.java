@@ -120,6 +120,11 @@ final class BacklogLimit {
         totalsByStamp.put(stamp, totals);
     }
 
+    /** The rate that stands for the initial allowance, with at least one thread counting. */
+    double trustedPerS() {
+        return 1_000.0 * Math.max(startRecords, tuning.startRecordsPerThread) / tuning.startMillis;
+    }
+
     long backlog() {
         return admitted - newestCounted.admitted;
     }

@@ -86,6 +86,13 @@ final class ClusterHealth {
         epochBudget = findEpochBudget();
         controller.observe(lagMillis() - counted.aheadMillis(), stall(reports, nowMillis));
         controller.setCountsOn(counted.isPastFrozenT());
+        controller.setSitesLeft(sitesLeft());
+        if (!controller.hasAllowance() && counted.stillMillis() < tuning.stalledMillis) {
+            controller.noteBusy(reports.stream()
+                    .mapToInt(report -> report.usage().busyPercent())
+                    .max()
+                    .orElse(0));
+        }
     }
 
     /** The refusal for every new batch at this site, if there is one. */
@@ -124,6 +131,13 @@ final class ClusterHealth {
     boolean hasSecondSite() {
         return IntStream.range(0, state.record().sites())
                 .anyMatch(site -> site != state.site() && links.isLinkUp(state.site(), site));
+    }
+
+    private double sitesLeft() {
+        long awaited = IntStream.range(0, state.record().sites())
+                .filter(state.record()::isAwaited)
+                .count();
+        return 1 - (double) peers.missingSites().size() / Math.max(1, awaited);
     }
 
     /** A node that is down counts too, since it has to go through these epochs when it returns. */

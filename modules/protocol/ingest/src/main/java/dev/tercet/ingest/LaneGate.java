@@ -151,7 +151,10 @@ final class LaneGate {
         backlog.add(scheduler.monotonicMillis(), settings.stampOf(epoch), records, controller.isRefusing());
 
         if (controller.hasAllowance()) {
-            double perS = controller.allowancePerS(throughput.perS(id), (double) configuredPerS, wasOverloaded);
+            double usualPerS = throughput.perS(id);
+            double perS = Math.min(
+                    controller.allowancePerS(usualPerS, (double) configuredPerS, wasOverloaded),
+                    controller.unseenPerS(usualPerS, throughput.meanPerS(), backlog.trustedPerS()));
             allowance.take(scheduler.monotonicMillis(), records, perS);
         }
     }

@@ -46,6 +46,19 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void anOutageBeginsWithWhatTheRemainingSitesHadToSpare() {
+        assertThat(after(5, 5_000, Stall.SITE)).isEqualTo(State.OUTAGE);
+        controller.setSitesLeft(0.8);
+        assertThat(controller.unseenPerS(0, 0, 75_000)).as("an idle cluster").isEqualTo(75_000);
+        controller.noteBusy(20);
+        assertThat(controller.unseenPerS(0, 1_000, 75_000)).isEqualTo(3_000);
+        controller.noteBusy(90);
+        assertThat(controller.unseenPerS(2_000, 1_000, 75_000)).isEqualTo(2_500);
+        controller.setCountsOn(true);
+        assertThat(controller.unseenPerS(2_000, 1_000, 75_000)).isInfinite();
+    }
+
+    @Test
     void sheddingEndsAPeriodAfterTheLastRefusal() {
         controller.noteRefusal();
         assertThat(after(4, 4_000, Stall.NONE)).isEqualTo(State.SHEDDING);

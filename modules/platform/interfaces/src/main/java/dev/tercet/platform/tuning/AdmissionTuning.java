@@ -50,6 +50,12 @@ public final class AdmissionTuning extends DerivedSection {
     /** A lane that has been full for this long was not just working off a pause, and its rate is what can be counted. */
     public final long overloadMillis = 2 * periodMillis;
 
+    /** A leader that is busy for less of its time spends that on empty rounds, and has not shown how fast it counts. */
+    public final int leastBusyPercent = 10;
+
+    /** Nor has it if the average lane takes fewer records a second than this. It is then busy with something else. */
+    public final int leastShownPerS = 200;
+
     /** T usually moves at least this often. */
     public final long usualStillMillis = 500;
 
