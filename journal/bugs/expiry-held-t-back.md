@@ -7,7 +7,7 @@
 **Fix.** Each leader measures how long it takes for an edge that arrives or departs (`CountingCost`). If the edges that are due would take too long, [they are paced](hub-expires-in-one-epoch.md), and get a third of the time.
 A paced era is slowed again only if its departures alone would make T late. Otherwise a steady overload would stretch the slack without end, and nothing would expire.
 The command now says that all edges will leave, and how much longer they may stay.
-This holds if the edges are due in the first slack. With a window of over about 35 s they can [still be paced too late](expiry-paced-too-late.md).
+At first this held only if the edges were due in the first slack. With a window of over about 35 s they [were paced too late](expiry-paced-too-late.md).
 
 **Test.** `UnpacedWorkTest.expiryLeavesTFresh` and `turningRetentionOnIsSaidToTakeAllEdges`, and `PacingTest`.
 
