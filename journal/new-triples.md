@@ -38,6 +38,7 @@ If the disks are short, it copies the triples that fit, switches them, drops, an
 
 Nobody reports progress. Whatever the rules demand through the horizon will be done before any later rules hold, so the next stage is ordered as soon as the horizon has passed the last step.
 The pace can only change at the horizon too, 10 s ahead. Doubling it until T suffers would overshoot for that long, so it is a low constant, with a pause when T is late and a slow start after it.
+Beyond memory that constant [was too much](bugs/copy-beyond-memory-held-t-back.md), so there the pace starts lower and grows in small steps.
 
 ## On a real cluster
 

@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum Stage {
     /** Moving its shards to the epoch at which its team starts. */
     SEEKING,
-    /** Waiting for the next epoch from the lanes. This is the leader's reserve. */
+    /** Waiting for the next epoch from the lanes, or for another duty's copy. This is the leader's reserve. */
     IDLE,
     /** Looking records up, and shipping or intersecting rows. It includes waits for the disk. */
     COMPUTING,

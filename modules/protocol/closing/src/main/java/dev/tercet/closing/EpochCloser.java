@@ -83,7 +83,7 @@ final class EpochCloser implements Forgetting.Team {
         List<byte[]> sections = new ArrayList<>();
         if (hasTransfer || forgetting.takesRound(arrivals.changes())) {
             forgetting.finish(arrivals.changes());
-            sections.addAll(transfers.step(this, calendar, forgetting.agenda(), epoch));
+            sections.addAll(transfers.step(this, calendar, forgetting.agenda(), epoch, stopwatch));
             sections.addFirst(stopwatch.during(Stage.CREDITING, credits));
         } else {
             // The next epoch waits for both of these, so they run side by side.

@@ -13,6 +13,7 @@ import dev.tercet.model.Transfer;
 import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,13 +56,13 @@ final class Transfers implements AutoCloseable {
     }
 
     /** Takes the epoch's step, if it has one. Returns the sections to add to this part's credits. */
-    List<byte[]> step(Forgetting.Team team, Calendar calendar, Agenda agenda, long epoch) {
+    List<byte[]> step(Forgetting.Team team, Calendar calendar, Agenda agenda, long epoch, Stopwatch stopwatch) {
         if (transfer == null || !hasStep(epoch)) {
             return List.of();
         }
         TransferStep step = new TransferStep(transfer, calendar, agenda, epoch);
         if (copies != null) {
-            step.adopt(team, awaitCopy(copies, epoch));
+            step.adopt(team, stopwatch.during(Stage.IDLE, () -> awaitCopy(copies, epoch)));
         } else if (transfer.drops()) {
             step.drop(team);
         } else {

@@ -5,7 +5,7 @@ import dev.tercet.platform.Stage;
 import java.util.List;
 
 /**
- * What a node's graphs use. Status shows it, and admission goes by it as an outage begins.
+ * What a node's graphs use. Status shows it, and it limits work whose cost is not known yet.
  *
  * @param stagePercents the recent time of its busiest leader, by {@link Stage}; empty if it has none
  */

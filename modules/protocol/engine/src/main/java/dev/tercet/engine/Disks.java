@@ -34,6 +34,16 @@ record Disks(Peers peers, long spareBytes) {
                 .orElse(0);
     }
 
+    /** Whether the node's graphs are larger than the half of its memory that their caches can count on. */
+    boolean outgrowsMemory(String node) {
+        return peers.report(node)
+                .filter(report -> report.graphs().stream()
+                                .mapToLong(GraphReport::diskBytes)
+                                .sum()
+                        > report.memoryBudgetBytes() / 2)
+                .isPresent();
+    }
+
     /** What a new replica on the node has yet to copy. It knows which shard files it lacks; for the logs, its size must tell. */
     long bytesLeft(Part part, String node) {
         Optional<GraphReport> graph = peers.graphs(part).stream()

@@ -4,6 +4,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.Transfer;
 import dev.tercet.platform.tuning.EngineTuning;
+import java.util.stream.Stream;
 
 /** How fast a {@link Transfer} may go, by the size of the largest part that it has to read. */
 record Pace(EngineTuning tuning, Disks disks) {
@@ -16,8 +17,36 @@ record Pace(EngineTuning tuning, Disks disks) {
     }
 
     int fullStride(ClusterRecord record, Assignment stage, Transfer transfer) {
-        long millis = Math.max(
-                tuning.leastTransferMillis, 1_000 * partBytes(record, stage, transfer) / tuning.transferBytesPerS);
+        return stride(record, partBytes(record, stage, transfer), tuning.transferBytesPerS);
+    }
+
+    /** Then each step causes reads and rewrites of whole files, and nobody knows beforehand what it will cost. */
+    boolean isBeyondMemory(ClusterRecord record, Assignment stage) {
+        return nodes(record, stage).anyMatch(disks::outgrowsMemory);
+    }
+
+    /** Of the busiest leader on the nodes that take part, from 1 to 100. */
+    int busyPercent(ClusterRecord record, Assignment stage) {
+        return nodes(record, stage)
+                .filter(disks.peers()::isAlive)
+                .flatMap(node -> disks.peers().report(node).stream())
+                .mapToInt(report -> report.usage().busyPercent())
+                .reduce(1, Math::max);
+    }
+
+    int cautiousStride(ClusterRecord record, Assignment stage, Transfer transfer) {
+        return stride(record, partBytes(record, stage, transfer), tuning.cautiousTransferBytesPerS);
+    }
+
+    private static Stream<String> nodes(ClusterRecord record, Assignment stage) {
+        return record.layout().allParts().stream()
+                .filter(part -> stage.involves(part.duty()))
+                .flatMap(part -> record.replicas(part).stream())
+                .distinct();
+    }
+
+    private int stride(ClusterRecord record, long partBytes, long bytesPerS) {
+        long millis = Math.max(tuning.leastTransferMillis, 1_000 * partBytes / bytesPerS);
         return Math.clamp(Math.ceilDiv(Transfer.PLACES * stepMillis(record), millis), 1, Transfer.PLACES);
     }
 

@@ -31,6 +31,12 @@ final class Reassigner {
     /** After a pause, a transfer goes on at this fraction of its full pace, which then doubles. */
     private static final int SLOW_START = 4;
 
+    /**
+     * Beyond memory the pace grows only by this factor, or by what the leaders have to spare. A pause begins at the
+     * horizon, 13 s after a T that has just become late, so work that takes twice its time would make T stale.
+     */
+    private static final double CAUTIOUS_GROWTH = 1.4;
+
     private final Platform platform;
     private final EngineTuning tuning;
     private final ClusterState state;
@@ -114,14 +120,19 @@ final class Reassigner {
             return stage.with(transfer.withStride(0));
         }
         int full = pace.fullStride(record, stage, transfer);
+        boolean isCautious = pace.isBeyondMemory(record, stage);
+        int first = isCautious ? pace.cautiousStride(record, stage, transfer) : full;
         if (before == null) {
-            return stage.with(transfer.withStride(full));
+            return stage.with(transfer.withStride(first));
         }
         boolean isTried = state.progress().watermark()
                 >= before.since() + (transfer.stride() == 0 ? 0 : record.epochs(tuning.horizonMillis));
-        int faster = Math.clamp(2L * transfer.stride(), Math.ceilDiv(full, SLOW_START), full);
+        double growth = isCautious ? Math.max(CAUTIOUS_GROWTH, 100.0 / pace.busyPercent(record, stage)) : 2;
+        int least = Math.min(first, Math.ceilDiv(full, SLOW_START));
+        int faster = Math.clamp((long) Math.ceil(growth * transfer.stride()), least, full);
         // The full pace drifts with the size of the parts, and a small gain is not worth new rules.
-        return isTried && 2L * faster > 3L * transfer.stride() ? stage.with(transfer.withStride(faster)) : stage;
+        double leastGain = isCautious ? (1 + CAUTIOUS_GROWTH) / 2 : 1.5;
+        return isTried && faster > leastGain * transfer.stride() ? stage.with(transfer.withStride(faster)) : stage;
     }
 
     private boolean isLate() {

@@ -38,6 +38,9 @@ public final class EngineTuning extends DerivedSection {
      */
     public final long transferBytesPerS = 1 << 20;
 
+    /** A graph beyond memory starts at this pace. On small machines the full one was three times what they could do. */
+    public final long cautiousTransferBytesPerS = transferBytesPerS / 8;
+
     /** Even the smallest transfer is spread over this long. */
     public final long leastTransferMillis = deadlines.freshMillis / 3;
 

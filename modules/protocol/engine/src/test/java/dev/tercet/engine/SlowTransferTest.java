@@ -1,0 +1,53 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Settings;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A graph that has outgrown memory is copied by nodes that cannot keep the full pace. */
+@Tag("slow")
+class SlowTransferTest {
+    private static final long FIRST = 100_000_000_000L;
+    private static final int BATCH_RECORDS = 10_000;
+    private static final double BYTES_PER_MILLI = 100;
+
+    @Test
+    void aCopyLeavesTFresh() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 2)))) {
+            for (Machine machine : cluster.world.machines()) {
+                machine.setMemoryBytes(4 << 20);
+                cluster.start(machine.name(), BusyProcessor.in(machine.boot(), BYTES_PER_MILLI), cluster.topology);
+            }
+            cluster.world.runFor(8_000);
+            Random random = new Random(1);
+            for (int batch = 0; batch < 25; batch++) {
+                Edges records = Edges.wrap(
+                        random.longs(2 * BATCH_RECORDS, FIRST, 2 * FIRST).toArray());
+                cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)));
+                cluster.world.runFor(2_500);
+            }
+            cluster.awaitWhole();
+
+            int owner = cluster.record().newestRules().assignment().owners().getFirst();
+            String taker = cluster.topology.siteName((owner + 1) % 3);
+            cluster.operate(operations -> operations.reassign(Map.of("a,a,a", taker)));
+            cluster.await(
+                    status -> {
+                        assertThat(status.now() - status.watermark())
+                                .as("the age of T")
+                                .isLessThan(15_000);
+                        return cluster.record().newestRules().assignment().settledAt() > 0
+                                && status.moves().stream().allMatch(move -> move.from() == null);
+                    },
+                    300_000);
+        }
+    }
+}
