@@ -10,7 +10,7 @@ A lane's leader died within a second or two of its partner's restart, as can hap
 The writer learns which bookie is lagging. If it is the spare, the writer goes on without it and blames no link, and takes a spare again when one is up.
 A closed segment that loses one copy of three is not sent across a link again, as long as it is still at two sites, unless it holds [receipts](receipts-kept-two-copies.md).
 
-If none of the three has kept running, the takeover waits for the leader and its partner, as it always did. It [does without the spare](log-ended-without-its-intact-copy.md) if that is down for 3 s.
+If none of the three has kept running, the takeover [waits for all three](two-old-disks-beside-an-absent-spare.md).
 
 The spare also outlives the loss of the two other disks, and lets a lane fail over while the link to its partner is dead.
 

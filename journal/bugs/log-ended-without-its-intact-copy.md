@@ -6,6 +6,6 @@ After a loss of power, one of a ledger's three nodes came back with an old disk,
 
 **Cause.** A takeover did without any third node after 3 s, if two restarted nodes at different sites had answered. But no restarted node can know that its disk is up to date.
 
-**Fix.** The takeover waits for the leader's node and its partner, as it did before there was a third copy. It does without only the spare, so [bad disks at both of those nodes](two-old-disks-beside-an-absent-spare.md) can still deceive it.
+**Fix.** The takeover waits for the leader's node and its partner, as it did before there was a third copy. It [now waits for the spare too](two-old-disks-beside-an-absent-spare.md).
 
 **Test.** `ReplicatedLogTest.twoBadDisksAtTwoSitesCannotEndTheLogWhileTheWriterIsAway`.

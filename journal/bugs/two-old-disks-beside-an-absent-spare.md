@@ -1,19 +1,19 @@
-# Two bad disks can end a lane's log while its spare is down
+# Two bad disks could end a lane's log while its spare was down
 
 A lane's leader and its partner both came back with older states of their disks, or one with an older and one with an empty disk, while the node with the third copy was down and no running node had received the newest records.
 Those records were then lost unnoticed, although the third disk had them. It takes bad disks at two sites.
 
 **Found by** a tester, by reading the code, and shown on the simulated runtime.
 
-**Cause.** A disk that has restarted looks the same whether it is intact or old, and the registry did not know how far an open ledger went.
+**Cause.** A disk that has restarted looks the same whether it is intact or old. The takeover believed two such disks after 3 s.
 
-**Fix.** Once a second, a log's writer notes its last confirmed entry in the registry (`Bookmark`). If the two disks lack that entry, the takeover waits for the spare, status names it, and nothing is lost once it is back.
+**Fix.** If none of a ledger's nodes has kept running, a takeover waits for all of them, the spare too. Status names it, and nothing is lost once it is back. If its machine has not survived, an empty one under its name ends the wait.
 
-**Still open** for disks that lack only what was confirmed after the last bookmark: the last second before the three nodes stopped, or longer if the registry had no quorum.
-All that the running machines then hold is what they would hold after a plain loss of power just before those records, so only the spare can tell.
-Always waiting for it was tried, and closes the gap. But one absent machine after a loss of power then stops every lane of a site with two nodes, and `DeadlineTest` and `RemedyTest` fail. Waiting for it only beside an empty disk fails `RemedyTest` too.
-Start every machine that has survived before those whose disks were put back.
+A first fix had the writer note its last confirmed entry in the registry once a second (`Bookmark`), and waited only if the two disks lacked that entry. That left the last second open, and any time without a quorum. The bookmark is kept, since it shows when [every copy is old](every-copy-of-a-lane-is-old.md).
+Asking the spare later, when it returns, was not built. By then T has passed the batches, so the loss could be reported but not undone.
 
-**Test.** `ReplicatedLogTest.norCanTwoOldDisks` and the test before it. `norCanTwoDisksThatLackOnlyTheLastMoment` is expected to fail.
+**Test.** `ReplicatedLogTest.norCanTwoDisksThatLackOnlyTheLastMoment`, and the two tests before it.
 
-**Cost.** Up to two small writes to the registry each second for each lane, and one more read in a takeover. Above 100 nodes the bookmark moves less often, every 10 ms for each node.
+**Cost.** After a loss of power, an absent machine also stops the lanes whose spare it held. At a site of two nodes that is every lane, where it was every other one; T was frozen in that case already. At a larger site, T now waits for a machine that held only a spare.
+`DeadlineTest` expected the other lane of such a site to go on. It now expects a prompt refusal that names the machine, and shows the use of another lane with an absent partner.
+The bookmark takes up to two small writes to the registry each second for each lane, and one more read in a takeover. Above 100 nodes it moves less often, every 10 ms for each node.

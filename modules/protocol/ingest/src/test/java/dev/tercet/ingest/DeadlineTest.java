@@ -50,18 +50,48 @@ class DeadlineTest {
             assertThat(refusal.code).isEqualTo(ErrorCode.NOT_READY);
             assertThat(refusal.detail).contains("waits for " + absent.name());
             assertThat(refusal.tookMillis).isLessThan(100);
-            assertThat(send(cluster, other, Cluster.batch(null, 4, 10)).stamp)
-                    .as("a batch without a producer goes to the other lane")
-                    .isNotNull();
+            Reply unnamed = send(cluster, other, Cluster.batch(null, 4, 10));
+            assertThat(unnamed.code).as("it has the other lane's spare too").isEqualTo(ErrorCode.NOT_READY);
+            assertThat(unnamed.detail).contains("waits for " + absent.name());
+            assertThat(unnamed.tookMillis).isLessThan(100);
 
             absent.wipe();
             cluster.boot(absent);
             cluster.awaitFresh();
             assertThat(send(cluster, other, saved).stamp).isEqualTo(stamp);
-            assertThat(cluster.readers.get("b-1").batches).containsOnlyKeys(2L, 4L);
+            assertThat(cluster.readers.get("b-1").batches).containsOnlyKeys(2L);
             cluster.world.runFor(2_000);
             assertThat(cluster.nodes.get(other).membership().peers().liveReports())
                     .allMatch(report -> report.laneWaits().isEmpty());
+        }
+    }
+
+    /** Of site a's lanes, only the one that a-2 leads has a copy on b-2. */
+    @Test
+    void aBatchWithoutAProducerAvoidsALaneThatNeedsAnAbsentMachine() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            Machine absent = cluster.world.machine("b-2");
+            cluster.world.machines().forEach(Machine::losePower);
+            cluster.world.machines().stream()
+                    .filter(machine -> machine != absent)
+                    .forEach(cluster::boot);
+            cluster.world.runFor(15_000);
+
+            List<Reply> named = List.of(
+                    send(cluster, "a-1", Cluster.batch("p", 1, 10)), send(cluster, "a-1", Cluster.batch("p", 2, 10)));
+            assertThat(named)
+                    .filteredOn(reply -> reply.stamp == null)
+                    .singleElement()
+                    .matches(reply -> reply.detail.contains("waits for b-2"));
+            for (long number = 3; number < 7; number++) {
+                assertThat(send(cluster, "a-1", Cluster.batch(null, number, 10)).stamp)
+                        .isNotNull();
+            }
+
+            absent.wipe();
+            cluster.boot(absent);
+            cluster.awaitFresh();
+            assertThat(cluster.readers.get("b-1").batches).containsKeys(3L, 4L, 5L, 6L);
         }
     }
 

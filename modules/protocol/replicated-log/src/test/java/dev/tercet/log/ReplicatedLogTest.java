@@ -199,7 +199,6 @@ class ReplicatedLogTest {
     }
 
     @Test
-    @KnownBug(page = "two-old-disks-beside-an-absent-spare", failsWith = "the takeover")
     void norCanTwoDisksThatLackOnlyTheLastMoment() {
         assertTheSpareIsWaitedFor(false, 102);
     }
