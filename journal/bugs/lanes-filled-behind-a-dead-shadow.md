@@ -4,6 +4,6 @@
 
 **Cause.** Lanes are trimmed only behind live replicas at two sites (`Frontier.durable`). The dead node had its site's only replica of some parts, so nothing is trimmed until they have been copied again.
 
-**Fix.** A shadow site has [a second replica](death-at-a-lone-shadow.md) of each part, so the lanes are trimmed as before. They [can still fill after a retirement](lanes-filled-after-a-retirement.md).
+**Fix.** A shadow site has [a second replica](death-at-a-lone-shadow.md) of each part, so the lanes are trimmed as before. They [could still fill after a retirement](lanes-filled-after-a-retirement.md).
 
 **Test.** `LoneShadowTest.lanesAreTrimmedWhileANodeIsDead`.

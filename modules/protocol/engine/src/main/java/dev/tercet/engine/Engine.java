@@ -81,6 +81,8 @@ public final class Engine {
         tallies.start();
         answerer = new Answerer(platform, membership);
         lanes.weighWith(answerer::contactCounts);
+        Disks disks = new Disks(membership.peers(), platform.tuning().engine().spareDiskBytes);
+        lanes.findRoomWith(new LaneRoom(state, disks, platform.tuning().admission().minFreeDiskBytes)::bytesPerLane);
         alerting = new Alerting(platform, membership, answerer);
         LedgerPurge ledgerPurge = new LedgerPurge(platform, state, lanes);
         platform.scope().spawn("ledger purge", ledgerPurge::run);

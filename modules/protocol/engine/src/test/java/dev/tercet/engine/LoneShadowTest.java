@@ -2,10 +2,10 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -63,12 +63,17 @@ class LoneShadowTest {
 
         killAtTheShadowSite();
         cluster.world.runFor(5_000);
-        assertThatCode(() -> send(25, 1_500)).doesNotThrowAnyException();
+        for (int batch = 0; batch < 25; batch++) {
+            String asked = cluster.world.machine("a-1").isUp() ? "a-1" : "a-2";
+            assertThat(cluster.call(asked, engine -> engine.operations().status())
+                            .buffers())
+                    .allMatch(lane -> lane.bytes() < lane.limitBytes());
+            send(1, 1_500);
+        }
     }
 
     /** The new shadow site's disks are too full for its replicas, which stands for a copy that takes hours. */
     @Test
-    @KnownBug(page = "lanes-filled-after-a-retirement", failsWith = "holds its limit")
     void lanesTakeBatchesWhileARetiredSitesDutyIsCopied() {
         start(new Settings(null, 1, 1L, null, null).withParts(2, 2));
         int lost = plan().home(duty);
@@ -79,6 +84,11 @@ class LoneShadowTest {
         cluster.await(status -> status.state() == Status.State.FRESH, 30_000);
 
         assertThatCode(() -> send(25, 1_500)).doesNotThrowAnyException();
+
+        // Ingest stops at 512 MB, so this leaves less than the lanes hold.
+        cluster.world.machine("a-1").fillDisk(514 << 20);
+        cluster.world.runFor(5_000);
+        assertThatThrownBy(() -> send(1, 0)).hasMessageContaining("holds its limit");
     }
 
     private void start(Settings settings) {

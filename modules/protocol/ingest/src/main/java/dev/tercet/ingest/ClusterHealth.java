@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Reads gossip several times a second, and passes on what the {@link AdmissionController} needs to know. */
@@ -39,6 +40,7 @@ final class ClusterHealth {
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
     private final long lateMillis;
+    private final long freshMillis;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
@@ -48,11 +50,13 @@ final class ClusterHealth {
     private EpochLimit.Budget epochBudget;
     private long nodeLostUntilMillis = Long.MIN_VALUE;
     private long nothingMissingMillis;
+    private LongSupplier roomBytes = () -> 0;
 
     ClusterHealth(Platform platform, ClusterState state, Peers peers, LinkHealth links, Diagnosis diagnosis) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
         this.lateMillis = platform.tuning().deadlines().lateMillis;
+        this.freshMillis = platform.tuning().deadlines().freshMillis;
         this.state = state;
         this.peers = peers;
         this.links = links;
@@ -102,18 +106,30 @@ final class ClusterHealth {
 
     /** What is too full for more batches to be taken, in words. */
     List<String> shortages() {
-        long limitBytes = state.record().settings().backlogMb() << 20;
         List<String> found = new ArrayList<>();
         for (Report report : peers.liveReports()) {
             shortageAt(report).map(TercetException::getMessage).ifPresent(found::add);
             report.lanes().stream()
-                    .filter(lane -> lane.backlogBytes() >= limitBytes
+                    .filter(lane -> isFull(lane.backlogBytes())
                             && lane.site() < state.record().sites())
                     .map(lane -> new LaneId(lane.site(), lane.index())
                             .name(state.record().topology()))
                     .forEach(lane -> found.add("the buffer of lane " + lane + " is full"));
         }
         return found;
+    }
+
+    void findRoomWith(LongSupplier bytesPerLane) {
+        roomBytes = bytesPerLane;
+    }
+
+    /**
+     * Whether a lane that holds this much must refuse batches. While T is fresh, it holds them only because some part
+     * is not at two sites yet. That may take hours, so it may then pass its limit as far as the disks allow.
+     */
+    boolean isFull(long storedBytes) {
+        return storedBytes >= state.record().settings().backlogMb() << 20
+                && (lagMillis() >= freshMillis || storedBytes >= roomBytes.getAsLong());
     }
 
     EpochLimit.Budget epochBudget() {

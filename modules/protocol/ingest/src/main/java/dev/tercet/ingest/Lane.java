@@ -273,7 +273,7 @@ final class Lane {
                     log.partner() + " is not taking the second copy, and no other site has taken its place");
         }
         long limitMb = state.record().settings().backlogMb();
-        if (log.storedBytes() >= limitMb << 20) {
+        if (health.isFull(log.storedBytes())) {
             throw new TercetException(
                     ErrorCode.BUFFERS_FULL, "lane " + name + " holds its limit of " + limitMb + " MB");
         }

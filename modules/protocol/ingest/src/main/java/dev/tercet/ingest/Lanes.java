@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in ingest: it leads some lanes, and passes each batch and look-up to the leader of its lane. */
@@ -100,6 +101,11 @@ public final class Lanes implements Ingest {
     /** Says how many contacts subscribers have, for judging what a batch costs. */
     public void weighWith(Function<List<Long>, Map<Long, Long>> source) {
         contacts = source;
+    }
+
+    /** Says how many bytes the disks can spare for each lane. It is asked only about a lane that is at its limit. */
+    public void findRoomWith(LongSupplier bytesPerLane) {
+        health.findRoomWith(bytesPerLane);
     }
 
     /** It is given every saved erasure with its epoch, at least once, until it returns. Set it before {@link #start}. */
