@@ -74,9 +74,11 @@ final class IngestEndpoints {
                     ErrorCode.FORBIDDEN, "a backfill needs a token with the role backfill or operator");
         }
         Format format = format(exchange);
+        long checkNanos = System.nanoTime();
         if (exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
             ingest.checkRoom(producer, sequence, exchange.body().announcedBytes() / USUAL_RECORD_BYTES);
         }
+        long checkedInNanos = System.nanoTime() - checkNanos;
         try (Quota.Share share = memory.take(exchange.token().id(), REQUEST_BYTES)) {
             Ingest.Batch batch = new Ingest.Batch(
                     producer,
@@ -84,7 +86,7 @@ final class IngestEndpoints {
                     format.read(exchange.body(), share::take),
                     exchange.token().id());
             long readNanos = System.nanoTime();
-            LongSupplier spentMillis = () -> (System.nanoTime() - readNanos) / 1_000_000;
+            LongSupplier spentMillis = () -> (checkedInNanos + System.nanoTime() - readNanos) / 1_000_000;
             // After a pause, this node reads batches that their producers have given up and looked up since.
             if (producer != null && exchange.hasClientGone()) {
                 throw new TercetException(
@@ -112,7 +114,7 @@ final class IngestEndpoints {
         }
     }
 
-    /** @param spentMillis of the one deadline that everything after the batch's reading shares */
+    /** @param spentMillis of the one deadline that everything but the batch's reading shares */
     private Ingest.Receipt save(Exchange exchange, Ingest.Batch batch, LongSupplier spentMillis) {
         int charged = charge(exchange.token(), batch, spentMillis);
         exchange.mayBeSaved(true);

@@ -37,6 +37,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     volatile boolean quorum = true;
     volatile CompletableFuture<Void> registryAnswers = CompletableFuture.completedFuture(null);
     volatile long spentBeforeLookUpMillis;
+    volatile long spentBeforeSaveMillis;
     volatile boolean talliesReachable = true;
     volatile boolean ready = true;
     volatile String nextTriangles = "more";
@@ -84,6 +85,12 @@ final class FakeCluster implements Ingest, Answers, Operations {
         onSave.run();
         saved.add(batch);
         return new Receipt(START, batch.records().size());
+    }
+
+    @Override
+    public Receipt save(Batch batch, long spentMillis) {
+        spentBeforeSaveMillis = spentMillis;
+        return save(batch);
     }
 
     @Override

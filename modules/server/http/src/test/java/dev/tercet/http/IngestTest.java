@@ -51,6 +51,16 @@ class IngestTest extends Served {
     }
 
     @Test
+    void theCheckForRoomCountsTowardsABatchsTime() throws IOException {
+        cluster.onRoomCheck = () -> new CompletableFuture<>()
+                .completeOnTimeout(true, 100, TimeUnit.MILLISECONDS)
+                .join();
+        assertThat(post("/v1/edges", "text/csv", "1,2\n".repeat(10_000)).status())
+                .isEqualTo(200);
+        assertThat(cluster.spentBeforeSaveMillis).isGreaterThanOrEqualTo(100);
+    }
+
+    @Test
     void badInputSavesNothing() throws IOException {
         Wiretap.Reply reply = post("/v1/edges", "text/csv", "1,2\n\n3,x\n");
         assertThat(reply.verdict()).isEqualTo("400 bad_record refused");

@@ -7,10 +7,12 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Caller;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -61,16 +63,41 @@ final class Bridge {
             open.scheduler().workFor(caller);
             return call.apply(open.backend());
         });
-        try {
-            while (true) {
-                try {
-                    return task.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
-                } catch (TimeoutException slow) {
-                    if (!caller.hasGone() && hasClientGone.getAsBoolean()) {
-                        caller.leave();
-                    }
+        while (true) {
+            try {
+                return result(open, task, LOOK_MILLIS);
+            } catch (TimeoutException slow) {
+                if (!caller.hasGone() && hasClientGone.getAsBoolean()) {
+                    caller.leave();
                 }
             }
+        }
+    }
+
+    /**
+     * Ends in time even if the tasks get no turn. It then fails with NOT_READY if the call has not begun, and never will,
+     * and otherwise with NO_REPLY.
+     */
+    <T> T callWithin(long timeoutMillis, Function<Backend, T> call) {
+        Engine open = requireOpen();
+        // Taking the call back also frees what it holds, however long its task stays in the queue.
+        AtomicReference<@Nullable Function<Backend, T>> waiting = new AtomicReference<>(call);
+        Future<T> task = open.scope()
+                .async(() -> Optional.ofNullable(waiting.getAndSet(null))
+                        .orElseThrow(Bridge::tooBusy)
+                        .apply(open.backend()));
+        try {
+            return result(open, task, timeoutMillis);
+        } catch (TimeoutException late) {
+            throw waiting.getAndSet(null) != null
+                    ? tooBusy()
+                    : new TercetException(ErrorCode.NO_REPLY, "this node is too busy to finish in time");
+        }
+    }
+
+    private static <T> T result(Engine open, Future<T> task, long timeoutMillis) throws TimeoutException {
+        try {
+            return task.get(timeoutMillis, TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {
             // A closing scope says NOT_READY even for a task that had begun, and for a batch that would mean "refused".
             if (open.scope().isClosed()) {
@@ -105,6 +132,10 @@ final class Bridge {
                     ErrorCode.NOT_READY, "this node is starting, or waiting for a majority of the sites");
         }
         return open;
+    }
+
+    private static TercetException tooBusy() {
+        return new TercetException(ErrorCode.NOT_READY, "this node is too busy to begin in time");
     }
 
     private static TercetException stopping() {

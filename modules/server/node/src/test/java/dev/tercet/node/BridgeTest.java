@@ -10,6 +10,8 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -59,6 +61,37 @@ class BridgeTest {
                             () -> true,
                             _ -> scheduler.await(scheduler.caller().passOn(new CompletableFuture<>()), 30_000)))
                     .hasMessage("the caller has gone");
+        }
+    }
+
+    /** A task that never waits keeps all others from their turn, as on a machine that is short of cores. */
+    @Test
+    void aBatchWhoseTaskGetsNoTurnIsRefusedInTimeAndNeverSaved() {
+        try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
+            AtomicInteger saves = new AtomicInteger();
+            Ingest counting = new Saving(() -> new Ingest.Receipt(saves.incrementAndGet(), 1));
+            bridge.open(scheduler, scheduler.scope(), new Backend(counting, null, null, null, null));
+            CompletableFuture<Boolean> hogs = new CompletableFuture<Boolean>().orTimeout(60, TimeUnit.SECONDS);
+            CompletableFuture<Boolean> yields =
+                    new CompletableFuture<Boolean>().completeOnTimeout(true, 20, TimeUnit.SECONDS);
+            var _ = scheduler.scope().async(() -> hogs.complete(true) && yields.join());
+            hogs.join();
+
+            assertThatThrownBy(() -> outside.save(BATCH, 4_800))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
+            yields.complete(true);
+            bridge.run(_ -> {});
+            assertThat(saves).hasValue(0);
+        }
+    }
+
+    @Test
+    void aBatchWhoseTaskDoesNotEndIsAnsweredInTime() {
+        try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
+            Ingest stuck = new Saving(() -> scheduler.await(new CompletableFuture<>(), 20_000));
+            bridge.open(scheduler, scheduler.scope(), new Backend(stuck, null, null, null, null));
+            bridge.run(_ -> {});
+            assertThatThrownBy(() -> outside.save(BATCH, 4_500)).hasMessageContaining("too busy");
         }
     }
 

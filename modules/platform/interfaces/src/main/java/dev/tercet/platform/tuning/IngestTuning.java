@@ -8,6 +8,9 @@ public final class IngestTuning extends DerivedSection {
     /** A batch's whole time, two hops short of the promise. Every wait draws on it, so the waits cannot add up to more. */
     public final long replyMillis = deadlines.refusalMillis - 2 * hopMillis;
 
+    /** If a node is so busy that the batch's task has not ended by now, the thread that has read it replies instead. */
+    public final long lastReplyMillis = deadlines.refusalMillis - hopMillis / 2;
+
     /** The longest that a healthy log takes to confirm a batch. */
     public final long confirmMillis = deadlines.refusalMillis / 5;
 
