@@ -14,4 +14,4 @@ A batch that format 5 saved has no sequence in its receipt. Once it is forgotten
 **Test.** `LanePromisesTest.aLookUpDoesNotDenyABatchThatItsSiteHasForgotten` and `ReceiptsTest.noForgottenBatchIsDeniedHoweverManyProducersThereWere`.
 
 **Cost.** A named batch and its receipt each take 8 more bytes, in new versions of their records. The marks take up to 1.2 MB every ten minutes.
-A producer whose sequences do not rise [gets 410 for most unsaved batches](unsaved-batch-gets-410.md), and so may a new producer after tens of thousands of other names. It settles them by sending them again.
+The marks alone [gave 410 for many unsaved batches](unsaved-batch-gets-410.md), so they now hold only what an exact list has no room for.

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -69,7 +68,6 @@ class LanePromisesTest {
     }
 
     @Test
-    @KnownBug(page = "unsaved-batch-gets-410", failsWith = "the look-up of a batch that was never saved")
     void aLookUpDeniesAnUnsavedBatchWhoseSequenceIsBelowAForgottenOne() {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
             cluster.awaitWhole();

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Each producer's highest sequence among the receipts that a lane has forgotten. A batch with a higher one and no
+ * Each producer's highest sequence among the forgotten receipts that {@link ForgottenRuns} has no room for. A batch with a higher one and no
  * receipt was never saved. About any other, the lane cannot tell.
  *
  * <p>Producers that fall into one slot are no longer told apart. That keeps it bounded, and only adds doubt.

@@ -35,7 +35,6 @@ final class ReceiptTable {
     private final int[] sizeByProducer = new int[1 << Character.SIZE];
 
     private final int[] sizeBySender = new int[1 << Character.SIZE];
-    final ForgottenBatches forgotten = new ForgottenBatches();
 
     private final int capacity;
     private final long salt;
@@ -110,7 +109,7 @@ final class ReceiptTable {
         link(end++);
     }
 
-    void forgetBelow(long epoch) {
+    void forgetBelow(long epoch, ForgottenRuns forgotten) {
         while (oldest < end && ring[cell(oldest) + EPOCH] < epoch) {
             forgotten.add(ring[cell(oldest) + PRODUCER], ring[cell(oldest) + SEQUENCE]);
             count(oldest++, -1);

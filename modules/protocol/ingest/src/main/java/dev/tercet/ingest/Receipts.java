@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * record = version (1 byte) | (id (16) | content hash (8) | sender (2) | epoch (6) | sequence (8))*
- *        | {@link ForgottenBatches}, written anew before each trimming
+ *        | {@link ForgottenBatches}, and then {@link ForgottenRuns}, both written anew before each trimming
  *        | nothing, which says that receipts through the record's mark are lost
  * </pre>
  *
@@ -53,6 +53,7 @@ final class Receipts {
     private final long retryMillis;
     private final ReplicatedLog log;
     private final ReceiptTable table;
+    private final ForgottenRuns forgotten;
     private final Counters counters;
     private final Consumer<List<String>> waitingFor;
     private final List<Loss> losses;
@@ -83,6 +84,7 @@ final class Receipts {
         this.counters = platform.counters();
         this.waitingFor = waitingFor;
         this.table = new ReceiptTable(tuning.maxReceipts, scheduler.random().nextLong());
+        this.forgotten = new ForgottenRuns(cluster.settings().lanesPerSite());
         this.log = log;
         this.losses = losses;
         this.settings = cluster.settings();
@@ -95,7 +97,9 @@ final class Receipts {
             if (record.bytes().length == 0) {
                 noteLoss(record.mark());
             } else if (record.bytes()[0] == ForgottenBatches.KIND) {
-                table.forgotten.addAll(record.bytes());
+                forgotten.inexact.addAll(record.bytes());
+            } else if (record.bytes()[0] == ForgottenRuns.KIND) {
+                forgotten.replaceWith(record.bytes());
             } else {
                 decode(record.bytes()).forEach(this::add);
             }
@@ -157,7 +161,7 @@ final class Receipts {
 
     /** Whether a batch without a receipt may have had one that has expired. */
     boolean mayHaveForgotten(BatchId id, long sequence) {
-        return table.forgotten.mayInclude(id.producer(), sequence);
+        return forgotten.mayInclude(id.producer(), sequence);
     }
 
     boolean isRedundant() {
@@ -208,7 +212,7 @@ final class Receipts {
 
     private void forgetBelow(long epoch) {
         pauses.removeIf(pause -> pause.to < epoch);
-        table.forgetBelow(epoch);
+        table.forgetBelow(epoch, forgotten);
         if (epoch > lostThrough + 1) {
             lostThrough = ReplicatedLog.NO_MARK;
         }
@@ -218,11 +222,12 @@ final class Receipts {
 
     /** The next leader must know what has been forgotten, so that is saved before its receipts leave the log. */
     private void trimBelow(long mark) {
-        if (!table.forgotten.isEmpty()) {
+        if (!forgotten.isEmpty()) {
             if (mark - trimmedBelow < tuning.trimReceiptsMillis / settings.epochMs()) {
                 return;
             }
-            scheduler.await(log.append(log.mark(), table.forgotten.encode()));
+            scheduler.await(log.append(log.mark(), forgotten.inexact.encode()));
+            scheduler.await(log.append(log.mark(), forgotten.encode()));
         }
         trimmedBelow = mark;
         log.trimBelow(mark);

@@ -32,7 +32,7 @@ class FormatsTest {
             table.add(model.get(id));
             if (random.nextInt(500) == 0) {
                 long kept = epoch - random.nextInt(3_000);
-                table.forgetBelow(kept);
+                table.forgetBelow(kept, new ForgottenRuns(1));
                 model.values().removeIf(receipt -> receipt.epoch() < kept);
             }
         }

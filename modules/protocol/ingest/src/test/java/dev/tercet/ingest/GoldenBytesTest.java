@@ -62,6 +62,13 @@ class GoldenBytesTest {
     }
 
     @Test
+    void forgottenRuns() {
+        ForgottenRuns forgotten = new ForgottenRuns(2);
+        List.of(7L, 9L).forEach(sequence -> forgotten.add(ID.producer(), sequence));
+        golden(forgotten.encode(), "41b58f6c00ee71076e00000000000000070000000000000009");
+    }
+
+    @Test
     void aReference() {
         LogRecord.Place place = new LogRecord.Place(3, List.of("b-1"), 4, 2);
         byte[] bytes =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.Membership;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.log.ReplicatedLog;
@@ -15,8 +16,10 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -36,7 +39,7 @@ class ReceiptsTest {
                 .as("a batch a second for two hours")
                 .isGreaterThan(7_200);
 
-        table.forgetBelow(2);
+        table.forgetBelow(2, new ForgottenRuns(1));
         assertThat(table.sizeOfProducer(BatchId.of("first", 0), BatchId.senderOf("first")))
                 .isZero();
         assertThat(table.hasRoomFor(BatchId.of("second", 0), BatchId.senderOf("second")))
@@ -188,6 +191,47 @@ class ReceiptsTest {
         assertThat(producers)
                 .allMatch(producer -> read.mayInclude(producer, producer >>> 54))
                 .noneMatch(producer -> read.mayInclude(producer, 1_024));
+    }
+
+    @Test
+    void aLaneKnowsExactlyWhichSequencesItHasForgottenBesideAProducerWithRandomOnes() {
+        SplittableRandom random = new SplittableRandom(1);
+        ForgottenRuns forgotten = new ForgottenRuns(2);
+        Set<Long> saved = new HashSet<>();
+        List<Long> others = random.longs(100_000, 0, Long.MAX_VALUE).boxed().toList();
+        for (long other : others) {
+            long sequence = 2 * (other % 30_000);
+            saved.add(sequence);
+            forgotten.add(1, sequence);
+            forgotten.add(2, other);
+        }
+        ForgottenRuns read = new ForgottenRuns(2);
+        read.inexact.addAll(forgotten.inexact.encode());
+        read.replaceWith(forgotten.encode());
+
+        assertThat(forgotten.encode()).hasSizeLessThan(800_000);
+        assertThat(others).allMatch(other -> read.mayInclude(2, other));
+        assertThat(LongStream.range(0, 31_000).map(half -> 2 * half))
+                .allMatch(sequence -> read.mayInclude(1, sequence) == saved.contains(sequence));
+    }
+
+    @Test
+    void aForgottenReceiptWithoutASequenceIsCoveredByALaterOne() {
+        ForgottenRuns forgotten = new ForgottenRuns(2);
+        forgotten.add(1, BatchId.NO_SEQUENCE);
+        forgotten.add(1, 900);
+        assertThat(List.of(forgotten.mayInclude(1, 16), forgotten.mayInclude(1, 902)))
+                .containsExactly(true, false);
+    }
+
+    @Test
+    @KnownBug(page = "unsaved-batch-gets-410", failsWith = "doubts a batch that was never saved")
+    void anUnsavedBatchIsDeniedAfterManyWithRandomSequences() {
+        ForgottenRuns forgotten = new ForgottenRuns(2);
+        new SplittableRandom(1).longs(100_000, 100, Long.MAX_VALUE).forEach(sequence -> forgotten.add(1, sequence));
+        assertThat(forgotten.mayInclude(1, 17))
+                .as("the lane doubts a batch that was never saved")
+                .isFalse();
     }
 
     private static int fill(ReceiptTable table, String producer, long epoch) {

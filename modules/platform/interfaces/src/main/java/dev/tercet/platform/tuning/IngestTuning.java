@@ -107,7 +107,7 @@ public final class IngestTuning extends DerivedSection {
     /** Resends keep their stamp for at least an hour. Receipts are kept until T has passed them by twice that. */
     public final long keepReceiptsMillis = 2 * 3_600_000;
 
-    /** The receipts' log is trimmed in steps of this length, since each costs a record of up to 1.2 MB. */
+    /** The receipts' log is trimmed in steps of this length, since each costs up to 2 MB of records. */
     public final long trimReceiptsMillis = 600_000;
 
     /** No stop or outage keeps a receipt for longer, so that nothing stays for ever in a cluster that seldom runs. */
