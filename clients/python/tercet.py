@@ -7,6 +7,7 @@
 Every frame that it returns has its T in `frame.attrs["watermark"]`.
 """
 
+import collections.abc
 import concurrent.futures
 import http.client
 import itertools
@@ -81,9 +82,11 @@ class Client:
         """Sends a frame, or a list of pairs, and returns the highest stamp. Sending it twice changes no count.
 
         `columns` names the caller's and the callee's, unless there are only two. Nothing is sent if any number is invalid.
-        A frame's numbers need a +, unless `international` vouches that each has its country code. Bare digits may be a
-        national number, and pandas drops a leading 0 when it reads a column as integers.
+        The numbers of a frame, an array or any other table need a +, unless `international` vouches that each has its
+        country code. Bare digits may be a national number, and a leading 0 is lost when a column is read as integers.
+        Only plain pairs are international by definition.
         """
+        records = list(records) if isinstance(records, collections.abc.Iterator) else records
         frame = pd.DataFrame(records)
         frame = frame if columns is None else frame[list(columns)]
         if frame.empty:
@@ -91,7 +94,7 @@ class Client:
         if frame.shape[1] != 2:
             raise ValueError("name the two columns that hold the numbers, as in columns=('caller', 'callee')")
         pairs = np.column_stack([_numbers(frame.iloc[:, side]) for side in (0, 1)]).astype("<i8")
-        if isinstance(records, pd.DataFrame) and not international:
+        if not international and not _are_plain_pairs(records):
             if not all(str(number).startswith("+") for side in (0, 1) for number in frame.iloc[:, side]):
                 raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
         return max(self._save(pairs[start : start + batch]) for start in range(0, len(pairs), batch))
@@ -251,6 +254,10 @@ def _problem(reply):
         except (OSError, http.client.HTTPException, ValueError, KeyError, AttributeError):
             # A proxy's reply, or one that was cut short.
             return TercetError("no_reply", f"HTTP status {reply.code}", reply.code, may_be_saved=True)
+
+
+def _are_plain_pairs(records):
+    return isinstance(records, (list, tuple, set)) and all(type(row) in (list, tuple) and len(row) == 2 for row in records)
 
 
 def _numbers(column):

@@ -73,6 +73,18 @@ class StandInTest(unittest.TestCase):
         self.assertEqual(client.ingest(pd.read_csv(io.StringIO(text.replace("07", "+447")), dtype=str)), 700)
         self.assertEqual(client.ingest(pd.read_csv(io.StringIO(text.replace("07", "447"))), international=True), 700)
 
+    def test_so_is_a_table_of_any_other_shape(self):
+        client = tercet.Client(self.healthy())
+        frame = pd.read_csv(io.StringIO("caller,callee\n07911123456,07911123457\n"))
+        array = frame.to_numpy()
+        for table in [array, list(array), frame.to_records(index=False), frame.to_dict("list"), frame.to_dict("records")]:
+            with self.assertRaisesRegex(ValueError, "may be a national one"):
+                client.ingest(table)
+            self.assertEqual(client.ingest(table, international=True), 700)
+        with self.assertRaisesRegex(ValueError, "may be a national one"):
+            client.ingest([("x", 7911123456, 7911123457)], columns=(1, 2))
+        self.assertEqual(client.ingest(itertools.combinations(MEMBERS, 2)), 700)
+
 
 class ClientTest(unittest.TestCase):
     def setUp(self):
