@@ -26,6 +26,7 @@ final class AlertStore {
     private final Scheduler scheduler;
     private final AlertTuning tuning;
     private final PageFiles files;
+    private final Handover handover;
     private final Document<Manifest> manifest;
     private final Turns loading;
     private final Turns writing;
@@ -34,10 +35,11 @@ final class AlertStore {
             Index.of(new Document.Versioned<>(Registry.ABSENT, Manifest.EMPTY), Lists.EMPTY, new LinkedHashMap<>());
     private int pagesChecked;
 
-    AlertStore(Platform platform, PageFiles files) {
+    AlertStore(Platform platform, PageFiles files, Handover handover) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().alerts();
         this.files = files;
+        this.handover = handover;
         this.manifest = new Document<>(platform, Manifest.KEY, Manifest.class, Manifest.EMPTY);
         this.loading = new Turns(platform);
         this.writing = new Turns(platform);
@@ -99,8 +101,8 @@ final class AlertStore {
 
     private boolean commit(Draft draft) {
         Draft.Next next = scheduler.offload(draft::next);
-        next.copies().forEach(files::replicate);
-        return manifest.write(next.manifest(), draft.base().manifest().version());
+        return handover.replicate(next)
+                && manifest.write(next.manifest(), draft.base().manifest().version());
     }
 
     private Index indexAtLeast(Document.Versioned<Manifest> wanted) {

@@ -1,6 +1,7 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
@@ -18,6 +19,7 @@ public final class Alerting {
 
     private final Platform platform;
     private final Membership membership;
+    private final Handover handover;
     private final AlertStore store;
     private final Deliveries deliveries;
     private final Lifecycle lifecycle;
@@ -30,7 +32,9 @@ public final class Alerting {
         FirstAlerts.propose(platform);
         this.platform = platform;
         this.membership = membership;
-        store = new AlertStore(platform, new PageFiles(platform, membership));
+        PageFiles files = new PageFiles(platform, membership);
+        handover = new Handover(platform, membership, files);
+        store = new AlertStore(platform, files, handover);
         deliveries = new Deliveries(platform, store);
         lifecycle = new Lifecycle(platform, store);
         backfills = new Backfills(platform, membership);
@@ -38,10 +42,16 @@ public final class Alerting {
                 new CountedGraph(membership.state(), answerer, platform.tuning().alerts());
         scanner = new Scanner(platform, membership, graph, store, lifecycle, backfills);
         inbox = new Inbox(platform, membership, store, lifecycle, backfills, deliveries, answerer::watermark);
+        platform.scope().spawn("alert handover", handover::run);
     }
 
     public Alerts alerts() {
         return inbox;
+    }
+
+    /** Whether this node has made sure that no page of alerts depends on the nodes that are leaving. */
+    public boolean isHandedOver(ClusterRecord record) {
+        return handover.isDone(record);
     }
 
     /** The epoch through which this node's files of alerts name no erased number. It deletes those that are replaced. */

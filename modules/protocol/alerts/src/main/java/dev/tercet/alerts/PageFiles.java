@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
@@ -60,10 +61,7 @@ final class PageFiles {
 
     /** Sends a page to one node of every site, and returns once two sites have it on disk. */
     void replicate(Copy copy) {
-        List<String> nodes = sites().flatMap(site -> site == state.site()
-                        ? Stream.of(state.self())
-                        : peers.liveNodes(site).stream().limit(1))
-                .toList();
+        List<String> nodes = keepers();
         Signal replied = new Signal(scheduler);
         List<Boolean> saved = new ArrayList<>();
         for (String node : nodes) {
@@ -76,6 +74,27 @@ final class PageFiles {
         if (successes(saved) < SITES_NEEDED) {
             throw new TercetException(ErrorCode.NO_SECOND_SITE, "the change could not be saved at two sites");
         }
+    }
+
+    /** Returns once two sites have a stored page on nodes that stay, or if it is lost whoever goes. */
+    void handOver(PageName name) {
+        Copy copy;
+        try {
+            copy = new Copy(name, read(name));
+        } catch (TercetException e) {
+            if (isLost(name)) {
+                LOG.warn("No node has page {} of the alerts, so it cannot be handed over", name.page());
+                return;
+            }
+            throw e;
+        }
+        int saved = 0;
+        for (String node : keepers()) {
+            if (copyTo(node, copy) && ++saved == SITES_NEEDED) {
+                return;
+            }
+        }
+        throw new TercetException(ErrorCode.NO_SECOND_SITE, "a page could not be saved at two sites");
     }
 
     /** From this node's disk if it is intact there, and otherwise from another node, after which it is. */
@@ -105,6 +124,33 @@ final class PageFiles {
                 }
             }
         }));
+    }
+
+    /** One live node of each site, nearest first. A copy on a node that is leaving would go with it. */
+    private List<String> keepers() {
+        return sites().flatMap(site -> peers.liveNodes(site).stream()
+                        .filter(node -> !state.record().isLeaving(node))
+                        .sorted(Comparator.comparing(node -> !node.equals(state.self())))
+                        .limit(1))
+                .toList();
+    }
+
+    /** Every node must say that it has no copy, but for the dead ones that an operator has given up. */
+    private boolean isLost(PageName name) {
+        ClusterRecord record = state.record();
+        return sites().filter(site -> !record.isRetired(site))
+                .flatMap(site -> record.topology().nodeNames(site).stream())
+                .filter(node -> peers.isAlive(node) || !record.isLeaving(node))
+                .allMatch(node -> lacks(node, name));
+    }
+
+    private boolean lacks(String node, PageName name) {
+        try {
+            scheduler.await(call(node, FETCH, new Wanted(name)));
+            return false;
+        } catch (TercetException e) {
+            return e.code() == ErrorCode.NOT_FOUND;
+        }
     }
 
     private boolean copyTo(String node, Copy copy) {

@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.alerts.Alerting;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
@@ -38,7 +39,13 @@ final class ControlPlane implements Operations {
     private final Revocations revocations;
 
     /** Starts its background tasks. */
-    ControlPlane(Platform platform, Topology configured, Membership membership, Lanes lanes, Leaps leaps) {
+    ControlPlane(
+            Platform platform,
+            Topology configured,
+            Membership membership,
+            Lanes lanes,
+            Leaps leaps,
+            Alerting alerting) {
         this.state = membership.state();
         this.clock = membership.clock();
         this.lanes = lanes;
@@ -50,7 +57,9 @@ final class ControlPlane implements Operations {
         Goals goals = new Goals(platform.scheduler(), disks);
         Pace pace = new Pace(platform.tuning().engine(), disks);
         ClassSizes sizes = new ClassSizes(state, new GraphClient(platform, membership), disks);
-        moves = new MoveReport(platform, new Copies(state, peers), disks, new ReassignmentReport(state, pace));
+        Departures departures = new Departures(state.self(), peers, alerting::isHandedOver);
+        moves = new MoveReport(
+                platform, new Copies(state, peers), disks, new ReassignmentReport(state, pace), departures);
         disputes = new Disputes(platform, state, peers);
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());
@@ -58,7 +67,7 @@ final class ControlPlane implements Operations {
         changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);
-        platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals)::run);
+        platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals, departures)::run);
         platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
         platform.scope().spawn("token watch", revocations::follow);

@@ -5,10 +5,11 @@ import dev.tercet.cluster.Peers;
 import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Decides when a node that an operator has removed has handed everything over, and takes it out of the topology. */
-record Departures(String self, Peers peers) {
+record Departures(String self, Peers peers, Predicate<ClusterRecord> areAlertsHandedOver) {
     /** The next version of the record without one such node. It is never this one, which would stop before telling the others. */
     Optional<ClusterRecord> next(ClusterRecord record) {
         ClusterRecord.Pending pending = record.pending();
@@ -29,10 +30,12 @@ record Departures(String self, Peers peers) {
             return Optional.of("its replicas to move");
         } else if (!haveLanesMoved(record)) {
             return Optional.of("every lane to have its two copies on other nodes");
+        } else if (!canSpareVote(record, node)) {
+            return Optional.of("a successor as voter, and a quorum of the other voters");
         }
-        return canSpareVote(record, node)
+        return areAlertsHandedOver.test(record)
                 ? Optional.empty()
-                : Optional.of("a successor as voter, and a quorum of the other voters");
+                : Optional.of("the alerts to have their two copies on other nodes");
     }
 
     /** A leader that knows who is leaving calls its lane redundant only once no ledger has a copy on such a node. */

@@ -122,7 +122,7 @@ public final class Engine {
                         pacer,
                         platform.tuning().deadlines().refusalMillis),
                 leaps);
-        control = new ControlPlane(platform, configured, membership, lanes, leaps);
+        control = new ControlPlane(platform, configured, membership, lanes, leaps, alerting);
         platform.scope().spawn("publisher", new Publisher(platform, membership, leaps, pacer)::run);
         platform.scope().spawn("retirement watch", () -> awaitRetirement(membership.state()));
         LOG.info("{} has joined the cluster", name);

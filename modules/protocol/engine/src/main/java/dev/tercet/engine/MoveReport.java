@@ -28,9 +28,11 @@ final class MoveReport {
     private final Copies copies;
     private final Disks disks;
     private final ReassignmentReport reassignment;
+    private final Departures departures;
     private final Map<String, Start> starts = new HashMap<>();
 
-    MoveReport(Platform platform, Copies copies, Disks disks, ReassignmentReport reassignment) {
+    MoveReport(Platform platform, Copies copies, Disks disks, ReassignmentReport reassignment, Departures departures) {
+        this.departures = departures;
         this.reassignment = reassignment;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning();
@@ -42,7 +44,6 @@ final class MoveReport {
     List<Status.Move> list(ClusterRecord record) {
         List<Status.Move> moves = new ArrayList<>();
         MoveObstacles obstacles = new MoveObstacles(tuning, copies, disks, record);
-        Departures departures = new Departures(copies.state().self(), copies.peers());
         record.pending().moves().forEach(move -> describe(record, move, obstacles, moves));
         moves.sort(Comparator.comparing(move -> !move.started()));
         record.pending()

@@ -26,14 +26,22 @@ final class Reconciler {
     private final Peers peers;
     private final RecordEditor editor;
     private final Goals goals;
+    private final Departures departures;
     private final Absences absences;
 
-    Reconciler(Platform platform, ClusterState state, Peers peers, RecordEditor editor, Goals goals) {
+    Reconciler(
+            Platform platform,
+            ClusterState state,
+            Peers peers,
+            RecordEditor editor,
+            Goals goals,
+            Departures departures) {
         this.platform = platform;
         this.state = state;
         this.peers = peers;
         this.editor = editor;
         this.goals = goals;
+        this.departures = departures;
         this.absences = new Absences(platform.scheduler(), platform.tuning().engine().giveUpMillis, state, peers);
     }
 
@@ -75,7 +83,7 @@ final class Reconciler {
                     record.layout(),
                     record.pending().withGivenUp(givenUp));
         }
-        return new Departures(state.self(), peers)
+        return departures
                 .next(record)
                 .orElseGet(() -> record.pending().moves().isEmpty()
                         ? record

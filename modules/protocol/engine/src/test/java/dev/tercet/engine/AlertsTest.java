@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,7 @@ class AlertsTest {
     private World world;
     private Tuning tuning = Tuning.SHIPPED;
     private boolean isReceiverUp = true;
+    private boolean isWatching = true;
 
     @AfterEach
     void stop() {
@@ -278,6 +280,58 @@ class AlertsTest {
         assertThat(details.alert().state()).isEqualTo(State.FRAUD);
         assertThat(details.notes()).map(Alerts.Note::text).containsExactly("Seen before.");
         assertThat(details.history()).map(Alerts.Note::text).containsExactly("Assigned to nils", "Marked as fraud");
+    }
+
+    /** Only the nodes that leave have the page. Nobody scrubs, as if the page's turn had not come yet. */
+    @Test
+    void removedNodesHandTheirPagesOverBeforeTheyGo() {
+        isWatching = false;
+        topology = Topologies.of(3, 3);
+        start(26);
+        world.machine("c-1").kill();
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, 4_791_234_567L, "Confirmed.", "nils"));
+        world.runFor(10_000);
+        boot(world.machine("c-1"));
+
+        List<String> leavers = List.of("a-1", "b-1");
+        Topology smaller = topology.withoutNodes(leavers);
+        world.machine("c-2").run(() -> engines.get("c-2").operations().replan(smaller));
+        awaitRemoval(leavers);
+
+        assertThat(Stream.of("a-2", "a-3", "b-2", "b-3", "c-1", "c-2", "c-3")
+                        .filter(node -> !pages(node).isEmpty())
+                        .map(topology::siteOf)
+                        .distinct())
+                .as("the sites that have the page")
+                .hasSizeGreaterThanOrEqualTo(2);
+        assertThat(ask("c-2", alerts -> alerts.numbers(ListName.WATCH)).numbers())
+                .hasSize(1);
+    }
+
+    @Test
+    void aNodeThatIsLeavingDoesNotCountAsACopy() {
+        isWatching = false;
+        start(27);
+        world.machine("b-2").fillDisk(0);
+        world.machine("c-1").fillDisk(0);
+        Topology smaller = topology.withoutNode("b-1");
+        world.machine("a-1").run(() -> engines.get("a-1").operations().replan(smaller));
+
+        assertThatThrownBy(() -> ask("b-1", alerts -> alerts.add(ListName.WATCH, 4_791_234_567L, "", "nils")))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NO_SECOND_SITE);
+    }
+
+    @Test
+    void aPageThatNoNodeHasDoesNotHoldUpARemoval() {
+        isWatching = false;
+        start(28);
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, 4_791_234_567L, "", "nils"));
+        world.runFor(2_000);
+        world.machines().forEach(this::deleteAlerts);
+
+        Topology smaller = topology.withoutNode("b-2");
+        world.machine("a-1").run(() -> engines.get("a-1").operations().replan(smaller));
+        awaitRemoval(List.of("b-2"));
     }
 
     @Test
@@ -732,9 +786,24 @@ class AlertsTest {
     }
 
     private void loseAlerts(Machine machine) {
+        deleteAlerts(machine);
+        machine.kill();
+    }
+
+    private void deleteAlerts(Machine machine) {
         Platform platform = machine.platform();
         machine.run(() -> platform.scheduler().offload(() -> platform.disk().delete("alerts")));
-        machine.kill();
+    }
+
+    private void awaitRemoval(List<String> nodes) {
+        for (String node : nodes) {
+            CompletableFuture<String> gone = engines.get(node).retired();
+            for (int second = 0; second < 180 && !gone.isDone(); second++) {
+                world.runFor(1_000);
+            }
+            assertThat(gone).as("the removal of " + node).isDone();
+        }
+        nodes.forEach(node -> deleteAlerts(world.machine(node)));
     }
 
     private void boot(Machine machine) {
@@ -748,7 +817,9 @@ class AlertsTest {
         engines.put(machine.name(), engine);
         platform.scope().spawn("start", () -> {
             engine.start();
-            engine.watchForRings(this::receive);
+            if (isWatching) {
+                engine.watchForRings(this::receive);
+            }
         });
     }
 

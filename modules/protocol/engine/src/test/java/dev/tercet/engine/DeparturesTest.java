@@ -31,7 +31,7 @@ class DeparturesTest {
             List<Membership> leaders = List.of("a-1", "b-1", "c-1").stream()
                     .map(node -> startLaneLeader(world.machine(node), record))
                     .toList();
-            Departures departures = new Departures("a-1", leaders.getFirst().peers());
+            Departures departures = new Departures("a-1", leaders.getFirst().peers(), _ -> true);
             world.runFor(10_000);
 
             assertThat(departures.next(record)).isEmpty();

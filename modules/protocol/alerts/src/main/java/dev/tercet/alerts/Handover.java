@@ -1,0 +1,99 @@
+package dev.tercet.alerts;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Document;
+import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes sure that no page depends on a node that is leaving. Each site's leader does so before it lets one go.
+ *
+ * <p>It copies every page to nodes that stay, and then writes the manifest again as it is. A change that began before
+ * that write must start again, and one that begins after it finds out from the registry who is leaving.
+ */
+final class Handover {
+    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+    private static final int NONE = -1;
+
+    private final Platform platform;
+    private final ClusterState state;
+    private final Peers peers;
+    private final PageFiles files;
+    private final Document<Manifest> manifest;
+    private final Set<PageName> copied = new HashSet<>();
+
+    /** Only an operator's order makes a node leave, so the work is done once for each. */
+    private int begunOrder = NONE;
+
+    private int doneOrder = NONE;
+
+    Handover(Platform platform, Membership membership, PageFiles files) {
+        this.platform = platform;
+        this.state = membership.state();
+        this.peers = membership.peers();
+        this.files = files;
+        this.manifest = new Document<>(platform, Manifest.KEY, Manifest.class, Manifest.EMPTY);
+    }
+
+    boolean isDone(ClusterRecord record) {
+        return doneOrder == record.lastOrder();
+    }
+
+    void run() {
+        while (true) {
+            state.changed()
+                    .await(() -> !state.record().pending().leaving().isEmpty()
+                            && !isDone(state.record())
+                            && peers.isSiteLeader());
+            try {
+                attempt(state.record().lastOrder());
+            } catch (TercetException e) {
+                LOG.debug("Could not hand the alerts over: {}", e.getMessage());
+                platform.scheduler().sleep(platform.tuning().deadlines().lateMillis);
+            }
+        }
+    }
+
+    /**
+     * Saves a change's new pages. Call it after reading the manifest.
+     *
+     * @return false if they may have gone to a node that this one did not yet know to be leaving
+     */
+    boolean replicate(Draft.Next next) {
+        int knownOrder = state.record().lastOrder();
+        CompletableFuture<Registry.Document> read = platform.registry().read(ClusterRecord.KEY);
+        next.copies().forEach(files::replicate);
+        ClusterRecord latest = Json.read(platform.scheduler().await(read).bytes(), ClusterRecord.class);
+        state.learn(latest);
+        return latest.lastOrder() <= knownOrder;
+    }
+
+    private void attempt(int order) {
+        if (order != begunOrder) {
+            copied.clear();
+            begunOrder = order;
+        }
+        Document.Versioned<Manifest> found = manifest.read();
+        copied.retainAll(Set.copyOf(found.value().pages()));
+        for (PageName name : found.value().pages()) {
+            if (!copied.contains(name)) {
+                files.handOver(name);
+                copied.add(name);
+            }
+        }
+        if (manifest.write(found.value(), found.version())) {
+            doneOrder = order;
+            copied.clear();
+        }
+    }
+}
