@@ -33,6 +33,7 @@ final class Inbox implements Alerts {
     private static final int MAX_NOTES_BYTES = 20_000;
 
     private final Scheduler scheduler;
+    private final long stampErrorMillis;
     private final Membership membership;
     private final AlertStore store;
     private final Lifecycle lifecycle;
@@ -49,6 +50,7 @@ final class Inbox implements Alerts {
             Deliveries deliveries,
             LongSupplier confirmedWatermark) {
         this.scheduler = platform.scheduler();
+        this.stampErrorMillis = platform.tuning().alerts().stampErrorMillis;
         this.membership = membership;
         this.store = store;
         this.lifecycle = lifecycle;
@@ -100,9 +102,13 @@ final class Inbox implements Alerts {
         requireShort("an edit's id", edit.editId(), MAX_LABEL_LENGTH);
         // The store may work a change out again after a write whose reply was lost, so every edit needs a fingerprint.
         long fingerprint = edit.editId() == null ? scheduler.random().nextLong() : fingerprintOf(edit, author);
+        long takenUpMillis = scheduler.monotonicMillis();
         long watermark = confirmedWatermark.getAsLong();
         return store.change(draft -> {
             StoredAlert found = find(draft, id);
+            if (!found.edits().contains(fingerprint) && (edit.note() != null || edit.owner() != null)) {
+                requireNoErasureMissed(draft, takenUpMillis);
+            }
             StoredAlert alert = found.edits().contains(fingerprint) ? found : edited(found, edit, author, fingerprint);
             draft.put(alert);
             return details(alert, draft, watermark);
@@ -118,12 +124,18 @@ final class Inbox implements Alerts {
     public Numbers add(ListName list, long number, String note, String author) {
         requireShort("a note", note, MAX_LABEL_LENGTH);
         Listed entry = new Listed(number, author, membership.clock().nowMillis(), note);
-        return changeList(list, number, others -> Stream.concat(others, Stream.of(entry)));
+        long takenUpMillis = scheduler.monotonicMillis();
+        return store.change(draft -> {
+            if (!draft.lists().entries(list).contains(entry)) {
+                requireNoErasureMissed(draft, takenUpMillis);
+            }
+            return changeList(draft, list, number, others -> Stream.concat(others, Stream.of(entry)));
+        });
     }
 
     @Override
     public Numbers remove(ListName list, long number) {
-        return changeList(list, number, others -> others);
+        return store.change(draft -> changeList(draft, list, number, others -> others));
     }
 
     @Override
@@ -213,17 +225,31 @@ final class Inbox implements Alerts {
     }
 
     /** @param change is given the entries of all other numbers */
-    private Numbers changeList(ListName list, long number, UnaryOperator<Stream<Listed>> change) {
-        return store.change(draft -> {
-            List<Listed> entries = change.apply(
-                            draft.lists().entries(list).stream().filter(entry -> entry.subscriber() != number))
-                    .sorted(Comparator.comparingLong(Listed::subscriber))
-                    .toList();
-            if (entries.size() > MAX_LISTED) {
-                throw new TercetException(ErrorCode.CONFLICT, "a list holds at most " + MAX_LISTED + " numbers");
+    private static Numbers changeList(Draft draft, ListName list, long number, UnaryOperator<Stream<Listed>> change) {
+        List<Listed> entries = change.apply(
+                        draft.lists().entries(list).stream().filter(entry -> entry.subscriber() != number))
+                .sorted(Comparator.comparingLong(Listed::subscriber))
+                .toList();
+        if (entries.size() > MAX_LISTED) {
+            throw new TercetException(ErrorCode.CONFLICT, "a list holds at most " + MAX_LISTED + " numbers");
+        }
+        draft.setLists(draft.lists().with(list, entries));
+        return new Numbers(entries);
+    }
+
+    /**
+     * What has waited in a paused node may name a number that has been erased since its sender gave up. The store soon
+     * forgets which number that was, so any erasure is reason enough. A sender who still waits can send it again.
+     */
+    private void requireNoErasureMissed(Draft draft, long takenUpMillis) {
+        membership.peers().pauseBefore(takenUpMillis).ifPresent(pausedAtMillis -> {
+            long pausedAt = membership.clock().nowMillis() - (scheduler.monotonicMillis() - pausedAtMillis);
+            if (draft.base().lastErasure() >= pausedAt - stampErrorMillis) {
+                throw new TercetException(
+                        ErrorCode.NOT_READY,
+                        "this node has been paused, and a number was erased meanwhile; send the change to another"
+                                + " node, or again in some seconds");
             }
-            draft.setLists(draft.lists().with(list, entries));
-            return new Numbers(entries);
         });
     }
 

@@ -34,6 +34,13 @@ record Index(
         return manifest.value().lastId();
     }
 
+    /** The stamp of the latest erasure that has reached the store, or 0. */
+    long lastErasure() {
+        return lists.erasures().stream()
+                .mapToLong(Erasure::stamp)
+                .reduce(manifest.value().erasedThrough(), Math::max);
+    }
+
     /** Every number that the lists and the outlines may name, some more than once. */
     LongStream mentions() {
         return LongStream.concat(

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -36,6 +37,8 @@ public final class Peers {
     private final Map<Integer, HeardSummary> summaries = new TreeMap<>();
     private long listeningSinceMillis;
     private long lastTickMillis;
+    private long pausedAtMillis;
+    private long backlogUntilMillis = Long.MIN_VALUE;
 
     Peers(Platform platform, ClusterState state) {
         this.scheduler = platform.scheduler();
@@ -51,6 +54,17 @@ public final class Peers {
     /** False for a moment after this node started or was paused, because the others' silence then proves nothing. */
     public boolean isSettled() {
         return ageMillis(listeningSinceMillis) >= settleMillis && !wasPaused();
+    }
+
+    /**
+     * When this process was paused, by its monotonic clock, if a request that it took up at the given moment may have
+     * waited through that. Pauses that follow each other closely count as one.
+     */
+    public OptionalLong pauseBefore(long takenUpMillis) {
+        if (takenUpMillis <= backlogUntilMillis) {
+            return OptionalLong.of(pausedAtMillis);
+        }
+        return wasPaused() ? OptionalLong.of(lastTickMillis) : OptionalLong.empty();
     }
 
     /** A neighbour is judged by its silence, and a node at another site by what that site's leader says. */
@@ -197,6 +211,8 @@ public final class Peers {
     void tick() {
         if (wasPaused()) {
             listeningSinceMillis = scheduler.monotonicMillis();
+            pausedAtMillis = lastTickMillis <= backlogUntilMillis ? pausedAtMillis : lastTickMillis;
+            backlogUntilMillis = listeningSinceMillis + deadlines.freshMillis;
         }
         lastTickMillis = scheduler.monotonicMillis();
     }

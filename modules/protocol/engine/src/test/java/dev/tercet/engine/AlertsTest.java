@@ -486,6 +486,32 @@ class AlertsTest {
                 .containsExactly("Paid by [erased].");
     }
 
+    /** The requests wait in the paused node, and their sender has long since gone elsewhere. */
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 30_000})
+    void aNodeThatWasPausedDoesNotBringBackAnErasedNumber(long pauseMillis) {
+        start(31);
+        raise(0);
+        long number = 4_791_234_567L;
+        Machine paused = world.machine("c-2");
+        Alerts stale = engines.get("c-2").alerts();
+        paused.pause();
+        var _ = paused.start(() -> stale.add(ListName.WATCH, number, "", "nils"));
+        var _ = paused.start(() -> stale.edit(1, note("Rang " + number), "nils"));
+        world.runFor(2_000);
+        world.machine("b-2").run(() -> engines.get("b-2").privacy().erase(List.of(number)));
+        world.runFor(pauseMillis);
+        paused.resume();
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(ask("a-1", alerts -> alerts.numbers(ListName.WATCH)).numbers())
+                .isEmpty();
+        assertThat(ask("a-1", alerts -> alerts.get(1)).notes()).isEmpty();
+        assertThat(ask("c-2", alerts -> alerts.add(ListName.WATCH, number, "On purpose.", "nils"))
+                        .numbers())
+                .hasSize(1);
+    }
+
     @Test
     void aForgottenNumberLeavesAllThatAnalystsHaveTyped() {
         start(15);
