@@ -44,20 +44,39 @@ final class Lifecycle {
             requireNoErasureMissed(draft, rings, scannedAt);
             NavigableMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
             for (Ring ring : rings) {
-                Optional<StoredAlert> same = known.values().stream()
+                List<StoredAlert> related = known.values().stream()
                         .filter(ring::isPartOf)
                         .sorted(Comparator.comparing(alert -> !alert.members().containsAll(ring.members())))
                         .flatMap(alert -> draft.get(alert.id()).stream())
                         .filter(alert -> takesIn(alert, ring))
-                        .findFirst();
-                if (same.isPresent() || makeRoom(draft)) {
-                    StoredAlert alert = same.map(old -> old.grownBy(ring)).orElseGet(() -> draft.add(ring));
+                        .toList();
+                for (StoredAlert alert : related.isEmpty() ? raised(draft, ring) : grown(related, ring)) {
                     draft.put(alert);
                     known.put(alert.summary().id(), alert.summary());
                 }
             }
             return true;
         });
+    }
+
+    private List<StoredAlert> raised(Draft draft, Ring ring) {
+        return makeRoom(draft) ? List.of(draft.add(ring)) : List.of();
+    }
+
+    /**
+     * The first alert takes the ring in. So does every closed one whose ring has merged with it, since no verdict may go
+     * on covering a ring that has grown. A corner of the first alert that only touches another is no merger.
+     */
+    private static List<StoredAlert> grown(List<StoredAlert> related, Ring ring) {
+        boolean isKnown = related.getFirst().summary().members().containsAll(ring.members());
+        return Stream.concat(
+                        Stream.of(related.getFirst()),
+                        related.stream()
+                                .skip(1)
+                                .filter(other -> other.summary().isClosed())
+                                .filter(other -> !isKnown || ring.hasMostOf(other.summary())))
+                .map(alert -> alert.grownBy(ring))
+                .toList();
     }
 
     /** The alerts' links since the stamp, oldest first. If a detector cannot remember all, those of later alerts. */

@@ -14,7 +14,14 @@ record Ring(List<Long> members, List<Link> links, long formed, double score, lon
 
     /** Whether the two share most of the smaller one's members. */
     boolean isPartOf(Summary alert) {
-        long shared = alert.members().stream().filter(members::contains).count();
-        return 2 * shared > Math.min(alert.members().size(), members.size());
+        return 2 * sharedWith(alert) > Math.min(alert.members().size(), members.size());
+    }
+
+    boolean hasMostOf(Summary alert) {
+        return 2 * sharedWith(alert) > alert.members().size();
+    }
+
+    private long sharedWith(Summary alert) {
+        return alert.members().stream().filter(members::contains).count();
     }
 }

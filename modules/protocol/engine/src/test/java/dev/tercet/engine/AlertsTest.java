@@ -124,6 +124,26 @@ class AlertsTest {
                 });
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"OPEN", "FRAUD"})
+    void aClosedAlertIsReopenedWhenItsRingMergesWithAnother(State ofTheOther) {
+        start(29);
+        raise(0);
+        raise(1);
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(ofTheOther, null, null, null), "nils"));
+        ask("b-1", alerts -> alerts.edit(2, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
+        List<Long> both =
+                Stream.concat(ring(0, 8).stream(), ring(1, 8).stream()).sorted().toList();
+        save(clique(both));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("a-1")).hasSize(2).noneMatch(alert -> alert.state() == State.FRAUD);
+        Alerts.Details second = ask("c-1", alerts -> alerts.get(2));
+        assertThat(second.alert().state()).isEqualTo(State.NEW);
+        assertThat(second.alert().members()).isEqualTo(both);
+        assertThat(second.verdicts()).map(Alerts.Verdict::members).containsExactly(ring(1, 8));
+    }
+
     @Test
     void aRingThatGrowsAfterAFailoverIsReopenedThoughTheGraphNoLongerDatesItsEdges() {
         topology = Topologies.of(3, 2, Settings.DEFAULT.withEpochs(1_000, 1));
