@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public interface Ingest {
     int MAX_RECORDS = 1_000_000;
 
+    /** Clients know by these words that a refusal with BUFFERS_FULL is for the batch's size, so they never change. */
+    String TOO_NARROW = "is too narrow for this batch";
+
     /**
      * @param producer null if the batch will not be resent under a name and sequence
      * @param token the id of the token that sent it, or empty for a batch that came by no token

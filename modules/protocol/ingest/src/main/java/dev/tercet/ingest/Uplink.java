@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
@@ -73,7 +74,7 @@ final class Uplink {
             if (scheduler.monotonicMillis() < narrowUntilMillis) {
                 throw new TercetException(
                         ErrorCode.BUFFERS_FULL,
-                        "the link to " + partner.get() + " is too narrow for this batch just now; send at most "
+                        "the link to " + partner.get() + " " + Ingest.TOO_NARROW + " just now; send at most "
                                 + Math.max(1, batch.records() * bytesPerS() / neededBytesPerS / 2)
                                 + " records in one");
             }

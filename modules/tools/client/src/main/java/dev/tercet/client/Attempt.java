@@ -1,5 +1,6 @@
 package dev.tercet.client;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.model.ErrorCode;
 import java.time.Duration;
 
@@ -17,6 +18,12 @@ public sealed interface Attempt {
         /** Whether the same batch may be accepted later. */
         public boolean isTemporary() {
             return status == 0 || status == 429 || status >= 500;
+        }
+
+        /** Whether its halves may be accepted now. */
+        boolean isForItsSize() {
+            return code == ErrorCode.TOO_LARGE
+                    || (code == ErrorCode.BUFFERS_FULL && detail.contains(Ingest.TOO_NARROW));
         }
     }
 

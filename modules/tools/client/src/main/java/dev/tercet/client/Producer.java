@@ -63,7 +63,10 @@ public final class Producer implements AutoCloseable {
     private long sequence;
 
     public Producer(TercetClient client, Options options) {
-        this(client::save, options);
+        this(
+                (name, sequence, records, onRetry) ->
+                        client.save(name, sequence, records, onRetry, TercetClient.Splitting.IF_UNSAVED),
+                options);
     }
 
     Producer(Sender sender, Options options) {
@@ -165,7 +168,7 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    /** A batch that costs too much to count at once is sent in halves, which are numbered apart from whole batches. */
+    /** A batch that is too much to count or to carry at once is sent in halves, which are numbered apart from whole batches. */
     private void save(String producer, long batchSequence, Edges batch) {
         try {
             long stamp = sender.save(producer, batchSequence, batch, this::countRetry)

@@ -114,6 +114,21 @@ public final class TercetClient extends Requests {
      * @param onRetry is told why, whenever an attempt is not acknowledged
      */
     public Receipt save(@Nullable String producer, long sequence, Edges records, Consumer<String> onRetry) {
+        return save(producer, sequence, records, onRetry, Splitting.NEVER);
+    }
+
+    /** Whether the caller sends a batch in pieces, once it has failed with TOO_LARGE. */
+    public enum Splitting {
+        NEVER,
+        /** Only if no attempt can have saved it whole. */
+        IF_UNSAVED,
+        /** Even if one may have. The caller must then rule that out itself. */
+        ALWAYS
+    }
+
+    /** The same. If the caller can split it, a batch that the links are too narrow for fails at once, with TOO_LARGE. */
+    public Receipt save(
+            @Nullable String producer, long sequence, Edges records, Consumer<String> onRetry, Splitting splitting) {
         byte[] packed = NodeClient.pack(records);
         Backoff backoff = new Backoff(timeout);
         boolean inDoubt = false;
@@ -133,6 +148,11 @@ public final class TercetClient extends Requests {
                 if (!backoff.pause(Duration.ZERO)) {
                     throw inDoubt(detail);
                 }
+            } else if (attempt instanceof Attempt.Refused refused
+                    && refused.isForItsSize()
+                    && records.size() > 1
+                    && (splitting == Splitting.ALWAYS || (splitting == Splitting.IF_UNSAVED && !inDoubt))) {
+                throw new TercetException(ErrorCode.TOO_LARGE, refused.detail());
             } else if (attempt instanceof Attempt.Refused refused
                     && !(refused.isTemporary() && backoff.pause(refused.retryAfter()))) {
                 // A conflict shows that another batch holds the sequence, so no attempt of this one was saved.

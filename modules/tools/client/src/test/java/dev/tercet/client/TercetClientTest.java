@@ -5,6 +5,7 @@ import static dev.tercet.client.ScriptedNode.Reply.problem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.client.ScriptedNode.Reply;
 import dev.tercet.model.Edges;
@@ -337,6 +338,16 @@ class TercetClientTest {
     }
 
     @Test
+    void aProducerSplitsABatchThatTheLinksAreTooNarrowForUnlessItMayBeSaved() throws IOException {
+        Reply narrow = new Reply(
+                429,
+                "{\"code\": \"buffers_full\", \"outcome\": \"refused\", \"detail\": \"" + Ingest.TOO_NARROW + "\"}");
+        assertThat(batchesSaved(node(narrow, SAVED, SAVED))).isEqualTo(2);
+        assertThat(batchesSaved(node(new Reply(504, "no reply"), narrow, SAVED)))
+                .isEqualTo(1);
+    }
+
+    @Test
     void anErasureThatMayStillBeCarriedOutIsNotSentAgain() throws IOException {
         ScriptedNode healthy = node(SAVED);
         TercetClient client = client(node(new Reply(504, "no reply")).at("oslo"), healthy.at("oslo"));
@@ -350,6 +361,15 @@ class TercetClientTest {
         try (Watch watch =
                 client(isolated.at("oslo"), node(ok(advance(900))).at("oslo")).watch(List.of(), 0)) {
             assertThat(watch.next().watermark()).isEqualTo(900);
+        }
+    }
+
+    private static long batchesSaved(ScriptedNode node) {
+        try (Producer producer =
+                new Producer(client(node.at("oslo")), new Producer.Options(2, 1, Duration.ofDays(1)))) {
+            producer.add(1, 2);
+            producer.add(2, 3);
+            return producer.flush().batches();
         }
     }
 

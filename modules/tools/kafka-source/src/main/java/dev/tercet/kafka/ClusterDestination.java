@@ -2,6 +2,7 @@ package dev.tercet.kafka;
 
 import dev.tercet.api.Status;
 import dev.tercet.client.TercetClient;
+import dev.tercet.client.TercetClient.Splitting;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -11,7 +12,7 @@ import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
 /**
- * Saves batches in a cluster. One that is too costly goes in halves, each once T has passed the one before.
+ * Saves batches in a cluster. One that is too costly, or too large for the links, goes in halves, each once T has passed the one before.
  *
  * <p>Batches and their halves are named after their {@link Slice}, so that a late attempt or a replay keeps the first
  * stamp. An empty batch is saved under the name of one that goes in halves, so that it can never be saved whole as well.
@@ -56,7 +57,7 @@ final class ClusterDestination implements Destination {
     private long saveInPieces(Piece piece, Consumer<String> onRetry) {
         int size = piece.records.size();
         try {
-            return send(piece, piece.records, onRetry);
+            return send(piece, piece.records, onRetry, Splitting.ALWAYS);
         } catch (TercetException e) {
             if (e.code() == ErrorCode.TOO_LARGE && size > 1) {
                 OptionalLong whole = ruleOutWhole(piece, onRetry);
@@ -85,7 +86,7 @@ final class ClusterDestination implements Destination {
 
     private OptionalLong sendUnlessTaken(Piece piece, Edges records, Consumer<String> onRetry) {
         try {
-            return OptionalLong.of(send(piece, records, onRetry));
+            return OptionalLong.of(send(piece, records, onRetry, Splitting.NEVER));
         } catch (TercetException e) {
             if (e.code() != ErrorCode.CONFLICT) {
                 throw e;
@@ -94,8 +95,8 @@ final class ClusterDestination implements Destination {
         }
     }
 
-    private long send(Piece piece, Edges records, Consumer<String> onRetry) {
-        return client.save(piece.producer, piece.slice.sequence(), records, onRetry)
+    private long send(Piece piece, Edges records, Consumer<String> onRetry, Splitting splitting) {
+        return client.save(piece.producer, piece.slice.sequence(), records, onRetry, splitting)
                 .stamp();
     }
 

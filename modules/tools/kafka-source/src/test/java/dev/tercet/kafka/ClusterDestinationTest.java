@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Against a stand-in for a node, which takes one record at a time, and whose T moves when it is asked for. */
 class ClusterDestinationTest {
@@ -31,6 +32,7 @@ class ClusterDestinationTest {
     private final Slice slice = new Slice("kafka-1", 7, 3, System.currentTimeMillis());
     private volatile int mostRecords = 1;
     private volatile boolean losesNextReply;
+    private volatile boolean isLinkNarrow;
     private HttpServer node;
 
     @BeforeEach
@@ -48,6 +50,14 @@ class ClusterDestinationTest {
     void aBatchThatIsTooCostlyIsSentInPiecesEachAfterTheOneBeforeIsCounted() {
         newSource().save(slice, 0, Edges.wrap(1, 2, 3, 4, 5, 6), _ -> {});
         assertThat(saved).containsExactly("1,2 at T = 0", "3,4 at T = 2", "5,6 at T = 4");
+    }
+
+    @Test
+    @Timeout(20)
+    void soIsOneThatTheLinksAreTooNarrowFor() {
+        isLinkNarrow = true;
+        newSource().save(slice, 0, Edges.wrap(1, 2, 3, 4, 5, 6), _ -> {});
+        assertThat(saved).hasSize(3);
     }
 
     @Test
@@ -105,6 +115,9 @@ class ClusterDestinationTest {
                     "{'site': 'oslo', 'state': 'fresh', 'watermark': " + watermark.incrementAndGet() + "}");
         } else if (!receipts.getOrDefault(name, body).equals(body)) {
             reply(exchange, 409, "{'code': 'conflict', 'outcome': 'refused'}");
+        } else if (isLinkNarrow && body.remaining() > mostRecords * 2 * Long.BYTES) {
+            String detail = "the link to b-1 is too narrow for this batch just now; send at most 1 records in one";
+            reply(exchange, 429, "{'code': 'buffers_full', 'outcome': 'refused', 'detail': '" + detail + "'}");
         } else if (body.remaining() > mostRecords * 2 * Long.BYTES) {
             reply(exchange, 413, "{'code': 'too_large', 'outcome': 'refused'}");
         } else {
