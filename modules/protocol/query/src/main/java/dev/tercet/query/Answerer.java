@@ -48,13 +48,8 @@ public final class Answerer implements Answers {
         this.lister = new TriangleLister(platform, state, watermarks, new FanOut(platform), graphs);
         this.exporter = new Exporter(membership, watermarks, new PartScan(state, tallies, graphs));
         this.contacts = new Contacts(platform, membership.readBudget(), state, watermarks, graphs);
-        this.ringFinder = new RingFinder(
-                platform,
-                membership.readBudget(),
-                state,
-                watermarks,
-                new Suspects(platform, membership, tallies),
-                graphs);
+        this.ringFinder =
+                new RingFinder(platform, membership, watermarks, new Suspects(platform, membership, tallies), graphs);
     }
 
     @Override

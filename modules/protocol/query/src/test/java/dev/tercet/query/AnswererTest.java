@@ -1,6 +1,7 @@
 package dev.tercet.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tercet.api.Answers;
@@ -11,6 +12,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.reads.GraphCalls;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -179,6 +181,32 @@ class AnswererTest {
         rig.world.machine("a-3").kill();
         Function<Answers, ?> rings = answers -> answers.rings(5, 5, Moment.LATEST);
         assertThat(fails("a-1", rings, ErrorCode.NOT_READY)).contains("site c");
+    }
+
+    @Test
+    void ringsThatHaveGoneStaleDuringTheSearchAreRefused() {
+        CompletableFuture<Answers.Rings> search = startSlowSearch();
+        long stamp = rig.watermark();
+        rig.freezeWatermark(false);
+
+        assertThatThrownBy(() -> rig.world.await(search))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_COSTLY)
+                .hasMessageContaining("at=" + stamp);
+    }
+
+    @Test
+    void aSlowSearchIsAnsweredWhileTIsFrozen() {
+        assertThat(rig.world.await(startSlowSearch()).watermark()).isEqualTo(rig.watermark());
+    }
+
+    /** It takes 8 s, and begins when T has stood still for 7 s. */
+    private CompletableFuture<Answers.Rings> startSlowSearch() {
+        rig.slowGraphs(8_000);
+        rig.freezeWatermark(true);
+        rig.world.runFor(7_000);
+        CompletableFuture<Answers.Rings> search = rig.start("a-1", answers -> answers.rings(2, 5, Moment.LATEST));
+        rig.world.runFor(1_000);
+        return search;
     }
 
     @Test

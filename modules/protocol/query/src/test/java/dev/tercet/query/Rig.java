@@ -136,6 +136,14 @@ final class Rig implements AutoCloseable {
                 .forEach(machine -> memberships.get(machine.name()).network().serve(GraphCalls.EDGES, handler));
     }
 
+    /** Makes every search of a graph take this long, and find nothing. */
+    void slowGraphs(long millis) {
+        memberships.forEach((node, membership) -> membership.network().serve(GraphCalls.EDGES, _ -> {
+            world.machine(node).platform().scheduler().sleep(millis);
+            return new GraphCalls.EdgeList(List.of(), List.of());
+        }));
+    }
+
     /** Makes every node take such calls and never answer. Returns their callers, as they come. */
     <Q, R> List<Caller> stall(Rpc<Q, R> rpc) {
         List<Caller> callers = new ArrayList<>();
