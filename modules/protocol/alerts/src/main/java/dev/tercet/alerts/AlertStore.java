@@ -122,7 +122,7 @@ final class AlertStore {
         SequencedMap<PageName, Page.Outline> pages = new LinkedHashMap<>();
         List<PageName> names = wanted.value().pages();
         for (PageName name : names) {
-            if (name.page() != PageName.LISTS) {
+            if (name.page() != PageName.LISTS && !name.holdsStages()) {
                 pages.put(name, outlines.computeIfAbsent(name, _ -> page(name).outline()));
             }
         }
@@ -140,7 +140,7 @@ final class AlertStore {
         return decode(name, Page.class);
     }
 
-    private <T> T decode(PageName name, Class<T> type) {
+    <T> T decode(PageName name, Class<T> type) {
         byte[] bytes = files.read(name);
         return scheduler.offload(() -> Wire.decode(bytes, type));
     }

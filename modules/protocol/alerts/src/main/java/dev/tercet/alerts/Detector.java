@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -49,6 +50,7 @@ final class Detector {
     private final Offload offload;
     private final Pace pace = new Pace();
     private final Memory memory;
+    private List<Link> earlyStages = List.of();
     private boolean hasScanned;
     private boolean wasCutShort;
 
@@ -90,11 +92,13 @@ final class Detector {
             unread = graph.isLongAgo(stamp) ? graph.latestCounts(more) : graph.counts(stamp, more);
         }
         List<Group> found = groups;
-        return offload.run(() -> judge(found, neighbourhood, watched, stamp));
+        List<Ring> rings = offload.run(() -> judge(found, neighbourhood, watched, stamp));
+        earlyStages = offload.run(() -> unraised(found, rings));
+        return rings;
     }
 
     /**
-     * Takes up the evidence of recent alerts before the first scan, so that their rings are seen to grow.
+     * Takes up recent alerts' evidence and early stages before the first scan, so that their rings are seen to grow.
      *
      * @param links oldest first
      */
@@ -111,6 +115,11 @@ final class Detector {
             memory.remember(links);
             return true;
         });
+    }
+
+    /** The bursts that the last scan has remembered, though they raised nothing. */
+    List<Link> earlyStages() {
+        return earlyStages;
     }
 
     boolean hasScanned() {
@@ -191,6 +200,18 @@ final class Detector {
                 .filter(number -> !neighbourhood.read().contains(number))
                 .distinct()
                 .limit(tuning.suspects)
+                .toList();
+    }
+
+    /** At most a page of links, from the most surprising groups. */
+    private List<Link> unraised(List<Group> groups, List<Ring> rings) {
+        Set<List<Long>> raised = rings.stream().map(Ring::members).collect(Collectors.toSet());
+        return groups.stream()
+                .filter(group -> !raised.contains(group.members()))
+                .sorted(Comparator.comparingDouble(group -> -group.surprise().digits()))
+                .flatMap(group -> group.surprise().sudden().stream())
+                .distinct()
+                .limit(tuning.stageLinksPerPage)
                 .toList();
     }
 

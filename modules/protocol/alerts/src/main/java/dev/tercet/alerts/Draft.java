@@ -24,6 +24,7 @@ final class Draft {
     private final NavigableMap<Long, PageName> names = new TreeMap<>();
     private final NavigableMap<Long, List<StoredAlert>> loaded = new TreeMap<>();
     private final NavigableMap<Long, List<StoredAlert>> changed = new TreeMap<>();
+    private final NavigableMap<Long, EarlyStages.Sheet> changedStages = new TreeMap<>();
     private Lists lists;
     private long lastId;
     private long erasedThrough;
@@ -48,6 +49,16 @@ final class Draft {
 
     void setLists(Lists others) {
         lists = others;
+    }
+
+    /** Those of the base, oldest first. */
+    List<PageName> stagePages() {
+        return List.copyOf(names.tailMap(PageName.FIRST_STAGES).values());
+    }
+
+    /** A page that is left empty goes. */
+    void setStages(long page, EarlyStages.Sheet sheet) {
+        changedStages.put(page, sheet);
     }
 
     void setErasedThrough(long stamp) {
@@ -107,6 +118,7 @@ final class Draft {
 
     boolean hasChanges() {
         return !changed.isEmpty()
+                || !changedStages.isEmpty()
                 || !lists.equals(base.lists())
                 || erasedThrough != base.manifest().value().erasedThrough();
     }
@@ -119,6 +131,12 @@ final class Draft {
             pages.remove(page);
             if (!alerts.isEmpty()) {
                 copies.add(encode(page, version, new Page(alerts)));
+            }
+        });
+        changedStages.forEach((page, sheet) -> {
+            pages.remove(page);
+            if (!sheet.links().isEmpty()) {
+                copies.add(encode(page, version, sheet));
             }
         });
         if (!lists.equals(base.lists())) {
@@ -156,8 +174,8 @@ final class Draft {
 
     /** Those that hold alerts. */
     private NavigableSet<Long> pages() {
-        NavigableSet<Long> pages =
-                new TreeSet<>(names.tailMap(PageName.LISTS, false).navigableKeySet());
+        NavigableSet<Long> pages = new TreeSet<>(names.subMap(PageName.LISTS, false, PageName.FIRST_STAGES, false)
+                .navigableKeySet());
         pages.addAll(changed.keySet());
         changed.keySet().stream().filter(page -> sizeOf(page) == 0).forEach(pages::remove);
         return pages;

@@ -27,21 +27,26 @@ final class Lifecycle {
     private final AlertTuning tuning;
     private final AlertStore store;
     private final Ages ages;
+    private final EarlyStages stages;
 
     Lifecycle(Platform platform, AlertStore store) {
         this.platform = platform;
         this.tuning = platform.tuning().alerts();
         this.store = store;
         this.ages = new Ages(platform);
+        this.stages = new EarlyStages(platform, store);
     }
 
     /**
      * Adds each ring to the alert that it belongs to, or raises a new one. The two are told apart inside the change, so
      * a ring is raised once even if two nodes scan the same time, or one scans it again after a failover.
+     *
+     * @param early the links of the bursts that have raised nothing
      */
-    void raise(List<Ring> rings, long scannedAt) {
+    void raise(List<Ring> rings, List<Link> early, long scannedAt) {
         store.change(draft -> {
             requireNoErasureMissed(draft, rings, scannedAt);
+            stages.add(draft, early, scannedAt);
             NavigableMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
             for (Ring ring : rings) {
                 List<StoredAlert> related = known.values().stream()
@@ -79,7 +84,7 @@ final class Lifecycle {
                 .toList();
     }
 
-    /** The alerts' links since the stamp, oldest first. If a detector cannot remember all, those of later alerts. */
+    /** The links of alerts and early stages since the stamp, oldest first. Of too many alerts, those of the later ones. */
     List<Link> evidenceSince(long stamp) {
         List<Link> links = store.read(draft -> {
             List<Link> found = new ArrayList<>();
@@ -92,6 +97,7 @@ final class Lifecycle {
                             .forEach(found::add);
                 }
             }
+            stages.links(draft).filter(link -> link.stamp() >= stamp).forEach(found::add);
             return found;
         });
         return platform.scheduler()
@@ -121,10 +127,13 @@ final class Lifecycle {
             draft.setErasedThrough(through);
             return true;
         });
-        Set<Long> erased = store.read(draft -> {
+        Set<Long> erased = store.change(draft -> {
             Set<Long> found = new TreeSet<>(erasedAmong(draft.base()::mentions, erasedAt));
             for (PageName name : draft.base().withoutSkeleton()) {
                 found.addAll(erasedAmong(store.page(name)::mentions, erasedAt));
+            }
+            for (PageName name : draft.stagePages()) {
+                found.addAll(erasedAmong(stages.mentions(draft, name), erasedAt));
             }
             return found;
         });
@@ -178,9 +187,11 @@ final class Lifecycle {
                 }
             });
             List<Erasure> pending = draft.lists().erasures();
-            pending.stream()
+            List<Erasure> passed = pending.stream()
                     .filter(erasure -> erasure.stamp() <= scannedThrough)
-                    .forEach(erasure -> draft.setErasedThrough(erasure.stamp()));
+                    .toList();
+            passed.forEach(erasure -> draft.setErasedThrough(erasure.stamp()));
+            stages.expire(draft, passed, scannedThrough);
             draft.setLists(draft.lists()
                     .withErasures(pending.stream()
                             .filter(erasure -> erasure.stamp() > scannedThrough)

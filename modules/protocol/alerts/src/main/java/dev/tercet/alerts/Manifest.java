@@ -12,6 +12,6 @@ import java.util.List;
  */
 record Manifest(int format, long lastId, long erasedThrough, List<PageName> pages) {
     static final String KEY = "alerts";
-    static final int FORMAT = 2;
+    static final int FORMAT = 3;
     static final Manifest EMPTY = new Manifest(FORMAT, 0, 0, List.of());
 }

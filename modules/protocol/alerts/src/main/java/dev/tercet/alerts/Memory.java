@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
-/** What the detector keeps from one scan to the next. After a failover only the alerts' edges are recalled. */
+/** What the detector keeps from one scan to the next. After a failover the edges are recalled, but not the sightings. */
 final class Memory {
     /** A look-alike has at least this share of a group's surprise. */
     private static final double ALIKE_SHARE = 0.75;

@@ -17,6 +17,9 @@ record PageName(long page, int version, String hash) {
     /** The page of the {@link Lists}. Pages of alerts follow it. */
     static final long LISTS = 0;
 
+    /** The pages of {@link EarlyStages} come from here on, far beyond those of any alert. */
+    static final long FIRST_STAGES = 1L << 62;
+
     static final String PATTERN = "\\d+-\\d+-[0-9a-f]{16}";
 
     static PageName of(long page, int version, byte[] bytes) {
@@ -45,6 +48,10 @@ record PageName(long page, int version, String hash) {
     @JsonValue
     String text() {
         return page + "-" + version + "-" + hash;
+    }
+
+    boolean holdsStages() {
+        return page >= FIRST_STAGES;
     }
 
     boolean matches(byte[] bytes) {

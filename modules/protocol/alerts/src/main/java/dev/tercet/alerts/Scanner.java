@@ -155,8 +155,8 @@ final class Scanner {
             LOG.debug("The scan for rings at {} left out what cost too much", stamp);
             platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);
         }
-        if (!rings.isEmpty()) {
-            lifecycle.raise(rings, stamp);
+        if (!rings.isEmpty() || !detector.earlyStages().isEmpty()) {
+            lifecycle.raise(rings, detector.earlyStages(), stamp);
         }
         learn(position.change(old -> new Position(Math.max(old.scannedThrough, stamp), old.standIn)));
         detector.forget(store.index().lists().erasures());

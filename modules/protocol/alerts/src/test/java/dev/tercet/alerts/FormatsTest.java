@@ -29,6 +29,11 @@ class FormatsTest {
     }
 
     @Test
+    void aPageOfEarlyStages() {
+        assertBytes(new EarlyStages.Sheet(1, List.of(new Link(2, 3, 4))), "bf65626567756e01656c696e6b73819f020304ffff");
+    }
+
+    @Test
     void theLists() {
         assertBytes(
                 new Lists(List.of(new Alerts.Listed(1, "n", 2, "t")), List.of(), List.of(new Erasure(3, 4))),

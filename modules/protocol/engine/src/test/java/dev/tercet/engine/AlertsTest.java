@@ -144,6 +144,44 @@ class AlertsTest {
         assertThat(second.verdicts()).map(Alerts.Verdict::members).containsExactly(ring(1, 8));
     }
 
+    /** The first stage is too small for an alert, and the second would be mostly old links without it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theFirstStageOfARingIsRememberedAcrossAFailover(boolean failsOver) {
+        formAFirstStage();
+        world.runFor(30_000);
+        if (failsOver) {
+            world.machine("a-1").kill();
+            world.runFor(5_000);
+        }
+
+        save(clique(ring(0, 5)));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("b-2")).map(Alerts.Alert::members).containsExactly(ring(0, 5));
+    }
+
+    @Test
+    void aForgottenNumberLeavesTheFirstStages() {
+        formAFirstStage();
+        long number = ring(0, 4).getFirst();
+        assertThat(nodesThatHold(number)).isNotEmpty();
+        world.machine("b-2").run(() -> engines.get("b-2").privacy().erase(List.of(number)));
+        world.runFor(2 * SCANNED_MILLIS);
+        assertThat(nodesThatHold(number)).isEmpty();
+        assertThat(nodesThatHold(ring(0, 4).get(1))).isNotEmpty();
+    }
+
+    @Test
+    void theScansGoOnWithoutFirstStagesThatAreLost() {
+        formAFirstStage();
+        world.machines().forEach(this::deleteAlerts);
+        world.machine("a-1").kill();
+        world.runFor(5_000);
+        raise(1);
+        assertThat(list("b-2")).map(Alerts.Alert::members).containsExactly(ring(1, 8));
+    }
+
     @Test
     void aRingThatGrowsAfterAFailoverIsReopenedThoughTheGraphNoLongerDatesItsEdges() {
         topology = Topologies.of(3, 2, Settings.DEFAULT.withEpochs(1_000, 1));
@@ -878,6 +916,19 @@ class AlertsTest {
         assertThat(message.text).startsWith("Tercet alert " + message.id);
         delivered.add(message.id);
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** The graph dates edges for 30 s. A tenth of them come with the stage, so that it is too little for an alert. */
+    private void formAFirstStage() {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
+        start(30);
+        save(star(1_000_009_000, ring(100, 900)));
+        world.runFor(5_000);
+        Edges stage = clique(ring(0, 4));
+        stage.addAll(star(1_000_009_001, ring(200, 100)));
+        save(stage);
+        world.runFor(SCANNED_MILLIS);
+        assertThat(list("b-2")).isEmpty();
     }
 
     private void raise(int ring) {

@@ -52,6 +52,15 @@ public final class AlertTuning extends DerivedSection {
     /** The edges that are remembered for that, at about 100 bytes each. */
     public final int rememberedEdges = 100_000;
 
+    /** Those that have raised no alert are stored in pages of about 50 kB. A scan writes one page at most. */
+    public final int stageLinksPerPage = shrink(2_000, 40);
+
+    /** Pages are half full on average, so these hold as many edges as are remembered. */
+    public final int stagePages = shrink(2 * rememberedEdges / 2_000, 3);
+
+    /** Such a page takes new edges for this long, so that it can be dropped as a whole. */
+    public final long stagePageMillis = memoryMillis / 24;
+
     /** A batch's stamp and the agreed time at another node differ by less than this. */
     public final long stampErrorMillis = 2_000;
 
