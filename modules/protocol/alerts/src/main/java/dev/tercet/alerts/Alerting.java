@@ -19,6 +19,7 @@ public final class Alerting {
 
     private final Platform platform;
     private final Membership membership;
+    private final PageFiles files;
     private final Handover handover;
     private final AlertStore store;
     private final Deliveries deliveries;
@@ -32,7 +33,7 @@ public final class Alerting {
         FirstAlerts.propose(platform);
         this.platform = platform;
         this.membership = membership;
-        PageFiles files = new PageFiles(platform, membership);
+        files = new PageFiles(platform, membership);
         handover = new Handover(platform, membership, files);
         store = new AlertStore(platform, files, handover);
         deliveries = new Deliveries(platform, store);
@@ -78,6 +79,7 @@ public final class Alerting {
     }
 
     public void start(Poster poster) {
+        membership.scrubber().register(platform.scope(), "alerts", new PageScrub(platform, files));
         platform.scope().spawn("ring scans", () -> scanner.run(this::isInCharge));
         platform.scope().spawn("webhook", () -> deliveries.run(poster, this::isInCharge));
         platform.scope().spawn("alert upkeep", this::keepTidy);

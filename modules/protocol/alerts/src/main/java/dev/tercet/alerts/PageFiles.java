@@ -110,6 +110,18 @@ final class PageFiles {
         }
     }
 
+    /** Like {@link #read}, but fails unless the page is then on this node's disk. Returns its size. */
+    int keep(PageName name) {
+        try {
+            return readOwn(name).bytes.length;
+        } catch (TercetException missingOrDamaged) {
+            Copy copy = fetch(name);
+            platform.counters().increment(Counter.ALERT_PAGES_FETCHED);
+            save(copy);
+            return copy.bytes.length;
+        }
+    }
+
     /** Deletes what the manifest has replaced. A file of a later version stays, since its write may yet succeed. */
     void deleteReplaced(Document.Versioned<Manifest> manifest) {
         Set<PageName> current = Set.copyOf(manifest.value().pages());

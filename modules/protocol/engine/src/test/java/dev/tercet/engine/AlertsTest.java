@@ -9,6 +9,7 @@ import dev.tercet.api.Alerts.State;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
@@ -497,6 +498,41 @@ class AlertsTest {
     }
 
     @Test
+    void disksThatAreReplacedOneSiteAtATimeLoseNoPage() {
+        start(32);
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, 4_791_234_567L, "Confirmed.", "nils"));
+        world.runFor(2_000);
+        for (String node : List.of("a-1", "b-1", "c-1")) {
+            loseAlerts(world.machine(node));
+            boot(world.machine(node));
+            awaitRedundancy();
+            assertThat(pages(node)).as("the pages of " + node).hasSize(1);
+        }
+        assertThat(ask("c-2", alerts -> alerts.numbers(ListName.WATCH)).numbers())
+                .hasSize(1);
+    }
+
+    @Test
+    void aPageThatNoNodeHasIsNamedInStatusUntilItIsPutBack() {
+        start(33);
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, 4_791_234_567L, "Confirmed.", "nils"));
+        world.runFor(500);
+        Machine machine = world.machine("a-1");
+        Platform platform = machine.platform();
+        Disk disk = platform.disk();
+        String path = "alerts/"
+                + machine.call(() -> platform.scheduler().offload(() -> disk.list("alerts")))
+                        .getFirst();
+        byte[] bytes = machine.call(() -> platform.scheduler().offload(() -> disk.readAll(path)));
+        world.machines().forEach(this::deleteAlerts);
+        world.runFor(tuning.disk().minScrubRestMillis);
+        assertThat(status().repairs()).anyMatch(repair -> repair.contains("page 0 of the alerts"));
+
+        machine.run(() -> platform.scheduler().offload(() -> disk.replace(path, bytes)));
+        awaitRedundancy();
+    }
+
+    @Test
     void aDamagedCopyIsReplaced() {
         start(7);
         raise(0);
@@ -877,6 +913,17 @@ class AlertsTest {
     private void deleteAlerts(Machine machine) {
         Platform platform = machine.platform();
         machine.run(() -> platform.scheduler().offload(() -> platform.disk().delete("alerts")));
+    }
+
+    private void awaitRedundancy() {
+        for (int round = 0; round < 600 && !status().redundant(); round++) {
+            world.runFor(100);
+        }
+        assertThat(status().repairs()).isEmpty();
+    }
+
+    private Status status() {
+        return world.machine("c-2").call(() -> engines.get("c-2").operations().status());
     }
 
     private void awaitRemoval(List<String> nodes) {
