@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What operators see and do. Calls block, and fail with a TercetException. */
 public interface Operations {
+    /** For a change whose sender has not said what it had seen. */
+    int ANY_VERSION = Integer.MAX_VALUE;
+
     record ListedToken(Token token, boolean revoked) {}
 
     /**
@@ -26,8 +29,8 @@ public interface Operations {
     Identity identity();
 
     /**
-     * The same operations, except that a change of the sites or the plan fails with NOT_READY if an operator has made
-     * another since that {@link Identity#version}.
+     * The same operations, except that a revocation, or a change of the sites or the plan, fails with NOT_READY if an
+     * operator has changed the cluster since that {@link Identity#version}.
      */
     Operations havingSeen(int version);
 

@@ -88,7 +88,12 @@ public interface Privacy {
      * @param retentionS 0 turns retention off
      * @param confirmed without it, a change that would make edges leave sooner fails with CONFLICT, and says how many
      */
-    Retention setRetention(long retentionS, boolean confirmed);
+    default Retention setRetention(long retentionS, boolean confirmed) {
+        return setRetention(retentionS, confirmed, Operations.ANY_VERSION);
+    }
+
+    /** The same, but refused as in {@link Operations#havingSeen}. */
+    Retention setRetention(long retentionS, boolean confirmed, int seenVersion);
 
     /** Lets T follow a leap of the time, which retention has made it wait at. Fails with CONFLICT if there is none. */
     void acceptLeap();

@@ -36,10 +36,17 @@ final class Deliveries {
         this.position = new Document<>(platform, "alerts-webhook", Position.class, new Position(null, 0));
     }
 
-    /** Correcting the address keeps what is waiting. A first address starts with the next alert. */
-    void sendTo(Alerts.@Nullable Webhook webhook) {
+    /**
+     * Correcting the address keeps what is waiting. A first address starts with the next alert.
+     *
+     * @param check may refuse the change, each time that it is about to be written
+     */
+    void sendTo(Alerts.@Nullable Webhook webhook, Runnable check) {
         long lastId = store.index().lastId();
-        position.change(old -> new Position(webhook, old.webhook == null ? lastId : old.deliveredId));
+        position.change(old -> {
+            check.run();
+            return new Position(webhook, old.webhook == null ? lastId : old.deliveredId);
+        });
     }
 
     Alerts.WebhookStatus status() {

@@ -145,7 +145,15 @@ final class Inbox implements Alerts {
 
     @Override
     public WebhookStatus setWebhook(@Nullable Webhook webhook) {
-        deliveries.sendTo(webhook);
+        long takenUpMillis = scheduler.monotonicMillis();
+        deliveries.sendTo(webhook, () -> {
+            if (membership.peers().pauseBefore(takenUpMillis).isPresent()) {
+                throw new TercetException(
+                        ErrorCode.NOT_READY,
+                        "this node has been paused, and the request may be older than the present webhook; send it"
+                                + " to another node, or again in some seconds");
+            }
+        });
         return deliveries.status();
     }
 

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * @param lives by site: how often it has been retired. A node must stop if this has changed since it joined.
  * @param layout where the replicas are now
  * @param rules oldest first, with consecutive numbers
- * @param lastOrder the version in which an operator last changed the sites or the plan
+ * @param lastOrder the version in which an operator last changed the sites, the plan, retention or the revocations
  */
 public record ClusterRecord(
         int format,

@@ -37,6 +37,7 @@ final class ControlPlane implements Operations {
     private final long newRulesMillis;
     private final TokenRegistry tokens;
     private final Revocations revocations;
+    private final int seenVersion;
 
     /** Starts its background tasks. */
     ControlPlane(
@@ -67,13 +68,14 @@ final class ControlPlane implements Operations {
         changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);
+        seenVersion = ANY_VERSION;
         platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals, departures)::run);
         platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
         platform.scope().spawn("token watch", revocations::follow);
     }
 
-    private ControlPlane(ControlPlane other, PlanChanges changes) {
+    private ControlPlane(ControlPlane other, int seenVersion) {
         this.state = other.state;
         this.clock = other.clock;
         this.lanes = other.lanes;
@@ -86,12 +88,13 @@ final class ControlPlane implements Operations {
         this.newRulesMillis = other.newRulesMillis;
         this.tokens = other.tokens;
         this.revocations = other.revocations;
-        this.changes = changes;
+        this.changes = other.changes.havingSeen(seenVersion);
+        this.seenVersion = seenVersion;
     }
 
     @Override
     public Operations havingSeen(int version) {
-        return new ControlPlane(this, changes.havingSeen(version));
+        return new ControlPlane(this, version);
     }
 
     @Override
@@ -180,7 +183,7 @@ final class ControlPlane implements Operations {
 
     @Override
     public List<Token> revoke(String idOrName, boolean unlisted) {
-        return revocations.revoke(tokens.tokens(), idOrName, unlisted);
+        return revocations.revoke(tokens.tokens(), idOrName, unlisted, seenVersion);
     }
 
     @Override

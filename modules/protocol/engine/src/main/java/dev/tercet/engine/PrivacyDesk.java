@@ -32,8 +32,8 @@ record PrivacyDesk(Eraser eraser, Purges purges, RetentionChanges changes, Leaps
     }
 
     @Override
-    public Retention setRetention(long retentionS, boolean confirmed) {
-        return changes.set(retentionS, confirmed);
+    public Retention setRetention(long retentionS, boolean confirmed, int seenVersion) {
+        return changes.set(retentionS, confirmed, seenVersion);
     }
 
     @Override

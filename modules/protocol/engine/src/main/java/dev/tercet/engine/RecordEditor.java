@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.Operations;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.ErrorCode;
@@ -13,7 +14,7 @@ import java.util.function.UnaryOperator;
 /** Changes the {@link ClusterRecord} in the registry, by compare-and-set. */
 final class RecordEditor {
     /** For an order whose sender has not said what it had seen. */
-    static final int ANY_VERSION = Integer.MAX_VALUE;
+    static final int ANY_VERSION = Operations.ANY_VERSION;
 
     private final Scheduler scheduler;
     private final Registry registry;

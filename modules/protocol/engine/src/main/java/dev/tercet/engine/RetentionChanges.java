@@ -32,9 +32,9 @@ record RetentionChanges(
         return new Privacy.Estimate(edges, Math.round(edges * survey.shareSeenBefore(before)));
     }
 
-    Privacy.Retention set(long seconds, boolean confirmed) {
+    Privacy.Retention set(long seconds, boolean confirmed, int seenVersion) {
         requireValid(seconds);
-        ClusterRecord changed = editor.change(record -> {
+        ClusterRecord changed = editor.order(seenVersion, record -> {
             long present = record.newestRules().retention().seconds();
             if (seconds == present) {
                 return record;

@@ -25,7 +25,7 @@ final class Revocations {
     }
 
     /** See {@link dev.tercet.api.Operations#revoke}. */
-    List<Token> revoke(List<Token> listed, String idOrName, boolean unlisted) {
+    List<Token> revoke(List<Token> listed, String idOrName, boolean unlisted, int seenVersion) {
         List<Token> covered = listed.stream()
                 .filter(token -> token.id().equals(idOrName) || token.name().equals(idOrName))
                 .toList();
@@ -40,7 +40,7 @@ final class Revocations {
                         covered.stream().map(token -> new Revocation(token.id(), null)),
                         Stream.of(new Revocation(idOrName, clock.nowMillis())))
                 .toList();
-        editor.change(record -> record.revoking(added));
+        editor.order(seenVersion, record -> record.revoking(added));
         current = state.record().revocations();
         return covered;
     }

@@ -760,6 +760,20 @@ class AlertsTest {
     }
 
     @Test
+    void aNodeThatWasPausedDoesNotSetAnOldWebhook() {
+        start(34);
+        Machine paused = world.machine("c-2");
+        Alerts stale = engines.get("c-2").alerts();
+        paused.pause();
+        var _ = paused.start(() -> stale.setWebhook(new Alerts.Webhook("https://old.example/secret", null)));
+        world.runFor(2_000);
+        ask("b-1", alerts -> alerts.setWebhook(new Alerts.Webhook("https://new.example/secret", null)));
+        paused.resume();
+        world.runFor(5_000);
+        assertThat(ask("a-1", Alerts::webhook)).isEqualTo(new Alerts.WebhookStatus("new.example", 0));
+    }
+
+    @Test
     void theWebhookGetsEveryAlertInOrderOnceItsReceiverIsBack() {
         start(10);
         raise(0);

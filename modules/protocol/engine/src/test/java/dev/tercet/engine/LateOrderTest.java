@@ -54,6 +54,36 @@ class LateOrderTest {
         }
     }
 
+    @Test
+    void aSettingOfRetentionCallsOffAnEarlierOneEvenIfItChangesNothing() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            int seen = version(cluster);
+            cluster.call("a-1", engine -> engine.privacy().setRetention(0, false, seen));
+
+            assertThatThrownBy(
+                            () -> cluster.call("b-1", engine -> engine.privacy().setRetention(20, true, seen)))
+                    .hasMessageContaining("an operator has changed the cluster");
+            assertThat(cluster.call("b-1", engine -> engine.privacy().retention())
+                            .retentionS())
+                    .isZero();
+        }
+    }
+
+    @Test
+    void aRevocationIsNotMadeAgainLater() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            int seen = version(cluster);
+            cluster.operate(operations -> operations.havingSeen(seen).revoke("switch", true));
+
+            assertThatThrownBy(() -> cluster.call(
+                            "b-1",
+                            engine -> engine.operations().havingSeen(seen).revoke("switch", true)))
+                    .hasMessageContaining("an operator has changed the cluster");
+        }
+    }
+
     private static int version(Cluster cluster) {
         return Objects.requireNonNull(
                 cluster.call("a-1", engine -> engine.operations().identity()).version());

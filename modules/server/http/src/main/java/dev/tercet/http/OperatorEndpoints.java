@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /** Status, health, and the changes that operators make. */
 final class OperatorEndpoints {
     private static final int MAX_TOPOLOGY_BYTES = 1 << 20;
-    private static final String SEEN = "seen_version";
+    static final String SEEN = "seen_version";
     private static final Logger LOG = LoggerFactory.getLogger(OperatorEndpoints.class);
 
     private final Operations operations;
@@ -147,8 +147,12 @@ final class OperatorEndpoints {
     }
 
     private Operations orders(Exchange exchange) {
+        return operations.havingSeen(seenVersion(exchange));
+    }
+
+    static int seenVersion(Exchange exchange) {
         Parameters given = exchange.parameters();
-        return given.has(SEEN) ? operations.havingSeen((int) given.integer(SEEN, 0, Integer.MAX_VALUE)) : operations;
+        return given.has(SEEN) ? (int) given.integer(SEEN, 0, Integer.MAX_VALUE) : Operations.ANY_VERSION;
     }
 
     private void note(Exchange exchange, String action, String subject) {

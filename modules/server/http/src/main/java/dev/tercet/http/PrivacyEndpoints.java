@@ -38,7 +38,13 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
                 Route.post(RETENTION + "/accept-leap", this::acceptLeap),
                 Route.get(RETENTION + "/estimate", exchange -> exchange.reply(privacy.estimate(seconds(exchange))))
                         .taking(SECONDS),
-                new Route("PUT", RETENTION, true, Set.of(), Set.of(SECONDS, "confirm"), this::setRetention));
+                new Route(
+                        "PUT",
+                        RETENTION,
+                        true,
+                        Set.of(),
+                        Set.of(SECONDS, "confirm", OperatorEndpoints.SEEN),
+                        this::setRetention));
     }
 
     /** Such a request has an outcome, like a batch. */
@@ -87,7 +93,7 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
                 exchange.client(),
                 confirmed ? "confirm-retention" : "retention",
                 Map.of(SECONDS, seconds));
-        exchange.reply(privacy.setRetention(seconds, confirmed));
+        exchange.reply(privacy.setRetention(seconds, confirmed, OperatorEndpoints.seenVersion(exchange)));
     }
 
     private static long seconds(Exchange exchange) {

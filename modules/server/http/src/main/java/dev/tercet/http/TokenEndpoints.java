@@ -29,7 +29,7 @@ final class TokenEndpoints {
         return List.of(
                 Route.get("/v1/tokens", exchange -> exchange.reply(Map.of("tokens", operations.tokens()))),
                 Route.post("/v1/tokens/register", this::register, Role.values()),
-                Route.post("/v1/tokens/{id}/revoke", this::revoke).taking("unlisted"));
+                Route.post("/v1/tokens/{id}/revoke", this::revoke).taking("unlisted", OperatorEndpoints.SEEN));
     }
 
     /** A token can list only itself, so nothing gets on the list that the issuer did not sign. */
@@ -50,6 +50,9 @@ final class TokenEndpoints {
         boolean unlisted = exchange.parameters().flag("unlisted");
         audit.record(exchange.token(), exchange.client(), "revoke", idOrName);
         LOG.info("{} asks to revoke: {}", exchange.token().name(), idOrName);
-        exchange.reply(new Revoked(idOrName, true, operations.revoke(idOrName, unlisted)));
+        exchange.reply(new Revoked(
+                idOrName,
+                true,
+                operations.havingSeen(OperatorEndpoints.seenVersion(exchange)).revoke(idOrName, unlisted)));
     }
 }

@@ -1,6 +1,7 @@
 package dev.tercet.http;
 
 import dev.tercet.api.Privacy;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.TercetException;
 import java.util.List;
@@ -41,7 +42,10 @@ final class FakePrivacy implements Privacy {
     }
 
     @Override
-    public Retention setRetention(long retentionS, boolean confirmed) {
+    public Retention setRetention(long retentionS, boolean confirmed, int seenVersion) {
+        if (seenVersion < 3) {
+            throw new TercetException(ErrorCode.NOT_READY, "an operator has changed the cluster");
+        }
         return retention();
     }
 

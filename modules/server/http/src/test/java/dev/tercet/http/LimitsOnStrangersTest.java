@@ -179,6 +179,10 @@ class LimitsOnStrangersTest extends Served {
                     .as(route)
                     .isEqualTo(200);
         }
+        for (String request : List.of("PUT /v1/retention?retention_s=0", "POST /v1/tokens/x/revoke?unlisted=true")) {
+            assertThat(call(request + "&seen_version=2", operator).status()).isEqualTo(503);
+            assertThat(call(request + "&seen_version=3", operator).status()).isEqualTo(200);
+        }
     }
 
     @Test

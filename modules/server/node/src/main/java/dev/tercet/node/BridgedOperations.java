@@ -91,7 +91,8 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
 
     @Override
     public List<Token> revoke(String idOrName, boolean unlisted) {
-        return bridge.call(backend -> backend.operations().revoke(idOrName, unlisted));
+        return bridge.call(
+                backend -> backend.operations().havingSeen(seenVersion).revoke(idOrName, unlisted));
     }
 
     /** Every request asks this, so it must not wait for the protocol's turn. */

@@ -32,8 +32,8 @@ record BridgedPrivacy(Bridge bridge) implements Privacy {
     }
 
     @Override
-    public Retention setRetention(long retentionS, boolean confirmed) {
-        return bridge.call(backend -> backend.privacy().setRetention(retentionS, confirmed));
+    public Retention setRetention(long retentionS, boolean confirmed, int seenVersion) {
+        return bridge.call(backend -> backend.privacy().setRetention(retentionS, confirmed, seenVersion));
     }
 
     @Override

@@ -37,7 +37,7 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
 
     abstract byte[] change(String method, String target, byte[] json);
 
-    /** Changes the sites or the plan. */
+    /** Changes the sites, the plan or the revocations. */
     byte[] order(String path, byte[] json) {
         return post(path, json);
     }
@@ -273,7 +273,7 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     /** See {@link Operations#revoke}. */
     public List<Token> revoke(String idOrName, boolean unlisted) {
         record Revoked(List<Token> tokens) {}
-        byte[] reply = post("/v1/tokens/" + encoded(idOrName) + "/revoke?unlisted=" + unlisted, new byte[0]);
+        byte[] reply = order("/v1/tokens/" + encoded(idOrName) + "/revoke?unlisted=" + unlisted, new byte[0]);
         return Json.read(reply, Revoked.class).tokens;
     }
 

@@ -195,10 +195,12 @@ public final class TercetClient extends Requests {
     /** Each attempt says what it has seen, so that an abandoned one is refused once another change has been made. */
     @Override
     byte[] order(String path, byte[] json) {
-        return change("POST", json, false, true, node -> {
-            Integer version = node.identity().version();
-            return version == null ? path : path + "?seen_version=" + version;
-        });
+        return change("POST", json, false, true, node -> havingSeen(node, path));
+    }
+
+    private static String havingSeen(NodeClient node, String target) {
+        Integer version = node.identity().version();
+        return version == null ? target : target + (target.contains("?") ? "&" : "?") + "seen_version=" + version;
     }
 
     @Override
@@ -210,7 +212,7 @@ public final class TercetClient extends Requests {
             if (isSetting) {
                 requireQuorum(node);
             }
-            return target;
+            return target.startsWith("/v1/retention?") ? havingSeen(node, target) : target;
         });
     }
 

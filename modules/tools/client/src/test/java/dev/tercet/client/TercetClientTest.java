@@ -307,6 +307,18 @@ class TercetClientTest {
     }
 
     @Test
+    void soDoARevocationAndAChangeOfRetention() throws IOException {
+        ScriptedNode oslo = node(ok("{\"tokens\": []}"));
+        TercetClient client = client(oslo.at("oslo"));
+        client.revoke("switch", false);
+        client.setRetention(0, false);
+        assertThat(oslo.targets())
+                .contains(
+                        "/v1/tokens/switch/revoke?unlisted=false&seen_version=4",
+                        "/v1/retention?retention_s=0&confirm=false&seen_version=4");
+    }
+
+    @Test
     void aChangeWhoseNodeLosesItsQuorumIsInDoubt() throws IOException {
         Reply noQuorum = problem(ErrorCode.NO_QUORUM, null);
         Reply tokens = ok("{\"tokens\": []}");

@@ -1,0 +1,16 @@
+# A paused node's old request undid a later setting
+
+`tercet retention 20s --yes` reached a node as it paused, and ended in doubt. The operator took it back at another node with `tercet retention 0`. The first node woke and set 20 s, and every edge left.
+In the same way, an old `tercet token revoke NAME` revoked the token that had since been created under that name.
+
+**Found by** a tester, on real processes. A code review found the same gap for the webhook.
+
+**Cause.** [`seen_version`](order-carried-out-late.md) covered only the sites and the plan.
+
+**Fix.** A change of retention and a revocation are now such orders too. Each says what its sender had seen, and each calls off those that were sent before it, even if it changes nothing itself.
+The webhook is not in the cluster's record, so a node refuses to set it if the request [may have waited through a pause](paused-node-listed-an-erased-number.md).
+A caller of the HTTP API that leaves `seen_version` out is not protected.
+
+**Test.** Two in `LateOrderTest`, `TercetClientTest.soDoARevocationAndAChangeOfRetention` and `AlertsTest.aNodeThatWasPausedDoesNotSetAnOldWebhook`.
+
+**Cost.** One more request for each such command. For 15 s after a pause, a node does not set the webhook.
