@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The countries of the region that was founded at the ingesting site, and of those that are at home there now. Its
  * switches may write their numbers without the country code, and such digits can be somebody else's international number.
  *
- * @param isKnown false for a site without a region, whose switches may be in any country
+ * @param isKnown false for a site that was founded without a region, whose switches may be in any country
  */
 record SiteCountries(List<Integer> codes, boolean isKnown) {
     /** For numbers that are known to be international. */
@@ -39,18 +39,23 @@ record SiteCountries(List<Integer> codes, boolean isKnown) {
                                 site.name().equals(name) || region.name().equals(name)))
                 .flatMap(region -> region.prefixes().stream())
                 .toList();
+        boolean wasFoundedWithRegion = sites.stream()
+                .flatMap(site -> site.regions().stream())
+                .anyMatch(region ->
+                        region.name().equals(name) && !region.prefixes().isEmpty());
         return new SiteCountries(
                 PhoneNumberUtil.getInstance().getSupportedCallingCodes().stream()
                         .filter(code -> prefixes.stream().anyMatch(prefix -> prefix.startsWith(code.toString())))
                         .toList(),
-                sites.isEmpty() || !prefixes.isEmpty());
+                sites.isEmpty() || wasFoundedWithRegion);
     }
 
     /** @param digits a number that has no plus sign */
     void requireNotNational(String digits) throws Rejected {
         if (!isKnown && !digits.startsWith("0")) {
-            throw new Rejected("without its +, this may be a national number, and this site has no region to tell by;"
-                    + " say how to read it with --region or --international");
+            throw new Rejected(
+                    "without its +, this may be a national number, and this site has no region of its own to tell by;"
+                            + " say how to read it with --region or --international");
         }
         if (codes.isEmpty() || digits.startsWith("0") || digits.length() > 15) {
             return;

@@ -26,6 +26,14 @@ class SiteCountriesTest {
                 .hasMessageContaining("--international");
     }
 
+    @Test
+    void soMustOneThatHasOnlyTakenOverARegion() {
+        List<Status.Site> sites =
+                List.of(site("madrid"), site("copenhagen", new Status.Region("madrid", List.of("34"))));
+        assertThatThrownBy(() -> SiteCountries.of("copenhagen", sites).requireNotNational("20123456"))
+                .hasMessageContaining("--international");
+    }
+
     private static Status.Site site(String name, Status.Region... regions) {
         return new Status.Site(name, true, false, 0, 0, List.of(regions));
     }
