@@ -75,7 +75,7 @@ final class IngestCommand implements Callable<Void> {
             }
         }
         Producer.Progress sent = producer.progress();
-        Answers.Count count = wait ? client.count(Moment.atLeast(sent.stamp())) : null;
+        Answers.Count count = wait ? awaitCount(client, sent) : null;
         target.seen().raiseTo(client.watermark());
         output.print(
                 new Result(sent.records(), rejects.count(), sent.batches(), sent.stamp(), sent.retries(), count),
@@ -86,6 +86,19 @@ final class IngestCommand implements Callable<Void> {
                                         ? "; every answer from T = " + sent.stamp() + " on includes them"
                                         : ""));
         return null;
+    }
+
+    /** A failure here must not pass for one of the ingest. */
+    private static Answers.Count awaitCount(TercetClient client, Producer.Progress sent) {
+        try {
+            return client.count(Moment.atLeast(sent.stamp()));
+        } catch (TercetException e) {
+            throw new TercetException(
+                    e.code(),
+                    "all " + Words.number(sent.records()) + " records are acknowledged, and count from T = "
+                            + sent.stamp() + " on, so do not send them again; only the wait for the count failed: "
+                            + e.getMessage());
+        }
     }
 
     /** Every other exit code says that no more records were saved than were acknowledged. */

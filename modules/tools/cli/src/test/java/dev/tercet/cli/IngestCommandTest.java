@@ -37,7 +37,7 @@ class IngestCommandTest {
             try (exchange) {
                 saved.addAndGet(exchange.getRequestBody().readAllBytes().length / (2 * Long.BYTES));
                 String json = exchange.getRequestMethod().equals("GET") ? STATUS : replyToBatches;
-                exchange.sendResponseHeaders(200, 0);
+                exchange.sendResponseHeaders(exchange.getRequestURI().getPath().equals("/v1/count") ? 403 : 200, 0);
                 exchange.getResponseBody().write(json.getBytes(StandardCharsets.UTF_8));
             }
         });
@@ -85,6 +85,13 @@ class IngestCommandTest {
         Run run = ingest(file(1, 1), "--timeout=0");
         assertThat(run.exitCode()).isEqualTo(Exit.IN_DOUBT.code());
         assertThat(run.err()).contains("line 3", "may have been saved");
+    }
+
+    @Test
+    void aWaitThatFailsSaysThatTheRecordsAreSaved() throws IOException {
+        Run run = ingest(file(3, 0), "--wait");
+        assertThat(run.exitCode()).isNotZero();
+        assertThat(run.err()).contains("3 records are acknowledged", "T = 700");
     }
 
     private Path file(int good, int bad) throws IOException {
