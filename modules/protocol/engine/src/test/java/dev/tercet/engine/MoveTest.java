@@ -183,6 +183,8 @@ class MoveTest {
         cluster.start(world.machine("c-1"));
         cluster.awaitWhole();
         assertThat(cluster.record().topology().nodeNames(1)).containsExactly("b-2", "b-3");
+        // Another site may have made the change, and the news takes a round of gossip.
+        world.runFor(500);
         assertThat(cluster.call("b-1", Engine::retired)).isDone();
         world.machine("b-1").wipe();
         assertNothingIsLost();
