@@ -20,6 +20,7 @@ import dev.tercet.tally.TallyCalls.Epochs;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class Answerer implements Answers {
 
     private final ClusterState state;
     private final Watermarks watermarks;
+    private final Freshness freshness;
     private final Gather gather;
     private final TallyClient tallies;
     private final DutyTallies duties;
@@ -42,14 +44,20 @@ public final class Answerer implements Answers {
         this.state = membership.state();
         GraphClient graphs = new GraphClient(platform, membership);
         this.watermarks = new Watermarks(platform, state);
+        this.freshness = new Freshness(platform, state, membership.clock());
         this.gather = new Gather(platform, state, watermarks);
         this.tallies = new TallyClient(platform, membership);
         this.duties = new DutyTallies(platform, membership, tallies);
         this.lister = new TriangleLister(platform, state, watermarks, new FanOut(platform), graphs);
         this.exporter = new Exporter(membership, watermarks, new PartScan(state, tallies, graphs));
         this.contacts = new Contacts(platform, membership.readBudget(), state, watermarks, graphs);
-        this.ringFinder =
-                new RingFinder(platform, membership, watermarks, new Suspects(platform, membership, tallies), graphs);
+        this.ringFinder = new RingFinder(
+                platform,
+                membership.readBudget(),
+                state,
+                watermarks,
+                new Suspects(platform, membership, tallies),
+                graphs);
     }
 
     @Override
@@ -63,7 +71,7 @@ public final class Answerer implements Answers {
     public Subscribers subscribers(List<Long> numbers, Moment moment) {
         requireWithin("the number of subscribers", numbers.size(), 0, MAX_SUBSCRIBERS);
         numbers.forEach(number -> requireWithin("a subscriber", number, 1, Numbers.MAX));
-        return manySubscribers(numbers, moment);
+        return freshness.lookUp(moment, () -> manySubscribers(numbers, moment), Subscribers::watermark);
     }
 
     /** By subscriber, at the latest T that this site knows. */
@@ -101,14 +109,16 @@ public final class Answerer implements Answers {
     public TrianglePage triangles(long number, int limit, @Nullable String cursor, Moment moment) {
         requireWithin("a subscriber", number, 1, Numbers.MAX);
         requireWithin("limit", limit, 1, MAX_LIMIT);
-        return lister.page(number, limit, cursor, moment);
+        Supplier<TrianglePage> page = () -> lister.page(number, limit, cursor, moment);
+        return cursor == null ? freshness.search(moment, page, TrianglePage::watermark) : page.get();
     }
 
     @Override
     public ContactPage contacts(long number, int limit, @Nullable String cursor, Moment moment) {
         requireWithin("a subscriber", number, 1, Numbers.MAX);
         requireWithin("limit", limit, 1, MAX_LIMIT);
-        return new ContactLister(watermarks, contacts).page(number, limit, cursor, moment);
+        Supplier<ContactPage> page = () -> new ContactLister(watermarks, contacts).page(number, limit, cursor, moment);
+        return cursor == null ? freshness.search(moment, page, ContactPage::watermark) : page.get();
     }
 
     /** T as a default answer would have it now, also while the tallies disagree. Fails with NO_QUORUM. */
@@ -124,7 +134,7 @@ public final class Answerer implements Answers {
     public Surges surges(int windowS, int limit, Moment moment) {
         requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
         requireWithin("limit", limit, 1, MAX_RANKED);
-        return topSurges(windowS, limit, moment);
+        return freshness.search(moment, () -> topSurges(windowS, limit, moment), Surges::watermark);
     }
 
     /** Like {@link #surges}, without the limit that clients have. */
@@ -150,7 +160,8 @@ public final class Answerer implements Answers {
     public Rings rings(int windowS, int limit, Moment moment) {
         requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
         requireWithin("limit", limit, 1, MAX_LIMIT);
-        return ringFinder.find(state.record().epochs(windowS * 1000L), limit, moment);
+        long length = state.record().epochs(windowS * 1000L);
+        return freshness.search(moment, () -> ringFinder.find(length, limit, moment), Rings::watermark);
     }
 
     @Override
@@ -158,6 +169,10 @@ public final class Answerer implements Answers {
         requireWithin("a subscriber", number, 0, Numbers.MAX);
         requireWithin("window_s", windowS, 1, Integer.MAX_VALUE);
         requireWithin("points", points, 1, MAX_POINTS);
+        return freshness.lookUp(moment, () -> points(number, windowS, points, moment), History::watermark);
+    }
+
+    private History points(long number, int windowS, int points, Moment moment) {
         Mark exact = watermarks.resolve(moment);
         Mark mark = number == 0 ? roundedForGlobalCounts(exact) : exact;
         Retention retention = retention();

@@ -2,12 +2,8 @@ package dev.tercet.query;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
-import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
-import dev.tercet.cluster.Membership;
-import dev.tercet.model.ErrorCode;
-import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
@@ -28,7 +24,6 @@ final class RingFinder {
     private final Platform platform;
     private final ReadBudget budget;
     private final ClusterState state;
-    private final AgreedClock clock;
     private final Watermarks watermarks;
     private final Suspects suspects;
     private final GraphClient graphs;
@@ -36,11 +31,16 @@ final class RingFinder {
     /** Recent searches. Consoles ask at round stamps, so all those that use this node share one search. */
     private final SequencedMap<Window, CompletableFuture<List<Answers.Ring>>> searches = new LinkedHashMap<>();
 
-    RingFinder(Platform platform, Membership membership, Watermarks watermarks, Suspects suspects, GraphClient graphs) {
+    RingFinder(
+            Platform platform,
+            ReadBudget budget,
+            ClusterState state,
+            Watermarks watermarks,
+            Suspects suspects,
+            GraphClient graphs) {
         this.platform = platform;
-        this.budget = membership.readBudget();
-        this.state = membership.state();
-        this.clock = membership.clock();
+        this.budget = budget;
+        this.state = state;
         this.watermarks = watermarks;
         this.suspects = suspects;
         this.graphs = graphs;
@@ -51,29 +51,11 @@ final class RingFinder {
         Watermarks.Mark mark = watermarks.resolve(moment);
         watermarks.requireHistory(mark.stamp());
         long since = mark.epoch() - windowEpochs;
-        long beganMillis = platform.scheduler().monotonicMillis();
         List<Answers.Ring> rings = platform.scheduler().await(shared(new Window(since, mark.epoch())));
-        if (moment.at() == null) {
-            requireStillFresh(mark.stamp(), platform.scheduler().monotonicMillis() - beganMillis);
-        }
         return new Answers.Rings(
                 mark.stamp(),
                 state.record().settings().stampOf(since),
                 rings.stream().limit(limit).toList());
-    }
-
-    /** An answer about the present may be stale because T is, but not because T has moved on during a long search. */
-    private void requireStillFresh(long stamp, long tookMillis) {
-        long wayBackMillis = platform.tuning().query().replyMillis;
-        long freshFrom = clock.nowMillis() - platform.tuning().deadlines().freshMillis;
-        long latest = state.watermarkMillis();
-        boolean isOvertaken = tookMillis > wayBackMillis && latest > stamp + wayBackMillis && latest >= freshFrom;
-        if (isOvertaken && stamp < freshFrom + wayBackMillis) {
-            throw new TercetException(
-                    ErrorCode.TOO_COSTLY,
-                    "the search took so long that its rings are no longer fresh; ask again, or for a shorter window,"
-                            + " or ask this node with at=" + stamp + " to get them as they were");
-        }
     }
 
     private CompletableFuture<List<Answers.Ring>> shared(Window window) {

@@ -195,6 +195,19 @@ class AnswererTest {
     }
 
     @Test
+    void aQuickSearchThatTOvertakesIsMadeAgain() {
+        rig.slowGraphs(2_500);
+        rig.freezeWatermark(true);
+        rig.world.runFor(13_000);
+        CompletableFuture<Answers.Rings> search = rig.start("a-1", answers -> answers.rings(2, 5, Moment.LATEST));
+        rig.world.runFor(1_000);
+        rig.freezeWatermark(false);
+
+        long stamp = rig.world.await(search).watermark();
+        assertThat(rig.world.nowMillis() - stamp).isLessThan(15_000);
+    }
+
+    @Test
     void aSlowSearchIsAnsweredWhileTIsFrozen() {
         assertThat(rig.world.await(startSlowSearch()).watermark()).isEqualTo(rig.watermark());
     }
