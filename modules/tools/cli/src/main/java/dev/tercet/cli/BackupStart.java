@@ -18,9 +18,7 @@ final class BackupStart {
     static Moment choose(Supplier<Status> cluster, Runnable pause, Consumer<String> note) {
         Status status = cluster.get();
         long began = status.now();
-        for (long waited = 0;
-                status.state() != Status.State.FRESH && status.watermark() < began;
-                waited += POLL_MILLIS) {
+        for (long waited = 0; status.watermark() < began; waited += POLL_MILLIS) {
             if (status.now() - status.watermark() > FRESH_MILLIS || waited > FRESH_MILLIS) {
                 return heldBack(status, note);
             }

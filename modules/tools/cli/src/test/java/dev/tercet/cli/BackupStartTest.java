@@ -27,6 +27,12 @@ class BackupStartTest {
         assertThat(notes).singleElement().asString().contains("may lack batches");
     }
 
+    @Test
+    void soDoesOneAtATThatHasOnlyJustStopped() {
+        assertThat(choose(Status.State.FRESH, _ -> BEGAN - 1_000)).isEqualTo(Moment.LATEST);
+        assertThat(notes).singleElement().asString().contains("may lack batches");
+    }
+
     private Moment choose(Status.State state, LongUnaryOperator watermarkAt) {
         return BackupStart.choose(
                 () -> new Status(
