@@ -6,8 +6,6 @@ The real cluster had once been restored, and a later drill wrote one alert to it
 
 **Cause.** A restored cluster resumed after the topic's last id, whoever had written it. A later restore has higher ids.
 
-**Fix.** Another cluster's id counts only up to this cluster's first stamp, which is below the id of every alert that it has raised itself.
+**Fix.** Another cluster's id counts only [if this cluster has that alert too](drill-hid-inherited-alerts.md).
 
 **Test.** `AlertTopicTest.aRestoredClusterDoesNotResumeAfterTheAlertOfALaterDrill`.
-
-**Cost.** After such a drill, the alerts since the restore may be sent once more.

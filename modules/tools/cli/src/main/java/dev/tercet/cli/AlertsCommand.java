@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
+import dev.tercet.api.Operations;
 import dev.tercet.client.TercetClient;
 import dev.tercet.kafka.AlertTopic;
 import dev.tercet.model.ErrorCode;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -76,9 +78,9 @@ final class AlertsCommand implements Callable<Void> {
                 throw new TercetException(ErrorCode.BAD_REQUEST, "--to-kafka needs --bootstrap-server");
             }
             Map<String, String> settings = KafkaCommand.settings(config, Map.of("bootstrap.servers", brokers));
-            try (AlertTopic sink =
-                    new AlertTopic(settings, topic, target.client(FOR_EVER).identity())) {
-                follow(Math.max(after, sink.lastId()), sink);
+            Operations.Identity cluster = target.client(FOR_EVER).identity();
+            try (AlertTopic sink = new AlertTopic(settings, topic, cluster)) {
+                follow(Math.max(after, sink.lastId(cluster.firstStamp() == 0 ? Set.of() : allIds())), sink);
             }
         } else if (follow) {
             follow(after, null);
@@ -91,6 +93,17 @@ final class AlertsCommand implements Callable<Void> {
             output.print(page, () -> describe(page));
         }
         return null;
+    }
+
+    private Set<Long> allIds() {
+        TercetClient client = target.client(FOR_EVER);
+        Set<Long> ids = new HashSet<>();
+        for (Alerts.Feed feed = client.alertFeed("0", Answers.MAX_LIMIT);
+                !feed.alerts().isEmpty();
+                feed = client.alertFeed(feed.after(), Answers.MAX_LIMIT)) {
+            feed.alerts().forEach(alert -> ids.add(Long.parseLong(alert.id())));
+        }
+        return ids;
     }
 
     private void follow(long afterId, @Nullable AlertTopic sink) throws InterruptedException {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -32,6 +33,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * after a crash, and no other state is needed. A header names the cluster, since a new one's ids begin again at 1.
  */
 public final class AlertTopic implements AutoCloseable {
+    static final long UNKNOWN = -1;
+
     private static final String CLUSTER = "tercet.cluster";
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
@@ -55,28 +58,43 @@ public final class AlertTopic implements AutoCloseable {
         }
     }
 
-    /** The id of the last alert in the topic, or 0. */
-    public long lastId() {
+    /**
+     * The id of this cluster's last alert in the topic, or 0.
+     *
+     * @param inherited the ids of a restored cluster's alerts, which its origin may have sent
+     */
+    public long lastId(Set<Long> inherited) {
         try (Consumer<byte[], byte[]> consumer =
                 new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             List<TopicPartition> partitions = producer.partitionsFor(topic).stream()
                     .map(partition -> new TopicPartition(topic, partition.partition()))
                     .toList();
             consumer.assign(partitions);
-            Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
-            consumer.beginningOffsets(partitions)
-                    .forEach((partition, first) ->
-                            consumer.seek(partition, Math.max(first, ends.getOrDefault(partition, 0L) - 1)));
-            long last = 0;
-            while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
-                for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
-                    last = Math.max(last, idOf(message, cluster));
-                }
-            }
-            return last;
+            long last = highestId(consumer, partitions, 1, inherited);
+            return last == UNKNOWN ? highestId(consumer, partitions, Long.MAX_VALUE, inherited) : last;
         } catch (KafkaException e) {
             throw failure(e);
         }
+    }
+
+    /** Among each partition's last messages. It is UNKNOWN if one of them is, and earlier ones were not read. */
+    private long highestId(
+            Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions, long messages, Set<Long> inherited) {
+        Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+        consumer.beginningOffsets(partitions)
+                .forEach((partition, first) ->
+                        consumer.seek(partition, Math.max(first, ends.getOrDefault(partition, 0L) - messages)));
+        long highest = 0;
+        while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+            for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
+                long id = idOf(message, cluster, inherited);
+                if (id == UNKNOWN && messages < Long.MAX_VALUE) {
+                    return UNKNOWN;
+                }
+                highest = Math.max(highest, id);
+            }
+        }
+        return highest;
     }
 
     /** Returns once all replicas have it. */
@@ -96,10 +114,10 @@ public final class AlertTopic implements AutoCloseable {
     }
 
     /**
-     * A restored cluster may go on in its origin's topic. It numbers its new alerts above its first stamp, so another
-     * cluster's id counts only as far as that: a drill's may be higher than any of its own.
+     * A restored cluster may go on in its origin's topic. Another cluster's id counts only if this one has that alert
+     * too. Any other, such as a drill's, says nothing about what has been sent.
      */
-    static long idOf(ConsumerRecord<byte[], byte[]> message, Operations.Identity cluster) {
+    static long idOf(ConsumerRecord<byte[], byte[]> message, Operations.Identity cluster, Set<Long> inherited) {
         String topic = message.topic();
         Header author = message.headers().lastHeader(CLUSTER);
         boolean isForeign =
@@ -114,7 +132,8 @@ public final class AlertTopic implements AutoCloseable {
         if (!key.matches("\\d{1,18}")) {
             throw new TercetException(ErrorCode.CONFLICT, "the topic " + topic + " holds something other than alerts");
         }
-        return isForeign ? Math.min(Long.parseLong(key), cluster.firstStamp()) : Long.parseLong(key);
+        long id = Long.parseLong(key);
+        return isForeign && !inherited.contains(id) ? UNKNOWN : id;
     }
 
     private static TercetException failure(Exception e) {
