@@ -13,7 +13,7 @@ With four sites of which one was retired, or five of which two were, three voter
   It still follows a leader that the others have chosen without it.
 
 Three remaining voters now behave like a cluster that was founded with three: any two keep it running, and a start of the whole cluster needs all three.
-Lanes, which move away from a lost site only in a majority, count the same way.
+Lanes, which move away from a lost site only in a majority, count the same way, and so does the removal of a voter (`MissingVotersTest`).
 
 **Test.** `RetiredVoterTest`, with real voters: `aMajorityOfTheRemainingVotersIsAQuorum` and `theSmallerQuorumLosesNoWriteToAnOldDiskAndEndsWithARestore`. `RetiredVotersTest` tries every order of retirements and restores for three to six voters.
 The simulated registry still keeps every seat, so only real voters show this.

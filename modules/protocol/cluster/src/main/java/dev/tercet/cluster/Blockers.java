@@ -45,6 +45,7 @@ final class Blockers {
                         dispute(),
                         stuckTallies(),
                         sites(),
+                        voters(),
                         clocks(),
                         disks(),
                         deadParts(),
@@ -98,6 +99,24 @@ final class Blockers {
                         "start any of " + String.join(", ", record.replicas(part))
                                 + " on the disk that it had before, or else restore a backup"))
                 .toList();
+    }
+
+    /** A node that is waiting for the other voters seems to be down too. */
+    private List<Cause> voters() {
+        List<String> seated = topology.voters().stream()
+                .filter(voter -> !record.isRetired(topology.siteOf(voter)))
+                .toList();
+        List<String> down =
+                seated.stream().filter(voter -> !peers.isAlive(voter)).toList();
+        boolean isOfSitesOnly = down.stream().noneMatch(voter -> peers.isReachable(topology.siteOf(voter)));
+        if (!peers.isSettled() || isOfSitesOnly || 2 * down.size() < seated.size()) {
+            return List.of();
+        }
+        return List.of(new Cause(
+                "quorum",
+                "registry",
+                "too few voters are up, without " + String.join(", ", down),
+                "start them; the log of one that has started and still waits says for whom"));
     }
 
     private List<Cause> sites() {

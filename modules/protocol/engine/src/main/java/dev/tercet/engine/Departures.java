@@ -65,9 +65,12 @@ record Departures(String self, Peers peers, Predicate<ClusterRecord> areAlertsHa
         long otherVoters = voters.stream()
                 .filter(other -> !other.equals(node) && isVoting(record, other))
                 .count();
+        long seats = voters.stream()
+                .filter(voter -> !record.isRetired(topology.siteOf(voter)))
+                .count();
         String successor = topology.withoutNode(node).voters().get(voters.indexOf(node));
         return isNext
-                && 2 * otherVoters > voters.size()
+                && 2 * otherVoters > seats
                 && !record.isLeaving(successor)
                 && (peers.isAlive(successor) || record.isRetired(site));
     }

@@ -60,10 +60,9 @@ public final class Engine {
         startChecked(_ -> {});
     }
 
-    /** @param check is given the cluster's own settings before the node takes up any work, and may refuse them */
+    /** @param check is given the cluster's own settings before the node changes its record, and may refuse them with BAD_REQUEST */
     public void startChecked(Consumer<Settings> check) {
-        Joiner.Joined joined = new Joiner(unlabelled, configured, name).join();
-        check.accept(joined.membership().state().record().settings());
+        Joiner.Joined joined = new Joiner(unlabelled, configured, name, check).join();
         Platform platform = joined.platform();
         Membership membership = joined.membership();
         membership.start();

@@ -8,6 +8,7 @@ import dev.tercet.model.Crc;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Numbers;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
@@ -20,6 +21,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.EngineTuning;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,16 +37,18 @@ final class Joiner {
     private final Scheduler scheduler;
     private final Topology configured;
     private final String name;
+    private final Consumer<Settings> check;
     private String waitingFor = "";
 
-    Joiner(Platform platform, Topology configured, String name) {
+    Joiner(Platform platform, Topology configured, String name, Consumer<Settings> check) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.configured = configured;
         this.name = name;
+        this.check = check;
     }
 
-    /** Waits for as long as it takes. Fails only with CONFLICT, if this node or its disk does not belong here. */
+    /** Waits for as long as it takes. Fails with CONFLICT if this node or its disk does not belong here, or as the check does. */
     Joined join() {
         Optional<Owner> onDisk = scheduler.offload(() -> FolderCheck.ownerOf(platform.disk(), name));
         new Upgrade(platform).serve();
@@ -52,7 +56,7 @@ final class Joiner {
             try {
                 return tryToJoin(onDisk);
             } catch (TercetException e) {
-                if (e.code() == ErrorCode.CONFLICT) {
+                if (e.code() == ErrorCode.CONFLICT || e.code() == ErrorCode.BAD_REQUEST) {
                     throw e;
                 }
                 if (!e.getMessage().equals(waitingFor)) {
@@ -84,6 +88,7 @@ final class Joiner {
         RollbackAlarm alarm = new RollbackAlarm(platform, name);
         alarm.requireNone(scheduler.await(reads.get(4)));
         checkMembership(record);
+        check.accept(record.settings());
         if (record.format() < Build.FORMAT) {
             new Upgrade(platform).raiseFormat(record);
             return tryToJoin(onDisk);

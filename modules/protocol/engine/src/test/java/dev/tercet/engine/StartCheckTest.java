@@ -30,4 +30,27 @@ class StartCheckTest {
             assertThat(started.exceptionNow()).hasMessage("no room for 1 part");
         }
     }
+
+    @Test
+    void aRestoredSiteIsNotAwaitedForANodeThatHasRefused() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 1))).startAll()) {
+            cluster.awaitWhole();
+            Machine machine = cluster.world.machine("c-1");
+            machine.wipe();
+            cluster.world.runFor(5_000);
+            cluster.operate(operations -> operations.retire("c"));
+            cluster.awaitWhole();
+            cluster.operate(operations -> operations.restore("c"));
+            Engine engine = new Engine(machine.boot(), cluster.topology, "c-1");
+            CompletableFuture<Boolean> started = machine.start(() -> {
+                engine.startChecked(_ -> {
+                    throw new TercetException(ErrorCode.BAD_REQUEST, "no room");
+                });
+                return true;
+            });
+            cluster.world.runFor(5_000);
+            assertThat(started).isCompletedExceptionally();
+            assertThat(cluster.record().isAwaited(2)).isFalse();
+        }
+    }
 }

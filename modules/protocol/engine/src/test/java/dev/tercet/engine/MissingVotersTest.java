@@ -1,0 +1,43 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Settings;
+import org.junit.jupiter.api.Test;
+
+class MissingVotersTest {
+    private static final Settings ONE_PART = Settings.DEFAULT.withParts(1, 1);
+
+    @Test
+    void statusNamesTheVotersThatAQuorumLacks() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, ONE_PART)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machine("b-1").kill();
+            cluster.world.machine("c-1").kill();
+            cluster.world.runFor(20_000);
+            assertThat(cluster.status().heldBackBy()).anySatisfy(cause -> {
+                assertThat(cause.kind()).isEqualTo("quorum");
+                assertThat(cause.detail()).endsWith("b-1, c-1");
+                assertThat(cause.remedy()).startsWith("start them");
+            });
+
+            cluster.start(cluster.world.machine("b-1"));
+            cluster.start(cluster.world.machine("c-1"));
+            cluster.awaitWhole();
+        }
+    }
+
+    @Test
+    void oneOfThreeRemainingVotersCanBeRemoved() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_PART)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machines(3).forEach(machine -> machine.kill());
+            cluster.world.runFor(5_000);
+            cluster.operate(operations -> operations.retire("d"));
+            cluster.awaitWhole();
+            cluster.remove(cluster.world.machine("c-1"));
+            cluster.await(_ -> cluster.record().topology().node("c-1").isEmpty(), 120_000);
+        }
+    }
+}
