@@ -17,4 +17,4 @@ The voter still waits if its machine or container has restarted too, or if it wa
 
 **Test.** `RestartedVoterTest`, with real voters. It also tries an old disk, and a return from another machine.
 
-**Cost.** Each voter has a file of 52 bytes in `/dev/shm`, which stays until the machine restarts, and writes it with each sync of its log. The registry has one more document for each voter, and their replies one more field (format 8).
+**Cost.** Each voter has a file of a few kB in `/dev/shm`, which stays until the machine restarts, and writes it with each sync of its log. The registry has one more document for each voter, and their replies one more field (format 8).

@@ -73,7 +73,7 @@ record Forks(int voters, List<Report> all) {
     }
 
     /** Whether the voter surely lacks the other's last write or beat. An epoch's first zxid stands for no write. */
-    private static boolean lacks(Report voter, Report held) {
+    static boolean lacks(Report voter, Report held) {
         return voter.lineage().lacksTheLastBeatOf(held.lineage())
                 || (ZxidUtils.getCounterFromZxid(held.zxid()) > 0
                         && (voter.zxid() < held.zxid() || voter.lineage().skips(held.zxid())));

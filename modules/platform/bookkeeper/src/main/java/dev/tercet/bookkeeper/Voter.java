@@ -27,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,8 +53,9 @@ final class Voter implements AutoCloseable {
     /**
      * @param usedWords see {@link VoterServer#usedWords}
      * @param memory see {@link VoterServer#memoryOf} the asking voter
+     * @param forgottenZxid see {@link VoterMemory#forgottenBy} the disk of a voter that has not started
      */
-    record Reply(Report report, Map<String, String> usedWords, long memory) {}
+    record Reply(Report report, Map<String, String> usedWords, long memory, long forgottenZxid) {}
 
     private enum Way {
         JOIN,
@@ -68,6 +70,9 @@ final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
     private static final long REPORT_TIMEOUT_MILLIS = 1500;
     private static final long POLL_MILLIS = 200;
+    private static final String ROLLED_BACK = "This voter waits, because the registry has been rolled back: the voters'"
+            + " machines remember writes that none of these disks has. Start the other voters, or stop every node and"
+            + " put the newest disks back";
 
     private final Voters voters;
     private final Topology.Node self;
@@ -86,6 +91,7 @@ final class Voter implements AutoCloseable {
     private @Nullable Supplier<Report> report;
     private volatile @Nullable VoterServer running;
     private volatile Map<String, String> storedWords = Map.of();
+    private volatile long forgottenZxid;
 
     Voter(
             Voters voters,
@@ -134,8 +140,8 @@ final class Voter implements AutoCloseable {
         }
         VoterServer server = running;
         return server == null
-                ? new Reply(report.get(), storedWords, VoterMemory.NO_TOKEN)
-                : new Reply(report.get(), server.usedWords(), server.memoryOf(question.node()));
+                ? new Reply(report.get(), storedWords, VoterMemory.NO_TOKEN, forgottenZxid)
+                : new Reply(report.get(), server.usedWords(), server.memoryOf(question.node()), 0);
     }
 
     private void run() throws IOException, InterruptedException, Supervisor.Fatal {
@@ -173,6 +179,7 @@ final class Voter implements AutoCloseable {
         earlier.takeBackUnlessReplaced();
         Optional<Report> stored = inspect();
         Report own = stored.orElse(new Report(voters.id(self.name()), State.WAITING, 0, 0, 0, identity.cluster()));
+        forgottenZxid = memory.forgottenBy(own);
         boolean isAsLeft = stored.isPresent() && memory.holds(VoterCheck.readManifest(VoterFiles.stateIn(folder)));
         Permission permission = awaitPermission(own, question, memory, isAsLeft);
         boolean joins = permission.way == Way.JOIN;
@@ -261,6 +268,7 @@ final class Voter implements AutoCloseable {
                 continue;
             }
             if (!mayResume
+                    && !isRolledBack(own, replies)
                     && !forks.holdBack(own)
                     && ColdStart.mayStart(voters.all().size(), own, others)
                     && stopWaiting(own, asked)) {
@@ -294,6 +302,19 @@ final class Voter implements AutoCloseable {
     private void beginWaiting(Report own, VoterMemory memory) throws IOException {
         memory.forget();
         setReport(() -> own);
+    }
+
+    /** Whether two voters remember a committed write that is on none of the disks. One alone may have run on a copy. */
+    private boolean isRolledBack(Report own, List<Reply> replies) {
+        long newest = replies.stream().mapToLong(reply -> reply.report().zxid()).reduce(own.zxid(), Math::max);
+        long witnesses = LongStream.concat(
+                        LongStream.of(forgottenZxid), replies.stream().mapToLong(Reply::forgottenZxid))
+                .filter(zxid -> zxid > newest)
+                .count();
+        if (witnesses >= 2 && replies.size() >= voters.all().size() / 2 && loggedRefusals.add(ROLLED_BACK)) {
+            LOG.error(ROLLED_BACK);
+        }
+        return witnesses >= 2;
     }
 
     /** Whether the voters that have kept running agree that this one last ran with this memory. */

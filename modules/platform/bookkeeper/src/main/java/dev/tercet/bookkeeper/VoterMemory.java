@@ -3,10 +3,15 @@ package dev.tercet.bookkeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import dev.tercet.bookkeeper.ColdStart.Report;
+import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -16,6 +21,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,11 +30,13 @@ import org.slf4j.LoggerFactory;
  * A copy of a running voter's {@link VoterManifest} in the machine's memory, which outlives the process and is in no copy
  * of the disk. A voter that finds its disk as it left it has in effect only been paused, and may vote at once.
  *
+ * <p>It also notes how far the registry has got, which can show that a disk was put back from a copy.
+ *
  * <p>The voter may have run on another machine meanwhile. So each memory has a random token, and the registry says with
  * which one the voter last ran. Thread-safe.
  *
  * <pre>
- * token: 8 | manifest, or zeros
+ * token: 8 | manifest, or zeros | length: 4 | the last report that was noted, as JSON
  * </pre>
  */
 final class VoterMemory implements AutoCloseable {
@@ -39,6 +47,7 @@ final class VoterMemory implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(VoterMemory.class);
     private static final byte[] NOTHING = new byte[VoterManifest.EMPTY.encode().length];
+    private static final int REPORT_OFFSET = Long.BYTES + NOTHING.length;
 
     private final @Nullable RandomAccessFile file;
     private final long token;
@@ -58,7 +67,7 @@ final class VoterMemory implements AutoCloseable {
                 throw new IOException("it belongs to another user than the voter's folder");
             }
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-                if (file.length() != Long.BYTES + NOTHING.length) {
+                if (file.length() < REPORT_OFFSET) {
                     file.writeLong(new SecureRandom().nextLong());
                     file.write(NOTHING);
                     file.seek(0);
@@ -116,6 +125,36 @@ final class VoterMemory implements AutoCloseable {
             file.readFully(bytes);
         }
         return Arrays.equals(bytes, manifest.encode());
+    }
+
+    /** @param committed of a voter that is in a quorum, and so shows only what has been committed */
+    synchronized void note(Report committed) {
+        byte[] json = Json.write(committed);
+        try {
+            if (file != null) {
+                file.seek(REPORT_OFFSET);
+                file.write(Bytes.concat(Ints.toByteArray(json.length), json));
+            }
+        } catch (IOException full) {
+            LOG.debug("Could not note how far the registry has got: {}", full.toString());
+        }
+    }
+
+    /** The zxid of a committed write that came after this disk's last one, in the same past, or 0 if none is noted. */
+    synchronized long forgottenBy(Report disk) {
+        try {
+            if (file == null || file.length() == REPORT_OFFSET) {
+                return 0;
+            }
+            file.seek(REPORT_OFFSET);
+            byte[] json = new byte[Math.clamp(file.readInt(), 0, (int) file.length())];
+            file.readFully(json);
+            Report noted = Json.read(json, Report.class);
+            boolean isLater = noted.zxid() > disk.zxid() && ZxidUtils.getCounterFromZxid(noted.zxid()) > 0;
+            return disk.holdsStateOf(noted.cluster()) && isLater && !Forks.lacks(noted, disk) ? noted.zxid() : 0;
+        } catch (IOException | UncheckedIOException torn) {
+            return 0;
+        }
     }
 
     void remember(VoterManifest manifest) throws IOException {

@@ -230,6 +230,7 @@ final class VoterServer implements AutoCloseable {
             if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
                 new EarlierState(folder).markReplaced();
                 trustDisk(memory);
+                noteProgress(memory);
                 hasCaughtUp = true;
                 memory.publish(database.getDataTree(), self.name(), registry);
                 vouching.publish(ZooRegistry.in(database.getDataTree(), Vouching.key(self.name())), registry);
@@ -245,6 +246,14 @@ final class VoterServer implements AutoCloseable {
             if (tick % PURGE_TICKS == 0) {
                 PurgeTxnLog.purge(folder.toFile(), folder.toFile(), SNAPSHOTS_KEPT);
             }
+        }
+    }
+
+    /** Without a leader, the tree also has writes that may never be committed. */
+    private void noteProgress(VoterMemory memory) {
+        Report report = report(ClusterId.NONE);
+        if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
+            memory.note(report);
         }
     }
 

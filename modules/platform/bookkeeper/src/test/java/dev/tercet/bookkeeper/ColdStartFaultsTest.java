@@ -215,6 +215,7 @@ class ColdStartFaultsTest {
         for (int node = 0; node < 3; node++) {
             Files.move(cluster.data(node), root.resolve("newest" + node));
             cluster.rollBack(node);
+            cluster.reboot(node);
         }
 
         // A cluster that is rolled back as a whole cannot know. The first bookie that is not, does.
@@ -234,6 +235,42 @@ class ColdStartFaultsTest {
         Disks.replace(cluster.data(2).resolve("voter"), root.resolve("newest2/voter"));
         cluster.launch(0, 1, 2);
         assertNothingIsLost("the newest disks were put back");
+    }
+
+    @Test
+    void copiesThatArePutBackOnRunningMachinesDoNotStart() throws Exception {
+        cluster.start(0, 1, 2);
+        assertNothingIsLost("the start");
+        cluster.stop(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            cluster.backUp(node);
+        }
+        cluster.start(0, 1, 2);
+        save();
+        assertNothingIsLost("a restart");
+        ColdStart.Report saved = cluster.reportOf(1);
+        for (int node = 0; node < 3; node++) {
+            cluster.awaitMemory(node, saved);
+        }
+        cluster.stop(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            Files.move(cluster.data(node), root.resolve("newest" + node));
+            cluster.rollBack(node);
+        }
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.launch(0, 1, 2);
+            for (int node = 0; node < 3; node++) {
+                cluster.awaitVoter(node);
+            }
+            Thread.sleep(1000);
+            assertThat(List.of(0, 1, 2)).map(cluster::stateOf).containsOnly(ColdStart.State.WAITING);
+            cluster.stop(0, 1, 2);
+        }
+
+        Disks.replace(cluster.data(0), root.resolve("newest0"));
+        Disks.replace(cluster.data(1), root.resolve("newest1"));
+        cluster.launch(0, 1, 2);
+        assertNothingIsLost("two of the newest disks were put back");
     }
 
     /** Its voter and bookie may hold the only copies of what the registry has forgotten. */
@@ -265,6 +302,7 @@ class ColdStartFaultsTest {
         for (int node = 0; node < 3; node++) {
             Files.move(cluster.data(node), root.resolve("newest" + node));
             cluster.rollBack(node);
+            cluster.reboot(node);
         }
         while (epochIn(cluster.data(2))
                 <= Math.max(epochIn(root.resolve("newest0")), epochIn(root.resolve("newest1")))) {

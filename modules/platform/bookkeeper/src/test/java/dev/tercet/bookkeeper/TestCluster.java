@@ -207,6 +207,15 @@ final class TestCluster implements AutoCloseable {
         Files.deleteIfExists(memory(node));
     }
 
+    /** Waits until the voter's memory has noted more than this state of its disk. */
+    void awaitMemory(int node, ColdStart.Report disk) throws InterruptedException {
+        Outcomes.await(name(node) + " remembers more", () -> {
+            try (VoterMemory memory = VoterMemory.open(data(node).resolve("voter"))) {
+                return memory.forgottenBy(disk) > 0;
+            }
+        });
+    }
+
     Path memory(int node) {
         return VoterMemory.pathFor(data(node).resolve("voter"));
     }
