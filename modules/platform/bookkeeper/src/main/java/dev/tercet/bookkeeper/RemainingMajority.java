@@ -132,6 +132,18 @@ final class RemainingMajority extends QuorumMaj {
         return retiredSites;
     }
 
+    /** Whether this voter leads, and the others are a quorum without it. */
+    boolean mayResign() {
+        Leader leader = peer.leader;
+        if (leader == null || peer.getZabState() != QuorumPeer.ZabState.BROADCAST) {
+            return false;
+        }
+        Set<Long> others = inStepWith(leader);
+        others.remove(peer.getMyId());
+        return RetiredVoters.in(database.getDataTree())
+                .isQuorum(getVotingMembers().size(), others);
+    }
+
     private Set<Long> inStepWith(Leader leader) {
         Set<Long> present = new HashSet<>(Set.of(peer.getMyId()));
         leader.getForwardingFollowers().stream()

@@ -70,6 +70,9 @@ final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
     private static final long REPORT_TIMEOUT_MILLIS = 1500;
     private static final long POLL_MILLIS = 200;
+    /** Time for the others to elect a leader, since this voter would win again. */
+    private static final long RESIGNED_MILLIS = 4000;
+
     private static final String ROLLED_BACK = "This voter waits, because the registry has been rolled back: the voters'"
             + " machines remember writes that none of these disks has. Start the other voters, or stop every node and"
             + " put the newest disks back";
@@ -149,11 +152,15 @@ final class Voter implements AutoCloseable {
             Thread.sleep(POLL_MILLIS);
         }
         try (VoterMemory memory = VoterMemory.open(folder)) {
-            runOnce(memory);
+            while (runOnce(memory)) {
+                LOG.warn("Voter {} stands still too often to lead, and leaves that to another", self.name());
+                Thread.sleep(RESIGNED_MILLIS);
+            }
         }
     }
 
-    private void runOnce(VoterMemory memory) throws IOException, InterruptedException, Supervisor.Fatal {
+    /** Returns true if the voter has resigned as the leader. */
+    private boolean runOnce(VoterMemory memory) throws IOException, InterruptedException, Supervisor.Fatal {
         VoterServer server = null;
         try {
             Question question = new Question(self.name(), voters.id(self.name()), new Random().nextLong());
@@ -162,7 +169,7 @@ final class Voter implements AutoCloseable {
             loaded.start();
             running = loaded;
             setReport(() -> loaded.report(identity.cluster()));
-            loaded.maintainUntilBroken(registry, vouching, memory, () -> reportsOfOthers(question));
+            return loaded.maintainUntilBroken(registry, vouching, memory, () -> reportsOfOthers(question));
         } finally {
             // First, because a server that is stopping would describe itself to the others as empty.
             running = null;

@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import com.google.common.base.Stopwatch;
 import dev.tercet.bookkeeper.ColdStart.Report;
 import dev.tercet.bookkeeper.ColdStart.State;
 import dev.tercet.model.ErrorCode;
@@ -219,12 +220,17 @@ final class VoterServer implements AutoCloseable {
         return peer.getPeerState() != QuorumPeer.ServerState.LOOKING;
     }
 
-    /** Also returns if this node turns out to be no voter. */
-    void maintainUntilBroken(Registry registry, Vouching vouching, VoterMemory memory, Supplier<List<Report>> others)
+    /** Also returns if this node turns out to be no voter. Returns true if it leads, but has {@link Stalls}. */
+    boolean maintainUntilBroken(Registry registry, Vouching vouching, VoterMemory memory, Supplier<List<Report>> others)
             throws IOException, InterruptedException {
         int leaderlessTicks = 0;
+        Stalls stalls = new Stalls();
         for (long tick = 0; !isBroken() && voters.includes(self.name()); tick++) {
+            Stopwatch slept = Stopwatch.createStarted();
             Thread.sleep(TICK_MILLIS);
+            if (stalls.areTooMany(TICK_MILLIS, slept.elapsed().toMillis()) && majority.mayResign()) {
+                return true;
+            }
             followAddresses();
             majority.maintain(voters, registry);
             if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
@@ -247,6 +253,7 @@ final class VoterServer implements AutoCloseable {
                 PurgeTxnLog.purge(folder.toFile(), folder.toFile(), SNAPSHOTS_KEPT);
             }
         }
+        return false;
     }
 
     /** Without a leader, the tree also has writes that may never be committed. */
