@@ -8,7 +8,24 @@ A third site was cut off, so no epoch was being counted, and a lane acknowledged
 
 **Fix.** The registry now has [a bookmark](two-old-disks-beside-an-absent-spare.md) that is at most a second old. Copies that fall short of it freeze T, and status names the lane. Putting any newest disk back ends that with nothing lost.
 
-**Still open** for batches that were acknowledged after the last bookmark, and no fix is possible for all of those. When a batch is acknowledged, only the disks that the acknowledgement waited for are sure to know of it.
-If all nodes stop then, and those disks go back, every byte in the cluster is as if the batch had never been sent. Waiting for one more disk would only add one to the disks that it takes.
+**Still open** for batches that were acknowledged after the last bookmark. No fix can cover every cluster:
 
-**Test.** `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. `twoOldDisksAreNoticedAfterEveryNodeHasRestarted` stops all nodes at the moment of the acknowledgement, and is expected to fail.
+1. Take three sites of one node each, with the third cut off. The other two must go on acknowledging batches.
+2. Only their two disks can know of such a batch. They hold all its copies, and they are the registry's quorum too.
+3. Let all nodes stop, and both disks go back to a moment before the batch was sent. Every byte in the cluster is now as it would be after a loss of power at that moment.
+4. After a loss of power the cluster must go on. It cannot tell the two cases apart, so it goes on without the batch.
+
+The argument holds for any cluster, with all the disks that an acknowledgement waits for. A fix can only make those more.
+
+**That was tried.** Each acknowledgement waited for the bookmark to pass its batch, for a second at most. With five sites the loss was then noticed, though the batch was still gone. With three it was not.
+On the simulated runtime, with the reference network's round trips, the median time to an acknowledgement was:
+
+| | Oslo | Madrid | Virginia | Oregon | Singapore |
+|---|--:|--:|--:|--:|--:|
+| As it is | 43 ms | 44 ms | 74 ms | 75 ms | 171 ms |
+| Waiting for the bookmark | 419 ms | 403 ms | 509 ms | 423 ms | 352 ms |
+
+It was not kept, since it narrows the bug without closing it. It helps only if the copies lose their last second and the voters do not, whereas snapshots of all machines, or disks that lie about fsync, take that second from both.
+
+**Test.** `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. Two tests stop all nodes at the moment of the acknowledgement, and are expected to fail:
+`twoOldDisksAreNoticedAfterEveryNodeHasRestarted` has five sites, and `twoOldDisksAreNoticedIfTheThirdOfThreeSitesWasCutOff` is the case above.

@@ -2,7 +2,7 @@
 
 A producer got no reply, because its node was paused or had died. Its look-up said 404. The batch was then saved after all, by that same attempt.
 
-**Found by** a code review, and shown on the simulated runtime.
+**Found by** a code review, and shown on the simulated runtime and on real processes.
 
 **Cause.** A look-up waited only for batches that had been stamped. An attempt could be in three other places: unread in a paused node's socket, in a paused node that tried once more however late it woke, or on its way to the lane's leader and in the queue there.
 

@@ -15,9 +15,11 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
+import dev.tercet.platform.Registry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -110,6 +112,36 @@ class LostLaneRecordsTest {
             cluster.world.machines().forEach(Machine::kill);
             holders.getFirst().rollBack(old.getFirst());
             holders.getLast().rollBack(old.getLast());
+            cluster.world.heal();
+            cluster.startAll().world.runFor(20_000);
+
+            if (cluster.status().state() == Status.State.FRESH) {
+                assertThat(edges(cluster))
+                        .as("the edges of a cluster that calls itself fresh")
+                        .isEqualTo(cluster.edges());
+            } else {
+                awaitLoss(cluster, "a");
+            }
+        }
+    }
+
+    /** Nothing but the two copies' machines is within reach, so no other disk can know of the batch. */
+    @Test
+    @KnownBug(page = "every-copy-of-a-lane-is-old", failsWith = "the edges of a cluster that calls itself fresh")
+    void twoOldDisksAreNoticedIfTheThirdOfThreeSitesWasCutOff() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.cutSite(2);
+            cluster.world.runFor(6_000);
+            List<Machine> holders = holders(cluster);
+            List<Machine.Backup> old = holders.stream().map(Machine::backUp).toList();
+            // The fake registry keeps its documents apart from the voters' disks.
+            Map<String, Registry.Document> documents = cluster.world.documents();
+            cluster.saveOneBatch();
+            cluster.world.machines().forEach(Machine::kill);
+            holders.getFirst().rollBack(old.getFirst());
+            holders.getLast().rollBack(old.getLast());
+            documents.forEach(cluster.world::putDocument);
             cluster.world.heal();
             cluster.startAll().world.runFor(20_000);
 
