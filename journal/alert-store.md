@@ -35,4 +35,4 @@ all live edges with those stamps passed for old. Now [that node is asked which e
 
 ## Not covered
 
-The seeded simulation does not run the scans, so alerts have met the faults of `AlertsTest` and not combined ones. A store of 128,000 alerts has not been tried.
+Only the simulation's seeds from 13,000,000 run the scans, and none of them has a cramped tuning. A store of 128,000 alerts has not been tried.

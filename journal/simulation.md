@@ -29,7 +29,7 @@ within 120 s every node must show a fresh T, be ready, and say that the cluster 
 
 Then the checkers of `Checker` judge what the clients recorded. Every batch holds one number that occurs nowhere else, so whether
 it counts can be asked directly. `Recount` finds triangles with three nested loops over maps. Errors are judged too: no question may get
-an internal error, or be told that a moment within the history is gone. Half of the drawn clusters have the shipped epoch of 250 ms.
+an internal error, or be told that a moment within the history is gone, and a whole cluster may fail only one in twenty. Half of the drawn clusters have the shipped epoch of 250 ms.
 
 | Family | Seeds from | Acts | Tuning | Default set | Quick set |
 |---|--:|---|---|--:|--:|
@@ -43,6 +43,8 @@ an internal error, or be told that a moment within the history is gone. Half of 
 | Upkeep | 9,000,000 | Every setting but `routing` is changed or refused, and nodes restart; bits flip in what tallies have spilled; after a power cut no replica has an intact file of a shard. Every other seed has retention and erasures | Cramped | 40 | 1 |
 | Regions | 11,000,000 | Regions move, under storms, splits, handovers, retirements and second changes. A fifth add a site first, and two fifths have retention and erasures | Drawn for odd seeds | 64 | 2 |
 | Slow moves | 12,000,000 | A duty of 8 or 12 parts takes up to minutes to move. T must stay fresh through a second change and a node's fault, and be fresh 30 s after the old home is retired | Shipped | 16 | 1 |
+| Reviews | 13,000,000 | The scans run, and notes, verdicts, contacts and exports are judged, under the acts of the three tables. A quarter have retention and erasures | Shipped | 64 | 1 |
+| Returns | 14,000,000 | A site loses power and returns. As soon as T is fresh a node stops, and T must stay fresh | Shipped | 32 | 1 |
 
 ```
 bin/test -pl :tercet-simulation -am -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # the default set
@@ -57,7 +59,7 @@ a different run. So a bug that a seed finds also gets a test of its own.
 **Drawn tunings.** Every value of `Tuning` that has a range is drawn from that range, and all promises must still hold. Half of the
 drawn tunings are also *cramped*: buffers, files and horizons shrink to a few hundred bytes or a few seconds, because a simulated
 site takes under two batches a second and would never fill the real ones. Tiny buffers limit throughput, so cramped seeds are not held
-to the 15 s of freshness. Their listings get 20 s for all pages together, and up to one round trip more for each full page, as in every other seed. Drawing the tunings replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
+to the 15 s of freshness. Their listings get 20 s for all pages together, and up to one round trip more for each page that is full of new rows, as in every other seed. Drawing the tunings replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
 
 **Orders during faults.** An order needs a quorum, so it must be accepted within a minute only while faults are being healed. `FAULTS_IN_MID_WRITE` gives its order during the ambush, beside the loop that starts nodes again.
 A storm gives orders too, but may end without a quorum. Such an order may be lost, and must be accepted once the storm has been healed.

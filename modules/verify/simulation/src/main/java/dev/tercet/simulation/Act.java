@@ -82,7 +82,10 @@ enum Act {
     /** A region takes minutes to move, perhaps to one site and then another, and a node stops midway. */
     SLOW_MOVE_AND_A_FAULT(Family.SLOW_MOVES, 2),
     /** Its old home is destroyed midway, and retired. */
-    SLOW_MOVE_AND_A_LOSS(Family.SLOW_MOVES, 1);
+    SLOW_MOVE_AND_A_LOSS(Family.SLOW_MOVES, 1),
+
+    /** A site loses power and returns. As soon as T is fresh, any one node stops. */
+    DEATH_AFTER_A_RETURN(Family.RETURNS, 1);
 
     final Family family;
     private final int weight;

@@ -126,7 +126,7 @@ final class Analysts {
         };
     }
 
-    private Moment anyMoment() {
+    Moment anyMoment() {
         boolean local = cluster.oneIn(3);
         return switch (cluster.random.nextInt(4)) {
             case 0 -> new Moment(local, recentStamp(), null, Moment.DEFAULT_TIMEOUT_MS);

@@ -15,10 +15,13 @@ enum Checker {
     LONE_SITE_ACKNOWLEDGES_NOTHING(BatchChecks::loneSiteAcknowledgesNothing),
     FREEZES_WHEN_CUT(AnswerChecks::freezesWhenCut),
     EXACT_AT_T(AnswerChecks::exactAtT),
+    EXPIRY_IS_ON_TIME(PaceChecks::expiryIsOnTime),
+    NOTES_AND_VERDICTS_SURVIVE(ReviewChecks::notesAndVerdictsSurvive),
     T_NEVER_GOES_BACK(AnswerChecks::neverGoesBack),
     T_IS_AS_ASKED(AnswerChecks::isAsAsked),
     T_IS_NOT_IN_THE_FUTURE(AnswerChecks::isNotInTheFuture),
     ERRORS_ARE_TRUE(ErrorChecks::errorsAreTrue),
+    ANSWERS_BETWEEN_FAULTS(ErrorChecks::fewFailBetweenFaults),
     FRESH_THROUGH_ONE_FAULT(ServiceChecks::freshThroughOneFault),
     INGEST_GOES_ON(ServiceChecks::ingestGoesOn),
     SERVES_WHILE_CUT(ServiceChecks::servesWhileCut);

@@ -48,6 +48,10 @@ final class Cluster {
             return value != null;
         }
 
+        Optional<String> failure() {
+            return isOk() ? Optional.empty() : Optional.of(error + ", " + detail);
+        }
+
         T get() {
             return Objects.requireNonNull(value, detail);
         }
@@ -219,6 +223,9 @@ final class Cluster {
         platform.scope().spawn("main", () -> {
             try {
                 engine.start();
+                if (scenario.hasReviewers()) {
+                    engine.watchForRings((_, _) -> CompletableFuture.completedFuture(null));
+                }
                 platform.scheduler().await(engine.retired());
             } catch (TercetException refused) {
                 LOG.warn("Cannot join: {}", refused.getMessage());

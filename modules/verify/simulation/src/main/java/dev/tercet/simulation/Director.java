@@ -18,6 +18,7 @@ final class Director {
     private static final long LASTING_FAULT_MILLIS = 20_000;
 
     private static final long OUTAGE_MILLIS = 60_000;
+    private static final long CATCH_UP_MILLIS = 60_000;
 
     private final Cluster cluster;
     private final History history;
@@ -54,12 +55,14 @@ final class Director {
 
     void play(Act act) {
         combined.awaitScrub();
+        long wholeMillis = cluster.now();
         faults.backUp();
         cluster.sleep(cluster.random.nextLong(3_000));
         awaitFreshAnswer();
+        noteCalmSince(wholeMillis);
         LOG.info("Act {}", act);
         switch (act) {
-            case NODE_FAULT -> demandFreshness(this::failNode);
+            case NODE_FAULT -> failNode();
             case LINK_FAULT -> demandFreshness(() -> lasting(faults.breakLink()));
             case CLOCK_FAULT ->
                 demandFreshness(
@@ -70,6 +73,7 @@ final class Director {
             case SITE_DISKS ->
                 cluster.machines(anySite()).forEach(machine -> announce(faults.replaceOrCorruptDisk(machine)));
             case OUTAGE -> outage();
+            case DEATH_AFTER_A_RETURN -> stopNodeAfterAReturn();
             case REPLAN -> replan();
             case RETIRE -> retire(true);
             case IO_ERRORS -> combined.ioErrors();
@@ -116,6 +120,11 @@ final class Director {
         }
     }
 
+    void noteCalmSince(long wholeMillis) {
+        List<String> nodes = cluster.liveMachines().stream().map(Machine::name).toList();
+        history.calms.add(new History.Calm(wholeMillis, cluster.now(), nodes));
+    }
+
     /** A fresh T does not show that batches are taken again. */
     private void awaitAcknowledgements() {
         long sinceMillis = cluster.now();
@@ -147,9 +156,14 @@ final class Director {
 
     /** Demands freshness during the fault, unless the cluster has so few sites that one voter or link can freeze it. */
     private void demandFreshness(Supplier<String> fault) {
+        demandFreshness(fault, false);
+    }
+
+    /** @param sparesVoters whether the fault leaves every voter and link alone, so that any cluster must stay fresh */
+    private void demandFreshness(Supplier<String> fault, boolean sparesVoters) {
         long fromMillis = cluster.now();
         String what = fault.get();
-        if (cluster.canSpareASite()) {
+        if (sparesVoters || cluster.canSpareASite()) {
             recovery.healAndAwait();
             history.mildFaults.add(new History.Span(what, fromMillis, cluster.now(), cluster.liveSites()));
         }
@@ -161,8 +175,18 @@ final class Director {
         return fault;
     }
 
-    private String failNode() {
+    private void failNode() {
         Machine machine = cluster.pick(cluster.liveMachines());
+        demandFreshness(() -> fail(machine), isSpare(machine));
+    }
+
+    /** It has no vote, and is not the only node of its site. */
+    private boolean isSpare(Machine machine) {
+        return !cluster.topology().voters().contains(machine.name())
+                && cluster.machines(machine.site()).size() > 1;
+    }
+
+    private String fail(Machine machine) {
         String fault = announce(faults.stopNode(machine));
         cluster.sleep(cluster.oneIn(2) ? LASTING_FAULT_MILLIS : cluster.random.nextLong(6_000));
         return cluster.oneIn(2) ? fault + ", then " + announce(faults.replaceOrCorruptDisk(machine)) : fault;
@@ -203,6 +227,15 @@ final class Director {
         cluster.heal();
         cluster.sleep(cluster.random.nextLong(6_000));
         announce(faults.cutPower(down));
+    }
+
+    /** The second fault waits only for a fresh T, and not until status says that redundancy is back. */
+    private void stopNodeAfterAReturn() {
+        announce(faults.cutPower(cluster.machines(anySite())));
+        cluster.sleep(LASTING_FAULT_MILLIS + cluster.random.nextLong(OUTAGE_MILLIS));
+        cluster.heal();
+        recovery.awaitFreshAnswers(history, Recovery.PROMISE, cluster.now(), CATCH_UP_MILLIS);
+        demandFreshness(() -> lasting(faults.stopNode(cluster.pick(cluster.liveMachines()))));
     }
 
     /** Lets a fault of these sites last. If it is only one, the others must answer every question at the end. */

@@ -1,7 +1,9 @@
 package dev.tercet.simulation;
 
+import dev.tercet.api.Moment;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.simulation.History.Failure;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Which errors may take the place of an answer. Every question that the analysts ask is valid. */
@@ -12,6 +14,33 @@ final class ErrorChecks {
         return history.failures.stream()
                 .filter(failure -> !isAllowed(failure, history.keptMillis))
                 .map(Failure::toString);
+    }
+
+    /** A whole cluster may fail one question in twenty, unless it was told to wait for a stamp. */
+    static Stream<String> fewFailBetweenFaults(History history) {
+        List<Failure> failed = history.failures.stream()
+                .filter(failure -> failure.code().httpStatus() == 503
+                        && isCalm(
+                                history,
+                                failure.node(),
+                                failure.moment(),
+                                failure.askedMillis(),
+                                failure.receivedMillis()))
+                .toList();
+        long asked = failed.size()
+                + history.answers.stream()
+                        .filter(answer -> isCalm(
+                                history, answer.node(), answer.moment(), answer.askedMillis(), answer.receivedMillis()))
+                        .count();
+        return failed.size() <= 1 + asked / 20
+                ? Stream.empty()
+                : Stream.of("of " + asked + " questions, these failed: " + failed);
+    }
+
+    private static boolean isCalm(History history, String node, Moment moment, long askedMillis, long receivedMillis) {
+        return moment.minWatermark() == 0
+                && moment.at() == null
+                && history.calms.stream().anyMatch(calm -> calm.covers(node, askedMillis, receivedMillis));
     }
 
     private static boolean isAllowed(Failure failure, long keptMillis) {
@@ -25,7 +54,7 @@ final class ErrorChecks {
         Long at = failure.moment().at();
         return switch (failure.question()) {
             case Question.Count _ -> false;
-            case Question.Subscribers _, Question.Triangles _ ->
+            case Question.Subscribers _, Question.Triangles _, Question.Contacts _ ->
                 at == null || at < failure.receivedMillis() - keptMillis + BatchChecks.STAMP_ERROR_MILLIS;
             default -> true;
         };

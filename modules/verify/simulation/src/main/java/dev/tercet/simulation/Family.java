@@ -25,7 +25,11 @@ enum Family {
     /** Regions move, among other faults and changes. Some seeds add a site, and some let edges leave. */
     REGIONS(11_000_000, 64, 2),
     /** A duty of eight parts or more takes minutes to move, and T must stay fresh through a fault meanwhile. */
-    SLOW_MOVES(12_000_000, 16, 1);
+    SLOW_MOVES(12_000_000, 16, 1),
+    /** The scans run, analysts write notes and verdicts, and contacts and exports are read, under the faults of other families. */
+    REVIEWS(13_000_000, 64, 1),
+    /** T must stay fresh through a second fault that comes before the cluster is whole again. */
+    RETURNS(14_000_000, 32, 1);
 
     private final long firstSeed;
     private final int defaultSeeds;

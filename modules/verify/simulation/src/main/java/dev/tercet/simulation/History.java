@@ -1,11 +1,16 @@
 package dev.tercet.simulation;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Moment;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** All that clients sent and got back, and the periods in which the faults were mild enough for further promises to apply. */
 final class History {
@@ -44,6 +49,24 @@ final class History {
         }
     }
 
+    /** @param note that of the edit, or null if the alert was only read */
+    record Review(
+            long alert,
+            @Nullable String note,
+            String node,
+            long askedMillis,
+            long receivedMillis,
+            Cluster.Reply<Alerts.Details> reply) {}
+
+    /** A time in which the cluster was whole, and these were its nodes. */
+    record Calm(long fromMillis, long untilMillis, List<String> nodes) {
+        boolean covers(String node, long askedMillis, long receivedMillis) {
+            return askedMillis >= fromMillis && receivedMillis < untilMillis && nodes.contains(node);
+        }
+    }
+
+    Tuning tuning = Tuning.SHIPPED;
+
     /** False if the run ended early, so that nobody found out what became of the batches in doubt. */
     boolean isAudited;
 
@@ -59,6 +82,13 @@ final class History {
     final List<Answer> answers = new ArrayList<>();
 
     final List<Failure> failures = new ArrayList<>();
+
+    /** Every edit of an alert that was sent, by its note. */
+    final Map<String, Alerts.Edit> edits = new HashMap<>();
+
+    final List<Review> reviews = new ArrayList<>();
+
+    final List<Calm> calms = new ArrayList<>();
 
     /** One node or one link was at fault, and nothing else. */
     final List<Span> mildFaults = new ArrayList<>();

@@ -46,7 +46,7 @@ final class Inquiry {
     }
 
     private void demandAsItIs(Question question) {
-        cluster.retryUntilAnswered(promise, question, () -> failure(ask(question)));
+        cluster.retryUntilAnswered(promise, question, () -> ask(question).failure());
     }
 
     /** A walk through many pages may rightly get a 410, but only if T has moved on by the whole history meanwhile. */
@@ -54,13 +54,13 @@ final class Inquiry {
         Cluster.Reply<Question.Result> before = ask(new Question.Count());
         Cluster.Reply<?> reply = ask(listing);
         if (reply.error() != ErrorCode.HISTORY_GONE || !before.isOk()) {
-            return failure(reply);
+            return reply.failure();
         }
         Cluster.Reply<Question.Result> after = ask(new Question.Count());
         boolean hasExpired = after.isOk()
                 && after.get().watermark() - before.get().watermark()
                         > 1_000L * cluster.topology().settings().historyS();
-        return hasExpired ? Optional.empty() : failure(reply);
+        return hasExpired ? Optional.empty() : reply.failure();
     }
 
     /** Each page of a listing may have to go to the farthest site and back, which no system could spare it. */
@@ -71,9 +71,5 @@ final class Inquiry {
                 .max()
                 .orElseThrow();
         return analysts.ask(machine, question, moment, (long) farthestMillis);
-    }
-
-    private static Optional<String> failure(Cluster.Reply<?> reply) {
-        return reply.isOk() ? Optional.empty() : Optional.of(reply.error() + ", " + reply.detail());
     }
 }

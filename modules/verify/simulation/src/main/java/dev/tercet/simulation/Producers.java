@@ -38,9 +38,17 @@ final class Producers {
 
     /** Makes the graph large enough that a copy of it takes far longer than catching up with the live traffic. */
     void sendBallast() {
-        Batch batch = new Batch(0, "ballast", 0, traffic.ballast(), false);
+        sendUntilSaved("ballast", traffic.ballast());
+    }
+
+    void sendRing() {
+        sendUntilSaved("ring", traffic.ring());
+    }
+
+    private void sendUntilSaved(String producer, long[] ends) {
+        Batch batch = new Batch(0, producer, 0, ends, false);
         history.batches.add(batch);
-        cluster.retryUntilAnswered(Recovery.PROMISE, "the ballast", () -> {
+        cluster.retryUntilAnswered(Recovery.PROMISE, "the " + producer, () -> {
             send(batch);
             return batch.acknowledgement().isPresent() ? Optional.empty() : Optional.of(batch.toString());
         });

@@ -1,6 +1,7 @@
 package dev.tercet.simulation;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +10,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What an analyst can ask. Each kind knows how to ask itself and how to judge the reply by a recount. */
 sealed interface Question {
@@ -27,6 +31,10 @@ sealed interface Question {
 
     private static Optional<String> unlessEqual(Object expected, Object actual) {
         return expected.equals(actual) ? Optional.empty() : Optional.of("the recount gives " + expected);
+    }
+
+    private static Map<Long, Long> timesNamed(Stream<List<Long>> groups) {
+        return groups.flatMap(List::stream).collect(Collectors.groupingBy(number -> number, Collectors.counting()));
     }
 
     private static Optional<String> unlessWindowFits(long since, long watermark, int windowS) {
@@ -71,42 +79,86 @@ sealed interface Question {
     }
 
     /** Every page, one after another. */
-    record Triangles(long number, int limit) implements Question {
+    sealed interface Listing extends Question {
+        int limit();
+
+        Pages.Page page(Answers answers, @Nullable String cursor, Moment moment);
+
+        Stream<List<Long>> rows(Recount truth, long at);
+
         @Override
-        public Result ask(Answers answers, Moment moment) {
+        default Result ask(Answers answers, Moment moment) {
             return ask(answers, moment, _ -> {});
         }
 
         @Override
-        public Result ask(Answers answers, Moment moment, Consumer<Boolean> afterPage) {
-            List<Answers.TrianglePage> pages = new ArrayList<>();
-            do {
-                pages.add(answers.triangles(
-                        number, limit, pages.isEmpty() ? null : pages.getLast().next(), moment));
-                afterPage.accept(pages.getLast().triangles().size() == limit);
-            } while (pages.getLast().next() != null);
-            return new Result(pages.getFirst().watermark(), pages.toArray(Answers.TrianglePage[]::new));
+        default Result ask(Answers answers, Moment moment, Consumer<Boolean> afterPage) {
+            return Pages.read(cursor -> page(answers, cursor, moment), limit(), afterPage);
         }
 
         @Override
-        public Optional<String> fault(Result result, Recount truth) {
-            List<Answers.TrianglePage> pages = List.of((Answers.TrianglePage[]) result.value());
-            if (pages.stream()
-                    .anyMatch(page -> page.watermark() != result.watermark()
-                            || page.triangles().size() > limit)) {
-                return Optional.of("the pages differ in watermark, or are too long: " + pages);
+        default Optional<String> fault(Result result, Recount truth) {
+            return ((Pages) result.value())
+                    .fault(rows(truth, result.watermark()).toList(), limit());
+        }
+    }
+
+    record Triangles(long number, int limit) implements Listing {
+        @Override
+        public Pages.Page page(Answers answers, @Nullable String cursor, Moment moment) {
+            Answers.TrianglePage page = answers.triangles(number, limit, cursor, moment);
+            return new Pages.Page(
+                    page.watermark(),
+                    page.triangles().stream().map(Answers.Triangle::members).toList(),
+                    page.next());
+        }
+
+        @Override
+        public Stream<List<Long>> rows(Recount truth, long at) {
+            return truth.existing(at).filter(members -> members.contains(number));
+        }
+    }
+
+    record Contacts(long number, int limit) implements Listing {
+        @Override
+        public Pages.Page page(Answers answers, @Nullable String cursor, Moment moment) {
+            Answers.ContactPage page = answers.contacts(number, limit, cursor, moment);
+            return new Pages.Page(
+                    page.watermark(),
+                    page.contacts().stream()
+                            .map(contact -> List.of(contact.subscriber()))
+                            .toList(),
+                    page.next());
+        }
+
+        @Override
+        public Stream<List<Long>> rows(Recount truth, long at) {
+            return truth.existingEdges(at)
+                    .filter(ends -> ends.contains(number))
+                    .map(ends -> List.of(ends.getFirst() == number ? ends.getLast() : ends.getFirst()));
+        }
+    }
+
+    record Export(ExportTable table, int limit) implements Listing {
+        @Override
+        public Pages.Page page(Answers answers, @Nullable String cursor, Moment moment) {
+            Answers.ExportPage page = answers.export(table, limit, cursor, moment);
+            return new Pages.Page(
+                    page.watermark(),
+                    Stream.of(page.rows())
+                            .map(row -> LongStream.of(row).boxed().toList())
+                            .toList(),
+                    page.next());
+        }
+
+        @Override
+        public Stream<List<Long>> rows(Recount truth, long at) {
+            if (table == ExportTable.EDGES) {
+                return truth.existingEdges(at);
             }
-            List<String> listed = pages.stream()
-                    .flatMap(page -> page.triangles().stream())
-                    .map(triangle -> triangle.members().toString())
-                    .sorted()
-                    .toList();
-            List<String> expected = truth.existing(result.watermark())
-                    .filter(members -> members.contains(number))
-                    .map(Object::toString)
-                    .sorted()
-                    .toList();
-            return unlessEqual(expected, listed).map(fault -> fault + ", not " + listed);
+            Map<Long, Long> triangles = timesNamed(truth.existing(at));
+            return timesNamed(truth.existingEdges(at)).entrySet().stream()
+                    .map(row -> List.of(row.getKey(), triangles.getOrDefault(row.getKey(), 0L), row.getValue()));
         }
     }
 
@@ -121,9 +173,7 @@ sealed interface Question {
         @Override
         public Optional<String> fault(Result result, Recount truth) {
             Answers.Surges surges = (Answers.Surges) result.value();
-            Map<Long, Long> closed = truth.closed(surges.since(), surges.watermark())
-                    .flatMap(List::stream)
-                    .collect(Collectors.groupingBy(number -> number, Collectors.counting()));
+            Map<Long, Long> closed = timesNamed(truth.closed(surges.since(), surges.watermark()));
             List<Long> top = closed.values().stream()
                     .sorted(Comparator.reverseOrder())
                     .limit(limit)

@@ -18,6 +18,10 @@ final class Recount {
     private record Triangle(List<Long> members, Life life) {}
 
     private final Map<Long, List<Life>> edges = new HashMap<>();
+
+    /** The lives of each edge, by its smaller and then its larger end. */
+    private final Map<Long, Map<Long, List<Life>>> higher = new TreeMap<>();
+
     private final List<Triangle> triangles = new ArrayList<>();
 
     /**
@@ -41,7 +45,6 @@ final class Recount {
                 }
             }
         }
-        Map<Long, Map<Long, List<Life>>> higher = new TreeMap<>();
         stamps.forEach((low, ofLow) -> ofLow.forEach((high, seen) ->
                 higher.computeIfAbsent(low, _ -> new TreeMap<>()).put(high, lifetimes.of(low, high, seen))));
         higher.forEach((a, ofA) -> ofA.forEach((b, ab) -> {
@@ -67,6 +70,13 @@ final class Recount {
         return edges.getOrDefault(number, List.of()).stream()
                 .filter(life -> life.covers(at))
                 .count();
+    }
+
+    Stream<List<Long>> existingEdges(long at) {
+        return higher.entrySet().stream()
+                .flatMap(low -> low.getValue().entrySet().stream()
+                        .filter(high -> high.getValue().stream().anyMatch(life -> life.covers(at)))
+                        .map(high -> List.of(low.getKey(), high.getKey())));
     }
 
     Stream<List<Long>> existing(long at) {

@@ -38,6 +38,22 @@ final class Recovery {
         LOG.info("Recovered after {} ms", cluster.now() - healedMillis);
     }
 
+    /** Until the analysts of every site have seen a fresh T that has passed the moment. */
+    void awaitFreshAnswers(History history, String promise, long sinceMillis, long limitMillis) {
+        for (int site : cluster.liveSites()) {
+            while (history.answers.stream()
+                    .noneMatch(answer -> answer.isDefault()
+                            && answer.site() == site
+                            && answer.watermark()
+                                    >= Math.max(sinceMillis, answer.receivedMillis() - ServiceChecks.FRESH_MILLIS))) {
+                if (cluster.now() - sinceMillis > limitMillis) {
+                    throw new Violation(promise, "no fresh answer at site " + site);
+                }
+                cluster.sleep(200);
+            }
+        }
+    }
+
     private Optional<String> lack(long healedMillis) {
         for (Machine machine : cluster.liveMachines()) {
             Cluster.Reply<Status> reply =

@@ -76,18 +76,8 @@ final class Retirement {
     }
 
     private void demandFreshness(long retiredMillis) {
-        for (int other : cluster.liveSites()) {
-            while (history.answers.stream()
-                    .noneMatch(answer -> answer.isDefault()
-                            && answer.site() == other
-                            && answer.watermark()
-                                    >= Math.max(retiredMillis, answer.receivedMillis() - ServiceChecks.FRESH_MILLIS))) {
-                if (cluster.now() - retiredMillis > FRESH_AFTER_MILLIS) {
-                    throw new Violation("fresh soon after a retirement", "no fresh answer at site " + other);
-                }
-                cluster.sleep(200);
-            }
-        }
+        new Recovery(cluster)
+                .awaitFreshAnswers(history, "fresh soon after a retirement", retiredMillis, FRESH_AFTER_MILLIS);
     }
 
     private void lose() {

@@ -42,6 +42,9 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
             case UPKEEP -> upkeep(seed, random);
             case SLOW_MOVES ->
                 new Scenario(seed, Shapes.forSlowMoves(random), List.of(Act.draw(random, Family.SLOW_MOVES)));
+            case REVIEWS -> reviews(seed, random);
+            case RETURNS ->
+                new Scenario(seed, Shapes.draw(random, List.of(3, 3, 4, 5)), List.of(Act.DEATH_AFTER_A_RETURN));
             case TUNED -> basic(seed, random).tuned(random);
             case FORGETTING ->
                 seed % 3 == 0
@@ -70,6 +73,20 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
                 seed,
                 Shapes.draw(random, acts.contains(Act.WRONG_CLOCKS_IN_A_SPLIT) ? CLOCK_SITES : USUAL_SITES),
                 acts);
+    }
+
+    /** A scan needs more than the short history. In every fourth seed edges leave. */
+    private static Scenario reviews(long seed, RandomGenerator random) {
+        Family faults = forgets(seed)
+                ? Family.BASIC
+                : Shapes.pick(random, List.of(Family.BASIC, Family.COMBINED, Family.MOVES));
+        List<Act> acts =
+                Stream.generate(() -> Act.draw(random, faults)).limit(2).toList();
+        Topology topology = Shapes.draw(random, acts.contains(Act.WRONG_CLOCKS_IN_A_SPLIT) ? CLOCK_SITES : USUAL_SITES);
+        Settings settings =
+                Shapes.withHistory(topology, Settings.DEFAULT.historyS()).settings();
+        return new Scenario(
+                seed, topology.with(settings.withForgetting(forgets(seed) ? 60 : 0, settings.erasureS())), acts);
     }
 
     /** Triples change owners only after a history's length, so that must be short. */
@@ -140,6 +157,10 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
                 : Shapes.pick(new SplittableRandom(seed), MEMORY_BYTES);
     }
 
+    boolean hasReviewers() {
+        return Family.of(seed) == Family.REVIEWS;
+    }
+
     boolean movesSlowly() {
         return Family.of(seed) == Family.SLOW_MOVES;
     }
@@ -155,6 +176,7 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
 
     private static boolean forgets(long seed) {
         return Family.of(seed) == Family.FORGETTING
+                || (Family.of(seed) == Family.REVIEWS && seed % 4 == 3)
                 || (Family.of(seed) == Family.UPKEEP && seed % 2 == 0)
                 || (Family.of(seed) == Family.REGIONS && seed % 5 >= 3);
     }

@@ -21,8 +21,12 @@ final class Shapes {
     }
 
     static Topology withShortHistory(Topology topology) {
+        return withHistory(topology, SHORT_HISTORY_S);
+    }
+
+    static Topology withHistory(Topology topology, int historyS) {
         Settings old = topology.settings();
-        return topology.with(new Settings(old.epochMs(), old.lanesPerSite(), null, SHORT_HISTORY_S, old.routing())
+        return topology.with(new Settings(old.epochMs(), old.lanesPerSite(), null, historyS, old.routing())
                 .withParts(old.parts(), old.shardsPerPart()));
     }
 

@@ -5,6 +5,7 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -49,6 +50,7 @@ final class Simulation {
     private Simulation(Cluster cluster) {
         this.cluster = cluster;
         history.keptMillis = 1_000L * cluster.topology().settings().historyS();
+        history.tuning = cluster.scenario.tuning();
     }
 
     static Outcome run(long seed) {
@@ -119,9 +121,18 @@ final class Simulation {
         if (cluster.scenario.movesSlowly()) {
             producers.sendBallast();
         }
+        Optional<Reviewers> reviewers = Optional.empty();
+        if (cluster.scenario.hasReviewers()) {
+            producers.sendRing();
+            reviewers = Optional.of(new Reviewers(cluster, traffic, history, analysts));
+        }
+        reviewers.ifPresent(Reviewers::start);
         acts.forEach(director::play);
+        long wholeMillis = cluster.now();
         producers.stop();
+        reviewers.ifPresent(Reviewers::audit);
         new Audit(cluster, history).run(producers, analysts);
+        director.noteCalmSince(wholeMillis);
         analysts.stop();
         new HeapAccount(cluster, history).check();
         return history;

@@ -24,6 +24,8 @@ final class Traffic {
     private static final int BULK_NUMBERS_PER_REGION = 50;
     private static final long FIRST_CALLER = 100_000;
     private static final long FIRST_CALLEE = 200_000;
+    private static final int RING = 12;
+    private static final long FIRST_IN_RING = 300_000;
     private static final long FIRST_MARKER = 1_000_000_000L;
 
     private final Cluster cluster;
@@ -70,6 +72,16 @@ final class Traffic {
                         LongStream.of(nextBatch()),
                         cluster.random.longs(2L * BALLAST_EDGES, FIRST_BALLAST, 2 * FIRST_BALLAST))
                 .toArray();
+    }
+
+    /** A batch in which numbers that were never seen all call each other. */
+    long[] ring() {
+        List<Long> members = LongStream.range(0, RING)
+                .mapToObj(member -> inAnyRegion(FIRST_IN_RING + member))
+                .toList();
+        LongStream links = members.stream()
+                .flatMapToLong(a -> members.stream().filter(b -> a < b).flatMapToLong(b -> LongStream.of(a, b)));
+        return LongStream.concat(LongStream.of(nextBatch()), links).toArray();
     }
 
     /**

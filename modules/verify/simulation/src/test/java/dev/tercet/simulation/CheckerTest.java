@@ -2,11 +2,16 @@ package dev.tercet.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.RetentionPolicy.Pace;
+import dev.tercet.model.Settings;
 import dev.tercet.simulation.History.Span;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +83,84 @@ class CheckerTest {
         assertThat(Checker.judge(history)).isEmpty();
         fail(ErrorCode.HISTORY_GONE, new Moment(false, 0, START, 0));
         assertBreaksOnly(Checker.ERRORS_ARE_TRUE);
+    }
+
+    @Test
+    void aWholeClusterFailsQuestions() {
+        fail(ErrorCode.NOT_READY, Moment.LATEST);
+        fail(ErrorCode.SITE_UNREACHABLE, Moment.LATEST);
+        assertThat(Checker.judge(history)).isEmpty();
+        history.calms.add(new History.Calm(START, START + 4_000, List.of("a-1")));
+        assertBreaksOnly(Checker.ANSWERS_BETWEEN_FAULTS);
+    }
+
+    @Test
+    void expiryIsSlowerThanTheLoadExplains() {
+        pace(21);
+        assertBreaksOnly(Checker.EXPIRY_IS_ON_TIME);
+
+        Batch large = batch(LongStream.range(10, 20_010).toArray());
+        attempt(large, 3_000, START + 3_100);
+        large.countedFrom = START + 3_100;
+        assertThat(Checker.judge(history)).isEmpty();
+        pace(600);
+        assertBreaksOnly(Checker.EXPIRY_IS_ON_TIME);
+    }
+
+    private void pace(int slackS) {
+        long epoch = Settings.DEFAULT.epochAt(START + 30_000);
+        history.published.eras().put(epoch, new Lifetimes.Setting(60, new Pace(2 * slackS, 1)));
+    }
+
+    @Test
+    void aSavedNoteIsLost() {
+        review(3_000, "first", Alerts.State.FRAUD, "first");
+        review(4_000, null, Alerts.State.FRAUD, "first");
+        assertThat(Checker.judge(history)).isEmpty();
+        review(5_000, "second", Alerts.State.BENIGN, "second");
+        assertBreaksOnly(Checker.NOTES_AND_VERDICTS_SURVIVE);
+    }
+
+    @Test
+    void aVerdictIsLost() {
+        review(3_000, "first", Alerts.State.FRAUD, "first");
+        review(4_000, null, Alerts.State.NEW, "first");
+        assertBreaksOnly(Checker.NOTES_AND_VERDICTS_SURVIVE);
+    }
+
+    /** An edit with the note, or else a read, that shows an alert in this state with one note. */
+    private void review(long atMillis, String note, Alerts.State state, String shownNote) {
+        if (note != null) {
+            history.edits.put(note, new Alerts.Edit(state, note, note, null));
+        }
+        Alerts.Alert alert = new Alerts.Alert("1", List.of(1L, 2L, 3L), 0, 0, 0, 1, "", state, shownNote, List.of());
+        Alerts.Details shown =
+                new Alerts.Details(0, alert, List.of(), List.of(new Alerts.Note("", 0, shownNote)), List.of());
+        history.reviews.add(new History.Review(
+                1, note, "a-1", START + atMillis, START + atMillis + 100, new Cluster.Reply<>(shown, null, "")));
+    }
+
+    @Test
+    void anExportLacksAnEdge() {
+        Question export = new Question.Export(ExportTable.EDGES, 10);
+        list(export, List.of(List.of(2L, 3L), List.of(1L, 2L), List.of(1L, 3L)), null);
+        assertThat(Checker.judge(history)).isEmpty();
+        list(export, List.of(List.of(2L, 3L), List.of(1L, 2L)), null);
+        assertBreaksOnly(Checker.EXACT_AT_T);
+    }
+
+    @Test
+    void aCursorLeadsInACircle() {
+        list(new Question.Contacts(1, 2), List.of(List.of(2L), List.of(3L)), null);
+        assertThat(Checker.judge(history)).isEmpty();
+        list(new Question.Contacts(9, 2), List.of(), "again");
+        assertBreaksOnly(Checker.EXACT_AT_T);
+    }
+
+    private void list(Question question, List<List<Long>> rows, String next) {
+        Question.Result result = Pages.read(_ -> new Pages.Page(START + 2_000, rows, next), 2, _ -> {});
+        history.answers.add(
+                new History.Answer("a-1", 0, question, Moment.LATEST, START + 3_000, START + 3_100, result));
     }
 
     private void fail(ErrorCode code, Moment moment) {
