@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** Works on the top alerts at one site, as other sites do at the same time, and looks at somebody's contacts. */
 record Reviewer(Recording recording, Analyst analyst) {
     private static final long PAUSE_MS = 2_000;
+
+    /** Each edit copies a page of alerts to every site. This keeps them to what analysts might do, and within 100 notes. */
+    private static final int EDIT_ONE_IN = 4;
+
     private static final int ALERTS = 3;
     private static final List<String> STATES = List.of("open", "fraud", "benign");
 
@@ -28,7 +32,7 @@ record Reviewer(Recording recording, Analyst analyst) {
                     .json()
                     .path("alerts")
                     .findValuesAsText("id");
-            if (!ids.isEmpty()) {
+            if (!ids.isEmpty() && ThreadLocalRandom.current().nextInt(EDIT_ONE_IN) == 0) {
                 review(ids.get(ThreadLocalRandom.current().nextInt(ids.size())));
             }
         }
