@@ -8,9 +8,9 @@ In the same way, an old `tercet token revoke NAME` revoked the token that had si
 **Cause.** [`seen_version`](order-carried-out-late.md) covered only the sites and the plan.
 
 **Fix.** A change of retention and a revocation are now such orders too. Each says what its sender had seen, and each calls off those that were sent before it, even if it changes nothing itself.
-The webhook is not in the cluster's record, so a node refuses to set it if the request [may have waited through a pause](paused-node-listed-an-erased-number.md).
+The webhook is not in the cluster's record, so a node refuses to set it if the request [may have waited through a pause](abandoned-erasure-took-later-records.md).
 A caller of the HTTP API that leaves `seen_version` out is not protected.
 
 **Test.** Two in `LateOrderTest`, `TercetClientTest.soDoARevocationAndAChangeOfRetention` and `AlertsTest.aNodeThatWasPausedDoesNotSetAnOldWebhook`.
 
-**Cost.** One more request for each such command. For 15 s after a pause, a node does not set the webhook.
+**Cost.** One more request for each such command. For 5 s after a pause of 3 s or more, a node does not set the webhook.

@@ -145,15 +145,7 @@ final class Inbox implements Alerts {
 
     @Override
     public WebhookStatus setWebhook(@Nullable Webhook webhook) {
-        long takenUpMillis = scheduler.monotonicMillis();
-        deliveries.sendTo(webhook, () -> {
-            if (membership.peers().pauseBefore(takenUpMillis).isPresent()) {
-                throw new TercetException(
-                        ErrorCode.NOT_READY,
-                        "this node has been paused, and the request may be older than the present webhook; send it"
-                                + " to another node, or again in some seconds");
-            }
-        });
+        deliveries.sendTo(webhook, refusalOnceAbandoned());
         return deliveries.status();
     }
 
@@ -175,7 +167,13 @@ final class Inbox implements Alerts {
     @Override
     public void forget(List<Long> numbers, long stamp) {
         lifecycle.forget(
-                numbers.stream().map(number -> new Erasure(number, stamp)).toList());
+                numbers.stream().map(number -> new Erasure(number, stamp)).toList(), refusalOnceAbandoned());
+    }
+
+    /** For a change that would undo later ones if it were made after its sender has given up. */
+    private Runnable refusalOnceAbandoned() {
+        long takenUpMillis = scheduler.monotonicMillis();
+        return () -> membership.peers().requireNotAbandoned(takenUpMillis);
     }
 
     private StoredAlert edited(StoredAlert alert, Edit edit, String author, long fingerprint) {

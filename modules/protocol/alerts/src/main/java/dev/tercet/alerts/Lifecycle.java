@@ -104,17 +104,22 @@ final class Lifecycle {
                 .offload(() -> links.stream().sorted(Link.OLDEST_FIRST).toList());
     }
 
-    /** For erasures that are being made now, and so take everything that has been written, whatever its stamp. */
-    void forget(List<Erasure> erasures) {
-        forget(erasures, Long.MAX_VALUE);
+    /**
+     * For erasures that are being made now, and so take everything that has been written, whatever its stamp.
+     *
+     * @param check may refuse the change, each time that it is worked out
+     */
+    void forget(List<Erasure> erasures, Runnable check) {
+        forget(erasures, Long.MAX_VALUE, check);
     }
 
-    private void forget(List<Erasure> erasures, long reachMillis) {
+    private void forget(List<Erasure> erasures, long reachMillis, Runnable check) {
         if (erasures.isEmpty()) {
             return;
         }
         Erasures erased = platform.scheduler().offload(() -> new Erasures(erasures, reachMillis));
         store.change(draft -> {
+            check.run();
             forget(draft, erased);
             return true;
         });
@@ -141,7 +146,8 @@ final class Lifecycle {
                 erased.stream()
                         .map(number -> new Erasure(number, erasedAt.applyAsLong(number)))
                         .toList(),
-                tuning.stampErrorMillis);
+                tuning.stampErrorMillis,
+                () -> {});
     }
 
     private List<Long> erasedAmong(Supplier<LongStream> numbers, LongUnaryOperator erasedAt) {

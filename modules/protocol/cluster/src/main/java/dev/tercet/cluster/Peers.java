@@ -1,6 +1,8 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -39,6 +41,7 @@ public final class Peers {
     private long lastTickMillis;
     private long pausedAtMillis;
     private long backlogUntilMillis = Long.MIN_VALUE;
+    private long abandonedUntilMillis = Long.MIN_VALUE;
 
     Peers(Platform platform, ClusterState state) {
         this.scheduler = platform.scheduler();
@@ -65,6 +68,19 @@ public final class Peers {
             return OptionalLong.of(pausedAtMillis);
         }
         return wasPaused() ? OptionalLong.of(lastTickMillis) : OptionalLong.empty();
+    }
+
+    /**
+     * Fails with NOT_READY if a request that was taken up at that moment may have waited through a pause so long that
+     * its sender has gone elsewhere.
+     */
+    public void requireNotAbandoned(long takenUpMillis) {
+        if (takenUpMillis <= abandonedUntilMillis || wasPausedLong()) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY,
+                    "this node has been paused, and the request may be out of date; send it to another node, or again"
+                            + " in some seconds");
+        }
     }
 
     /** A neighbour is judged by its silence, and a node at another site by what that site's leader says. */
@@ -214,6 +230,9 @@ public final class Peers {
             pausedAtMillis = lastTickMillis <= backlogUntilMillis ? pausedAtMillis : lastTickMillis;
             backlogUntilMillis = listeningSinceMillis + deadlines.freshMillis;
         }
+        if (wasPausedLong()) {
+            abandonedUntilMillis = scheduler.monotonicMillis() + deadlines.refusalMillis;
+        }
         lastTickMillis = scheduler.monotonicMillis();
     }
 
@@ -272,6 +291,10 @@ public final class Peers {
 
     private boolean wasPaused() {
         return ageMillis(lastTickMillis) >= deadlines.nodeSilenceMillis / 2;
+    }
+
+    private boolean wasPausedLong() {
+        return ageMillis(lastTickMillis) >= deadlines.lateMillis;
     }
 
     private boolean isRecent(Heard last) {

@@ -107,6 +107,7 @@ public final class Engine {
         privacy = new PrivacyDesk(
                 new Eraser(
                         platform,
+                        membership.peers(),
                         lanes,
                         new ErasureSteps(platform, membership, answerer),
                         alerting.alerts(),

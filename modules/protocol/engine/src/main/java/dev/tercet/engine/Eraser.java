@@ -2,6 +2,7 @@ package dev.tercet.engine;
 
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Privacy;
+import dev.tercet.cluster.Peers;
 import dev.tercet.ingest.Lanes;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
@@ -15,8 +16,15 @@ import java.util.List;
  * Once the lane has it, the rest follows even if this node dies: see {@link InterruptedErasures}.
  */
 record Eraser(
-        Platform platform, Lanes lanes, ErasureSteps stepCount, Alerts alerts, ErasureList list, Settings settings) {
+        Platform platform,
+        Peers peers,
+        Lanes lanes,
+        ErasureSteps stepCount,
+        Alerts alerts,
+        ErasureList list,
+        Settings settings) {
     Privacy.Receipt erase(List<Long> given) {
+        long takenUpMillis = platform.scheduler().monotonicMillis();
         List<Long> numbers = given.stream().distinct().toList();
         if (numbers.isEmpty() || numbers.size() > Privacy.MAX_NUMBERS) {
             throw new TercetException(
@@ -30,6 +38,8 @@ record Eraser(
         } catch (TercetException e) {
             throw e.code().mayHaveLanded() ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
         }
+        // It is stamped only now, so one that has waited would take records that came after its resend.
+        peers.requireNotAbandoned(takenUpMillis);
         // Under a name, it can be tried again through a failover without being saved twice.
         String producer =
                 "erasure-" + Long.toHexString(platform.scheduler().random().nextLong());
@@ -39,6 +49,7 @@ record Eraser(
                 list.orderOf(salt, erasures, lanes.erase(producer, 0, erasures).stamp());
         long savedMillis = platform.scheduler().monotonicMillis();
         try {
+            peers.requireNotAbandoned(takenUpMillis);
             alerts.forget(numbers, order.done());
             list.addFinished(order, lanes.laneOf(producer, 0));
         } catch (TercetException e) {

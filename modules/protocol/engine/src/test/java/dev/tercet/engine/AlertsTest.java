@@ -9,6 +9,7 @@ import dev.tercet.api.Alerts.State;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
@@ -607,6 +608,26 @@ class AlertsTest {
     }
 
     @Test
+    void anErasureThatHasWaitedInAPausedNodeDoesNotTakeWhatCameAfterItsResend() {
+        start(35);
+        long number = 4_791_234_567L;
+        Machine paused = world.machine("c-2");
+        Privacy stale = engines.get("c-2").privacy();
+        paused.pause();
+        CompletableFuture<Privacy.Receipt> abandoned = paused.start(() -> stale.erase(List.of(number)));
+        world.runFor(4_000);
+        world.machine("b-2").run(() -> engines.get("b-2").privacy().erase(List.of(number)));
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, number, "A new subscriber.", "nils"));
+        paused.resume();
+
+        assertThatThrownBy(() -> world.await(abandoned)).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
+        assertThat(ask("a-1", alerts -> alerts.numbers(ListName.WATCH)).numbers())
+                .hasSize(1);
+        world.runFor(6_000);
+        paused.run(() -> stale.erase(List.of(number)));
+    }
+
+    @Test
     void aForgottenNumberLeavesAllThatAnalystsHaveTyped() {
         start(15);
         raise(0);
@@ -766,7 +787,7 @@ class AlertsTest {
         Alerts stale = engines.get("c-2").alerts();
         paused.pause();
         var _ = paused.start(() -> stale.setWebhook(new Alerts.Webhook("https://old.example/secret", null)));
-        world.runFor(2_000);
+        world.runFor(4_000);
         ask("b-1", alerts -> alerts.setWebhook(new Alerts.Webhook("https://new.example/secret", null)));
         paused.resume();
         world.runFor(5_000);
