@@ -892,6 +892,15 @@ class AlertsTest {
     }
 
     @Test
+    @KnownBug(page = "short-history-raises-no-alerts", failsWith = "the alerts with a short history")
+    void aRingIsRaisedHoweverShortTheHistory() {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, 6, null));
+        start(36);
+        raise(0);
+        assertThat(list("a-1")).as("the alerts with a short history").hasSize(1);
+    }
+
+    @Test
     @KnownBug(page = "surges-name-an-erased-number", failsWith = "those who surged")
     void surgesDoNotNameAnErasedNumber() {
         start(25);
