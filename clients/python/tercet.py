@@ -191,16 +191,18 @@ class Client:
     def _retry(self, call):
         deadline = time.monotonic() + self.patience_s
         pause_s = _FIRST_PAUSE_S
-        while True:
+        for attempt in itertools.count(1):
             try:
                 return call(self._urls[0])
             except TercetError as error:
                 # Random, so that clients that failed together do not come back together.
                 wait_s = max(error.retry_after_s, random.uniform(pause_s / 2, pause_s))
-                if not error.temporary or time.monotonic() + wait_s > deadline:
+                is_late = time.monotonic() + wait_s > deadline
+                # However late it is, each node is tried once.
+                if not error.temporary or is_late and attempt >= len(self._urls):
                     raise
             self._urls.append(self._urls.pop(0))
-            time.sleep(wait_s)
+            time.sleep(0 if is_late else wait_s)
             pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
 
     def _request(self, url, query, body=None):

@@ -65,6 +65,9 @@ class StandInTest(unittest.TestCase):
             paused = f"http://127.0.0.1:{never_accepts.getsockname()[1]}"
             self.assertEqual(tercet.Client([paused, self.healthy()], patience_s=25).ingest([(1, 2)]), 700)
 
+    def test_every_node_is_tried_however_short_the_patience(self):
+        self.assertEqual(tercet.Client([NOBODY, self.healthy()], patience_s=0).ingest([(1, 2)]), 700)
+
     def test_a_frame_of_bare_digits_is_refused_unless_they_are_said_to_be_international(self):
         client = tercet.Client(self.healthy())
         text = "caller,callee\n07911123456,07911123457\n"
