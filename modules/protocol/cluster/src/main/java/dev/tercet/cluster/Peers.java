@@ -83,6 +83,11 @@ public final class Peers {
         }
     }
 
+    /** The same for a request that is being taken up now. */
+    public void requireNotAbandoned() {
+        requireNotAbandoned(scheduler.monotonicMillis());
+    }
+
     /** A neighbour is judged by its silence, and a node at another site by what that site's leader says. */
     public boolean isAlive(String node) {
         Heard last = heard.get(node);

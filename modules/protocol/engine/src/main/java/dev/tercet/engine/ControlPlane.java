@@ -161,11 +161,13 @@ final class ControlPlane implements Operations {
 
     @Override
     public void endDispute() {
+        peers.requireNotAbandoned();
         disputes.end();
     }
 
     @Override
     public LostStamps acceptLoss(String site, int lane) {
+        peers.requireNotAbandoned();
         return lanes.acceptLoss(site, lane);
     }
 

@@ -6,6 +6,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Schedule;
 import dev.tercet.model.ErrorCode;
@@ -41,6 +42,7 @@ final class Leaps {
     private final Scheduler scheduler;
     private final ForgettingTuning tuning;
     private final ClusterState state;
+    private final Peers peers;
     private final AgreedClock clock;
     private final LaneTime time;
 
@@ -54,6 +56,7 @@ final class Leaps {
     private long held = -1;
 
     Leaps(Platform platform, Membership membership) {
+        this.peers = membership.peers();
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().forgetting();
@@ -85,7 +88,9 @@ final class Leaps {
     }
 
     void accept() {
+        long takenUpMillis = scheduler.monotonicMillis();
         elapsedThrough = elapsed.read().value().through;
+        peers.requireNotAbandoned(takenUpMillis);
         if (!isStopped()) {
             throw new TercetException(ErrorCode.CONFLICT, "T is not waiting at a leap of the time");
         }

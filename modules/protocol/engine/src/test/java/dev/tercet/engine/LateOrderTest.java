@@ -7,7 +7,9 @@ import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Settings;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** An operator's request waits in a paused node, while the same command succeeds at another. */
@@ -81,6 +83,29 @@ class LateOrderTest {
                             "b-1",
                             engine -> engine.operations().havingSeen(seen).revoke("switch", true)))
                     .hasMessageContaining("an operator has changed the cluster");
+        }
+    }
+
+    /** The loss, leap or dispute that it meets now may not be the one that the operator has looked at. */
+    @Test
+    void aNodeThatHasJustWokenAcceptsNothingOnAnOperatorsBehalf() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machine("b-1").pause();
+            cluster.world.runFor(4_000);
+            cluster.world.machine("b-1").resume();
+
+            List<Consumer<Engine>> requests = List.of(
+                    engine -> engine.operations().acceptLoss("b", 0),
+                    engine -> engine.operations().endDispute(),
+                    engine -> engine.privacy().acceptLeap());
+            for (Consumer<Engine> request : requests) {
+                assertThatThrownBy(() -> cluster.call("b-1", engine -> {
+                            request.accept(engine);
+                            return true;
+                        }))
+                        .hasMessageContaining("has been paused");
+            }
         }
     }
 
