@@ -41,6 +41,28 @@ class LostLaneRecordsTest {
         }
     }
 
+    @Test
+    void aSpareThatDidNotSurviveAPowerCutIsWaitedForUntilItIsRemoved() {
+        try (Cluster cluster = started(List.of(3, 1, 1))) {
+            cluster.growInEveryEpoch(3);
+            Machine spare =
+                    cluster.world.machine(holders(cluster).getFirst().name().equals("a-2") ? "a-3" : "a-2");
+            cluster.world.machines().forEach(Machine::losePower);
+            cluster.world.machines().stream()
+                    .filter(machine -> !machine.equals(spare))
+                    .forEach(cluster::start);
+            cluster.world.runFor(20_000);
+            assertThat(cluster.status().heldBackBy())
+                    .extracting(Status.Cause::name)
+                    .contains(spare.name());
+
+            cluster.remove(spare);
+            cluster.awaitWhole();
+            assertThat(cluster.record().topology().nodeNames()).doesNotContain(spare.name());
+            assertThat(edges(cluster)).isEqualTo(cluster.edges());
+        }
+    }
+
     /** No epoch is counted while a site is cut off. The lane begins a ledger because its partner pauses. */
     @Test
     void aNewLedgerThatNobodyHasCountedIsMissedUntilADiskIsBack() {

@@ -121,6 +121,10 @@ final class Bookies {
         return state.record().isGone(node);
     }
 
+    boolean isLeaving(String node) {
+        return state.record().isLeaving(node);
+    }
+
     /** Requests to bookies are not relayed. */
     boolean isReachable(String node) {
         return peers.isAlive(node) && !links.needsRelay(node);

@@ -28,11 +28,12 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>a fenced bookie never had it, and now never will; or
- *   <li>every bookie has restarted and lacks it, or is gone for good, so there is nobody left to ask. Two of three are
- *       not enough, since both their disks may be old.
+ *   <li>every bookie has restarted and lacks it, or is gone for good, so there is nobody left to ask; or
+ *   <li>the spare is down and an operator is removing it, and the other two have restarted and lack it, and they have all
+ *       that the {@link Bookmark} names. Otherwise two of three are not enough, since both their disks may be old.
  * </ul>
  *
- * <p>If none of them has anything of the ledger, or the entry that the {@link Bookmark} names, it has {@linkplain #hasVanished vanished}, and its end is unknown.
+ * <p>If none of them has anything of the ledger, or the entry that the bookmark names, it has {@linkplain #hasVanished vanished}, and its end is unknown.
  */
 final class Tail {
     private static final Logger LOG = LoggerFactory.getLogger(Tail.class);
@@ -45,9 +46,13 @@ final class Tail {
     private final Segment segment;
     private final long bookmarked;
     private final Signal learned;
+    private final long beganMillis;
     private final TreeMap<Long, Entry> found = new TreeMap<>();
     private final Map<String, Map<Long, Ledgers.Presence>> missing = new TreeMap<>();
     private final Set<String> lost = new TreeSet<>();
+    /** A bookie answers before gossip says that its node is up. One that has begun to is heard out. */
+    private final Set<String> fenced = new TreeSet<>();
+
     private final Set<String> reading = new TreeSet<>();
     /** An entry that the old writer is known to have seen confirmed. */
     private long hint = -1;
@@ -67,6 +72,7 @@ final class Tail {
         this.bookies = bookies;
         this.segment = segment;
         this.bookmarked = bookmark.entryIn(segment);
+        this.beganMillis = scheduler.monotonicMillis();
         this.learned = new Signal(scheduler);
         for (String node : segment.nodes()) {
             scope.spawn("log-fence", () -> fenceAndRead(node));
@@ -177,8 +183,24 @@ final class Tail {
     }
 
     private boolean hasEnded() {
+        List<String> silent = silentNodes();
         return gap > hint
-                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silentNodes().isEmpty());
+                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || lacksOnlyARemovedSpare(silent));
+    }
+
+    /** A removal ends only once the lanes have moved, so a dead spare is given up for it, unless the others are known to have lost entries. */
+    private boolean lacksOnlyARemovedSpare(List<String> silent) {
+        List<String> unsure = lacking(Ledgers.Presence.UNSURE);
+        return segment.nodes().size() == 3
+                && silent.equals(segment.nodes().subList(1, 2))
+                && bookies.isDown(silent.getFirst())
+                && bookies.isLeaving(silent.getFirst())
+                && !fenced.contains(silent.getFirst())
+                && bookies.areAtTwoSites(unsure)
+                && gap > bookmarked
+                && !unsure.stream().allMatch(node -> missingAt(node).containsKey(0L))
+                && scheduler.monotonicMillis() - beganMillis
+                        >= platform.tuning().deadlines().lateMillis;
     }
 
     /** No bookie has the last entry that is known to have been confirmed, or any after it. */
@@ -204,6 +226,7 @@ final class Tail {
         while (true) {
             try {
                 long confirmed = scheduler.await(platform.ledgers().fence(node, segment.ledger()));
+                fenced.add(node);
                 hint = Math.max(hint, confirmed);
                 advance();
                 while (true) {
