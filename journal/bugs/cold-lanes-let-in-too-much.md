@@ -10,6 +10,6 @@ On the simulated runtime that alone made T 18 s old, when counting was slow. The
 **Test.** `UnweighedBatchesTest.aNewClusterLetsInNoMoreThanItCanCount`.
 
 **What is left.** Five new nodes on three cores of a busy host were offered 50,000 records a second, which was several times what they could count. They took only their 100,000 records at first, but T still became 19 and 21 s old in two runs.
-It reached 11 s in one run without the weighing of batches, and 7.5 s in one at `789b7753`. A batch that its lane would refuse is therefore no longer weighed. In one run since, T was at most 11 s old, sampled every 5 s. That is too few runs to be sure.
+It reached 11 s in one run without the weighing of batches, and 7.5 s in one at `789b7753`. A batch that its lane would refuse is therefore no longer weighed. In one run since, T was at most 11 s old, sampled every 5 s. Later runs showed that [this least allowance is itself too much](least-backlog-on-slow-machines.md) for such machines.
 
 **Cost.** On nodes with one or two threads, a burst that reaches an idle cluster is held back sooner, until its first batches have been counted.

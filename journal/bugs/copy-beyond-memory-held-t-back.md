@@ -13,6 +13,6 @@ Each time T has stayed young for 10 s at one pace, the next is 1.4 times that, o
 
 **What is left.** Machines that cannot do even a sixteenth of the full pace can still let T become stale.
 
-**Test.** `SlowTransferTest`.
+**Test.** `SlowTransferTest`. In the case above, T was then at most 14.3 s old. The traffic alone nearly filled those machines, so the change stayed paused for most of that run.
 
 **Cost.** Beyond memory, each copy and drop takes about 20 s longer on machines with time to spare, and up to about 90 s longer on busy ones. A change still waits for as long as an overload keeps T over 3 s old.

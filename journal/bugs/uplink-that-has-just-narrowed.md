@@ -19,3 +19,4 @@ A batch that is already saved must still reach the other sites, directly or thro
 **Test.** `NarrowUplinkTest` and `WithdrawalTest`.
 
 **Cost.** A partner that falls silent looks like a narrow link. Large batches that were on their way to it now wait for a write to the registry and up to three round trips more, and are refused if their 5 s run out. They can be sent again.
+If the quorum is lost just before that write, the lane waits until it is back.

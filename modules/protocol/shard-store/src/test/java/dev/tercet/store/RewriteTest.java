@@ -3,6 +3,7 @@ package dev.tercet.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.PageReader;
@@ -126,6 +127,28 @@ class RewriteTest {
             rig.await("a-1 has computed 200 epochs again", () -> store.position() >= rig.archived() + 200);
             assertThat(machine.disk().reads() - before).isLessThan(5_000);
             rig.assertAllExact();
+        }
+    }
+
+    @Test
+    @KnownBug(page = "long-rewind-passes-the-budget", failsWith = "the memory after a rewind")
+    void aLongRewindStaysWithinTheBudget() {
+        try (Rig rig = new Rig(9, false)) {
+            Machine machine = rig.machine("a-1");
+            machine.setMemoryBytes(200_000);
+            rig.setArchiving(false);
+            rig.start();
+            rig.world.runFor(100_000);
+            rig.setFlowing(false);
+            rig.world.runFor(3_000);
+            PartStore store = rig.store("a-1");
+            assertThat(store.memoryBytes()).as("the memory before").isLessThan(200_000);
+            machine.run(() -> {
+                rig.pause("a-1");
+                store.seek(rig.archived());
+            });
+            rig.world.runFor(3_000);
+            assertThat(store.memoryBytes()).as("the memory after a rewind").isLessThan(200_000);
         }
     }
 
