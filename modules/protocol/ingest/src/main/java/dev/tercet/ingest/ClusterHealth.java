@@ -86,12 +86,14 @@ final class ClusterHealth {
         LaneId.all(state.record())
                 .forEach(id -> id.lastReport(peers).ifPresent(lane -> throughput.hear(id, lane.report())));
         counted.refresh();
-        throughput.observe(nowMillis, counted.epoch(), !controller.hasAllowance());
+        // Counting seems to take a step when a site is found to be missing, which says nothing about its speed.
+        boolean isTypical = !controller.hasAllowance() && (peers.missingSites().isEmpty() || counted.isPastFrozenT());
+        throughput.observe(nowMillis, counted.epoch(), isTypical);
         epochBudget = findEpochBudget();
         controller.observe(lagMillis() - counted.aheadMillis(), stall(reports, nowMillis));
         controller.setCountsOn(counted.isPastFrozenT());
         controller.setSitesLeft(sitesLeft());
-        if (!controller.hasAllowance() && counted.stillMillis() < tuning.stalledMillis) {
+        if (isTypical && counted.stillMillis() < tuning.stalledMillis) {
             controller.noteBusy(reports.stream()
                     .mapToInt(report -> report.usage().busyPercent())
                     .max()
