@@ -10,8 +10,10 @@ two sites of three count only two thirds as fast.
 **Fix.** In those seconds a lane goes by how busy the busiest leader was before the outage, which gossip already carried for status. The usual rate, divided by that share and multiplied by the share of the sites that are left, is what can be counted.
 The lanes divide the surplus evenly, and each may take at least a quarter more than usual.
 
+The first form of this fix could refuse ordinary traffic. When the site was found to be missing, counting seemed to take one step after a pause of 4 s, which halved the usual rate. That step is now left out of the average.
+
 **What is left.** A cluster that was nearly idle has shown no speed. Each of its lanes may take its [initial allowance](../admission.md) every 4 s, which is at least 75,000 records a second. Machines that count more slowly than that can still need over 30 s after a prompt retirement.
 
-**Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodAsTheOutageBegins` and `AdmissionControllerTest`.
+**Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodAsTheOutageBegins` and `AdmissionControllerTest`. `UnpacedWorkTest.anOutageRefusesNothingThatCanBeCounted` guards the other side.
 
 **Cost.** Traffic that rises sharply in an outage's first 25 s or so can be refused. The estimate is low when the load is light, since an epoch's fixed work counts as busy time.

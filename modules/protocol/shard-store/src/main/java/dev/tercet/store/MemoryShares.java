@@ -32,6 +32,8 @@ final class MemoryShares {
     private long adjustedMillis;
     /** What the caches left for the deltas when one of them was last sized. */
     private double reservedBytes = Double.MAX_VALUE;
+    /** The graph's memory at that moment. */
+    private double sizedForBytes;
 
     MemoryShares(Platform platform, LongSupplier tallyBytes, Supplier<Collection<Replica>> replicas) {
         this.scheduler = platform.scheduler();
@@ -51,7 +53,7 @@ final class MemoryShares {
      * @return false if there is no room because the disk is full
      */
     boolean awaitRoom() {
-        if (deltaBytes() > reservedBytes && deltaReserveBytes() > reservedBytes) {
+        if (deltaBytes() > reservedBytes && deltaReserveBytes() > reservedBytes || isOverBudget()) {
             squeeze();
         }
         while (deltaBytes() > rewriteBytes()) {
@@ -96,6 +98,7 @@ final class MemoryShares {
         }
         long fileBytes = replica.files.bytes();
         reservedBytes = deltaReserveBytes();
+        sizedForBytes = graphBytes();
         double allCacheBytes = graphBytes() - reservedBytes - heldBytes;
         adjustExtraShare(computingFileBytes > allCacheBytes, heldBytes);
         // A follower looks nothing up, so it gets what the others leave, and at least a little for the listings.
@@ -123,6 +126,18 @@ final class MemoryShares {
         if (next != size || halfBytes > 0 || replica.shards.hasHalfPages()) {
             replica.shards.resizeCache(next, halfBytes);
         }
+    }
+
+    /** Tallies that have just been loaded, and new replicas, take room that the caches were given before. */
+    private boolean isOverBudget() {
+        long bytes = tallyBytes.getAsLong();
+        boolean canGiveWay = false;
+        for (Replica replica : replicas.get()) {
+            LoadedShards shards = replica.shards;
+            bytes += shards.deltaBytes() + shards.cacheBytes() + shards.indexBytes() + replica.log.memoryBytes();
+            canGiveWay |= shards.cacheBytes() > LoadedShards.LEAST_CACHE_BYTES;
+        }
+        return canGiveWay && bytes > budgetBytes && graphBytes() < sizedForBytes;
     }
 
     /** The caches borrow what the deltas will not need soon, and make up for the epoch by which each replica may pass its share. */
