@@ -49,6 +49,17 @@ final class RemainingMajority extends QuorumMaj {
         ignoredUntilCaughtUp = voters;
     }
 
+    /**
+     * For a voter that starts from nothing. Retired voters that have not heard of it would be a majority with this one,
+     * beside the smaller quorum that is running.
+     *
+     * @param committed as that quorum has just read it
+     */
+    void join(RetiredVoters committed) {
+        ignoredUntilCaughtUp = committed.ignored();
+        retiredElsewhere = committed.settled();
+    }
+
     /** For a voter that is known to have forgotten nothing. */
     void trustDisk() {
         isTrusted = true;

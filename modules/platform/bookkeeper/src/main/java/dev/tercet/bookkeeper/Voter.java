@@ -63,7 +63,15 @@ final class Voter implements AutoCloseable {
         RESUME
     }
 
-    private record Permission(Way way, List<Report> others) {}
+    /** @param retired only for JOIN, as the running quorum has it */
+    private record Permission(Way way, List<Report> others, RetiredVoters retired) {
+        Permission(Way way, List<Report> others) {
+            this(way, others, RetiredVoters.NONE);
+        }
+    }
+
+    /** @param restartsBefore those that had been heard of when the write began */
+    private record Written(long restartsBefore, RetiredVoters retired) {}
 
     static final Rpc<Question, Reply> REPORT = new Rpc<>("storage.voter", Question.class, Reply.class);
 
@@ -202,7 +210,7 @@ final class Voter implements AutoCloseable {
             memory.forget();
         }
         if (joins) {
-            server.expect(permission.others);
+            server.join(permission.retired);
         } else {
             server.promise(ColdStart.highestPromise(own, permission.others));
             server.ignoreUntilCaughtUp(ColdStart.retired(own, permission.others));
@@ -243,7 +251,7 @@ final class Voter implements AutoCloseable {
         } else {
             beginWaiting(own, memory);
         }
-        CompletableFuture<Long> write = write();
+        CompletableFuture<Written> write = write();
         CompletableFuture<Void> recognised = new CompletableFuture<>();
         for (int round = 1; ; round++) {
             if (!voters.includes(self.name())) {
@@ -259,9 +267,11 @@ final class Voter implements AutoCloseable {
             boolean isVouchedFor = vouching.holds(replies.stream()
                     .map(reply -> reply.usedWords().getOrDefault(self.name(), ""))
                     .toList());
-            if (write.state() == Future.State.SUCCESS && recognised.isDone() && stopWaiting(own, write.resultNow())) {
+            if (write.state() == Future.State.SUCCESS
+                    && recognised.isDone()
+                    && stopWaiting(own, write.resultNow().restartsBefore)) {
                 LOG.info("Voter {} joins a running quorum", self.name());
-                return new Permission(Way.JOIN, others);
+                return new Permission(Way.JOIN, others, write.resultNow().retired);
             }
             boolean isRemembered = isRemembered(memory, replies);
             if (mayResume && isRemembered && !forks.holdBack(own) && !ColdStart.haveALeader(others)) {
@@ -357,13 +367,12 @@ final class Voter implements AutoCloseable {
                 .toList();
     }
 
-    /**
-     * Succeeds once a quorum of this node's own cluster has committed a write, and gives the number of restarts that
-     * had been heard of when the write began.
-     */
-    private CompletableFuture<Long> write() {
+    /** Succeeds once a quorum of this node's own cluster has committed a write. */
+    private CompletableFuture<Written> write() {
         long before = restartsHeardOf();
-        return identity.recognise(registry).thenApply(_ -> before);
+        return identity.recognise(registry)
+                .thenCompose(_ -> registry.read(RetiredVoters.KEY))
+                .thenApply(found -> new Written(before, RetiredVoters.of(found)));
     }
 
     private List<Report> reportsOfOthers(Question question) {

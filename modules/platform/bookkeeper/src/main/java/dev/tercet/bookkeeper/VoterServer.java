@@ -130,9 +130,8 @@ final class VoterServer implements AutoCloseable {
         majority.trustDisk();
     }
 
-    /** For a voter that joins a running quorum, which may be one without the retired voters. */
-    void expect(List<Report> others) {
-        majority.catchUpWith(others);
+    void join(RetiredVoters committed) {
+        majority.join(committed);
     }
 
     void promise(long epoch) throws IOException {
