@@ -15,8 +15,11 @@ With four sites of which one was retired, or five of which two were, three voter
 Three remaining voters now behave like a cluster that was founded with three: any two keep it running, and a start of the whole cluster needs all three.
 Lanes, which move away from a lost site only in a majority, count the same way, and so does the removal of a voter (`MissingVotersTest`).
 
-**A bug in the first fix.** An attack on real processes made two quorums. A voter that joined the running two started from nothing, and so did not know who was retired. It elected a leader with the two retired voters, which were running and had not heard the news.
+**Bugs in the first fix.** An attack on real processes made two quorums. A voter that joined the running two started from nothing, and so did not know who was retired. It elected a leader with the two retired voters, which were running and had not heard the news.
 Answers there went back, and the retired sites acknowledged batches that were never counted. A joining voter now reads the list from the quorum that lets it join, and ignores those voters until it has caught up (`RemainingMajorityTest`).
+
+The same attack found two stops. At a cold start, a cut-off leader and the two retired voters passed for [a majority](old-copy-that-has-run.md) that outvoted the true disks; retired voters now count for nothing there either (`ForksTest.retiredVotersMakeNoMajority`).
+And an empty voter that started on the operator's word waited for a majority of all the seats; it now takes the retirements from the others' reports (`RetiredVoterTest`).
 
 **Test.** `RetiredVoterTest`, with real voters: `aMajorityOfTheRemainingVotersIsAQuorum` and `theSmallerQuorumLosesNoWriteToAnOldDiskAndEndsWithARestore`. `RetiredVotersTest` tries every order of retirements and restores for three to six voters.
 The simulated registry still keeps every seat, so only real voters show this.

@@ -38,7 +38,11 @@ record Forks(int voters, List<Report> all) {
 
     /** One that is running cannot be kept out of the election. */
     private boolean isOutvoted(Report report) {
-        return report.state() == State.WAITING && forkedFrom(report).size() > voters / 2;
+        return report.state() == State.WAITING
+                && forkedFrom(report).stream()
+                                .filter(other -> !other.retired().contains(other.voter()))
+                                .count()
+                        > voters / 2;
     }
 
     private boolean wouldOverwrite(Report one, Report other) {
@@ -57,9 +61,12 @@ record Forks(int voters, List<Report> all) {
                                 .anyMatch(held -> holds(other, held) && isOnAMajority(held) && lacks(one, held)));
     }
 
-    /** Then every later leader of the same past has it, whether or not anybody saw it committed. */
+    /** Then every later leader of the same past has it, whether or not anybody saw it committed. Retired voters prove nothing. */
     private boolean isOnAMajority(Report held) {
-        return all.stream().filter(voter -> holds(voter, held)).count() > voters / 2;
+        return all.stream()
+                        .filter(voter -> holds(voter, held) && !held.retired().contains(voter.voter()))
+                        .count()
+                > (voters - held.retired().size()) / 2;
     }
 
     /** Whether the voter has all of the other's writes, from the same leader. */

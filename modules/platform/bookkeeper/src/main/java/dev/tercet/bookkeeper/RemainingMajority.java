@@ -96,14 +96,17 @@ final class RemainingMajority extends QuorumMaj {
         if (peer.leader != null) {
             return own.isQuorum(voters, counted);
         }
+        if (isTrusted && stored.ignored().isEmpty()) {
+            // An operator may have vouched for an empty disk, which knows of retirements only from the others.
+            own = RetiredVoters.gone(ignoredUntilCaughtUp);
+        }
         if (own.without(restoredElsewhere).isQuorum(voters, counted)) {
             return true;
         }
         // A voter's copy may be out of date, so it follows any leader that the others have chosen without it.
-        List<Long> retired = retiredElsewhere;
         return !acknowledged.contains(peer.getMyId())
                 && (super.containsQuorum(counted)
-                        || new RetiredVoters(retired, retired, retired).isQuorum(voters, counted));
+                        || RetiredVoters.gone(retiredElsewhere).isQuorum(voters, counted));
     }
 
     /** Must be called a few times a second. It does not block. */

@@ -29,6 +29,10 @@ record RetiredVoters(List<Long> ignored, List<Long> settled, List<Long> vacant) 
         vacant = Objects.requireNonNullElse(vacant, List.of());
     }
 
+    static RetiredVoters gone(List<Long> voters) {
+        return new RetiredVoters(voters, voters, voters);
+    }
+
     static RetiredVoters in(DataTree tree) {
         return of(ZooRegistry.in(tree, KEY));
     }

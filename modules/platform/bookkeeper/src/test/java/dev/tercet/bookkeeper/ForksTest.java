@@ -58,6 +58,15 @@ class ForksTest {
                 .containsExactly(2L, 3L);
     }
 
+    /** The leader was cut off with the two retired voters, and the other two went on without its last write. */
+    @Test
+    void retiredVotersMakeNoMajority() {
+        Report cutOff = report(1, 1, NEWEST);
+        Report wentOn = ranOnFrom(cutOff.zxid() - 1);
+        assertThat(starters(as(1, cutOff), as(2, wentOn), as(3, wentOn), as(4, cutOff), as(5, cutOff)))
+                .containsExactly(1L, 2L, 3L);
+    }
+
     @Test
     void theLineageOfFormat7IsRead() {
         byte[] stored = "{\"terms\":[]}".getBytes(UTF_8);
@@ -106,6 +115,12 @@ class ForksTest {
     private static Report report(long voter, long epoch, Lineage lineage) {
         return new Report(
                 voter, State.WAITING, epoch, (epoch << 32) + lineage.lastBeat(), epoch, 7, List.of(), lineage);
+    }
+
+    /** Voters 4 and 5 are retired. */
+    private static Report as(long voter, Report disk) {
+        return new Report(
+                voter, State.WAITING, disk.epoch(), disk.zxid(), disk.epoch(), 7, List.of(4L, 5L), disk.lineage());
     }
 
     private static Report writtenOn(Report voter) {

@@ -113,6 +113,25 @@ class RetiredVoterTest {
                 .isNull();
     }
 
+    @Test
+    void twoOfThreeRemainingVotersStartOnTheOperatorsWordThoughOneIsEmpty(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(4, root, null);
+        cluster.start(0, 1, 2, 3);
+        awaitCopy(0);
+        awaitCopy(1);
+        awaitCopy(2);
+        cluster.stop(3);
+        retire(List.of(3));
+        cluster.stop(2);
+        put("key", new byte[] {7});
+        cluster.stop(0, 1);
+        Folders.delete(cluster.data(1).resolve("voter"));
+
+        System.setProperty(Vouching.PROPERTY, "true");
+        cluster.start(0, 1);
+        assertThat(read(1, "key").bytes()).containsExactly(7);
+    }
+
     /** Two of five are retired. Node 1 holds a write with node 0 alone, and then comes back old. */
     @Test
     void theSmallerQuorumLosesNoWriteToAnOldDiskAndEndsWithARestore(@TempDir Path root) throws Exception {
