@@ -7,6 +7,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Accepting a lane's loss halted the nodes, or did nothing](accepted-loss-halted-nodes.md)
 - [Batches hung at a stuck lane and at a paused node](batches-that-hung.md)
 - [A bookie took passing I/O errors for damage](bookie-took-io-errors-for-damage.md)
+- [A busy node replied to batches after 6 s](busy-node-replied-late.md)
 - [A dead link, and later a dead leader, stopped a site's named batches](copy-behind-a-dead-link.md)
 - [One node's death beside another's restart stopped a lane](death-beside-a-restart.md)
 - [A lane's last batches vanish unnoticed if every copy of its log is put back](every-copy-of-a-lane-is-old.md) (**open**)
@@ -32,11 +33,12 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A repair made a reader believe that receipts were lost](repair-under-a-reader.md)
 - [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
 - [A site that returned took the lanes of a healthy one](returning-site-took-a-lane.md)
+- [A batch was saved after a look-up had denied it](saved-after-its-denial.md)
 - [Without a quorum, the death of a spare's node stops its lane](spare-dies-without-a-quorum.md) (**open**)
 - [A takeover stopped reading the spare that it had waited for, and acknowledged batches vanished](takeover-left-the-returning-spare.md)
 - [At a site that was cut off, a batch's reply took 10 s](three-deadlines-for-one-batch.md)
-- [Two bad disks can end a lane's log while its spare is down](two-old-disks-beside-an-absent-spare.md) (**open**)
-- [A look-up cannot tell that a batch is unsaved if a higher sequence has been forgotten](unsaved-batch-gets-410.md) (**open**)
+- [Two bad disks could end a lane's log while its spare was down](two-old-disks-beside-an-absent-spare.md)
+- [A look-up cannot always tell that a batch is unsaved](unsaved-batch-gets-410.md) (**open**)
 - [Acknowledged edges vanished while status said fresh and redundant](vanished-ledger.md)
 
 ## Voters and the registry
@@ -45,17 +47,22 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [ZooKeeper's election did not settle behind a proxy](election-behind-a-proxy.md)
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
-- [Lanes can fill while a retired site's replicas are made again](lanes-filled-after-a-retirement.md) (**open**)
+- [With a site retired and two more faults, sites went up to 48 s without an answer](gaps-with-a-site-retired.md)
+- [Lanes filled while a retired site's replicas were made again](lanes-filled-after-a-retirement.md)
 - [A node went on running after a rollback had been proved](last-node-missed-the-rollback-alarm.md)
 - [A node that was left over from an old cluster froze the new one](leftover-node.md)
-- [An old copy of a voter that had run beat the newest disks](old-copy-that-has-run.md) (**open**)
+- [Status did not name the voters that a quorum lacked](missing-voters-were-not-named.md)
+- [An old copy of a voter that had run beat the newest disks](old-copy-that-has-run.md)
+- [A node that refused its heap had already made T wait for its site](refused-node-froze-t.md)
 - [After a retirement, one voter's restart stopped the cluster](restart-after-a-retirement.md)
+- [A voter that restarted beside an absent one formed no quorum](restart-beside-an-absent-voter.md)
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
 - [An abandoned retirement was carried out after a restore had succeeded](restore-did-not-call-off-a-retirement.md)
-- [With retired sites, one voter's death can stop the cluster](retired-sites-keep-their-seats.md) (**open**)
+- [With retired sites, one voter's death stopped the cluster](retired-sites-keep-their-seats.md)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
 - [Bookies trusted a registry that had been rolled back](rolled-back-registry.md)
 - [A corrected round trip kept a voter out for good](round-trip-unseated-a-voter.md)
+- [A leader of the registry that stalled again and again stopped T everywhere](stuttering-leader.md)
 - [T and the count went back with the voters](t-went-back-with-the-voters.md)
 - [A crash during its very first write kept a new node out for good](torn-identity.md)
 - [`trustVoterDisk` stayed on after the start for which it was given](trust-that-outlasted-its-start.md)
@@ -68,6 +75,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 ## The graph, the tallies and their files
 
 - [A backfill raised alerts without a warning when its node stopped](backfill-marked-too-late.md)
+- [After a start, the caches took the room of tallies that were still loading](caches-took-the-room-of-tallies.md)
 - [The simulation demanded a change of nodes while most voters had no power](change-demanded-without-a-quorum.md)
 - [One bad bit cost a whole tally, with all its history](damage-cost-a-whole-tally.md)
 - [The demo could raise an alert for every planted ring, and never say that it had caught one](demo-never-caught-its-ring.md)
@@ -76,7 +84,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Status said that a node was decades behind](empty-tally-was-decades-behind.md)
 - [One small batch ran a duty out of heap, at every replay](every-round-was-kept.md)
 - [Two damaged replicas could not mend each other](files-that-could-not-mend-each-other.md)
-- [A flood in the first 15 s of an outage can leave T stale after a prompt retirement](flood-as-an-outage-begins.md) (**open**)
+- [A flood in the first 15 s of an outage left T stale after a prompt retirement](flood-as-an-outage-begins.md)
 - [A follower stopped copying credits, and never caught up](follower-without-credits.md)
 - [Two good replicas gave themselves up to copy a damaged one](good-copies-given-up.md)
 - [After a failover, a ring that gained a member was not reopened](growth-unseen-after-a-failover.md)
@@ -87,6 +95,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Four seconds without a file descriptor deleted the graph](io-error-taken-for-damage.md)
 - [The command never tried its later URLs](later-urls-were-never-tried.md)
 - [With retention on, a site that stayed away filled the other sites' heaps](leavers-filled-the-heap.md)
+- [A long rewind takes a node past its memory budget](long-rewind-passes-the-budget.md) (**open**)
 - [An erasure that was lost with its lane stayed listed as done](lost-erasure-stays-listed.md)
 - [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
 - [One refusal just before a site's loss was noticed shut a lane for 15 s](one-refusal-hid-an-outage.md)
@@ -117,16 +126,20 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Admission, overload and expiry
 
-- [A new cluster on few cores let in more than it could count](cold-lanes-let-in-too-much.md) (partly open)
+- [A paused node's old erasure took later records](abandoned-erasure-took-later-records.md)
+- [A new cluster on few cores let in more than it could count](cold-lanes-let-in-too-much.md)
 - [Large batches that came together ran a duty out of heap](epoch-without-a-limit.md)
 - [Turning retention on made T stale, and crowded out ingest](expiry-held-t-back.md)
-- [Expiry is paced too late if the edges fall due after the first slack](expiry-paced-too-late.md) (**open**)
+- [Expiry was paced too late if the edges fell due after the first slack](expiry-paced-too-late.md)
 - [The overload test failed on a machine that was too fast to be overloaded](flood-that-was-absorbed.md)
+- [After a loss of power everywhere, T is fresh and then stale again](fresh-and-stale-again-after-a-stop.md) (**open**)
 - [One retention command could stop T, and run nodes out of heap](hub-expires-in-one-epoch.md)
 - [On small machines, `tercet ingest` stopped at a batch that it had cut itself](ingest-stopped-at-its-own-batch.md)
 - [Ingest stopped while T was catching up](ingest-stopped-while-catching-up.md)
 - [One large batch on a narrow uplink stalled T at every site](large-batch-on-a-narrow-uplink.md)
+- [A paused node's old request undid a later setting](late-setting-undid-a-later-one.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
+- [The least backlog is too much for machines that count very slowly](least-backlog-on-slow-machines.md) (**open**)
 - [A lane that moved during an overload was taken for idle](moved-lane-taken-for-idle.md)
 - [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
 - [After an overload during an outage, a retirement left T stale for minutes](overload-during-an-outage.md)
@@ -134,11 +147,12 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node that restarted while a stuck lane held T refused most batches for a minute](restarted-node-starves-its-lanes.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
 - [Twenty batches of 1,000 records made T 27 to 46 s old](small-batches-among-hubs.md)
-- [One large batch stalls T if its site's links have only just narrowed](uplink-that-has-just-narrowed.md) (**open**)
+- [One large batch stalled T if its site's links had only just narrowed](uplink-that-has-just-narrowed.md)
 
 ## Moves, plans and shadows
 
 - [A node halted when it called one that had just been removed](call-to-a-removed-node.md)
+- [A change of triples held T back on a graph beyond memory](copy-beyond-memory-held-t-back.md)
 - [A dead node was never replaced if its neighbour stood still now and then](dead-node-beside-a-pausing-neighbour.md)
 - [One node's death soon after an outage stops T](death-at-a-lone-shadow.md)
 - [A move took away a site's ability to count](duty-left-part-by-part.md)
@@ -196,6 +210,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One small batch ran two nodes out of heap after a hub was erased](erased-hub-was-dated.md)
 - [An erased number waited for a scan that never came](erased-number-waited-for-a-scan.md)
 - [An erasure damaged notes about other people, and could stop every node](erasure-damaged-notes.md)
+- [The first stage of a ring was forgotten at a failover](first-stage-forgotten-at-a-failover.md)
 - [A full store dropped every new alert, and kept old ones that nobody had touched](full-store-dropped-new-alerts.md)
 - [A change of `history_s` made subscribers read as zero](history-changed-answers.md)
 - [The console said "No triangle closed" while 2,021 did](hubs-hid-all-surges.md)
@@ -205,11 +220,17 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A hub's listing crawled while T was frozen](listing-at-a-frozen-t.md)
 - [One node that had lost the other sites stopped all alerts](lonely-node-stopped-alerts.md)
 - [Fifty look-ups of the past froze T](look-ups-froze-t.md)
+- [A closed alert stayed closed when its ring merged with another](merged-ring-stayed-closed.md)
+- [Replacing disks by the runbook lost every alert](new-disks-lost-the-alerts.md)
 - [An added site gave no local answers while it was cut off](new-site-without-answers.md)
 - [One analyst's searches looked like a lost site to everybody](overload-reported-as-a-lost-site.md)
+- [A node that was paused put an erased number back on a list](paused-node-listed-an-erased-number.md)
+- [Removed nodes could take confirmed notes with them](removed-node-took-its-alerts.md)
 - [Nothing bounded the heap that a question about rings took](ring-question-unbounded.md)
 - [A search for rings stopped all listings, surges and alerts](ring-search-blocked-reads.md)
+- [Rings arrived up to 21 s stale](rings-arrived-stale.md)
 - [After a site was cut off for 150 s, no ring raised an alert any more](scans-never-caught-up.md)
+- [With a history of a few seconds, no alert is raised](short-history-raises-no-alerts.md) (**open**)
 - [Surges name an erased number for up to 15 minutes](surges-name-an-erased-number.md) (**open**)
 - [T went backward in the list of alerts, and in a new watch](t-went-back-in-alerts.md)
 - [Questions got `site_unreachable` while all sites were up](unreachable-while-all-were-up.md)
@@ -222,7 +243,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Clients waited for a paused node, and a failed erasure was carried out later](clients-waited-for-a-paused-node.md)
 - [A damaged gzip file put edges that nobody had sent into the graph](damaged-gzip-invented-edges.md)
 - [A drill's alert in the topic hid all of a restored cluster's](drill-hid-alerts-from-kafka.md)
+- [A drill's alert hid the alerts of a backup from Kafka](drill-hid-inherited-alerts.md)
 - [A job that rejected every line exited with 0](every-line-rejected-and-exit-0.md)
+- [`ingest --wait` saved a file and did not say so](failed-wait-hid-a-saved-file.md)
 - [A damaged gzip file was read in part, and the command succeeded](gzip-file-read-in-part.md)
 - [A replay from Kafka brought an erased number back](kafka-replay-undoes-an-erasure.md)
 - [The Kafka source's abandoned attempt brought an erased number back](kafka-retry-undid-an-erasure.md)
@@ -231,16 +254,21 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One large malformed message stopped the Kafka source for good](kafka-stopped-at-a-dead-letter.md)
 - [One Avro schema stopped the Kafka source for good](kafka-stopped-at-a-schema.md)
 - [National numbers were misread again once their site's region had moved](moved-region-let-national-numbers-in.md)
+- [Narrow links stopped the Kafka source](narrow-links-stopped-the-kafka-source.md)
+- [The Python client took national numbers in an array](national-number-in-an-array.md)
 - [A national number was saved as somebody else's](national-number-saved-as-another.md)
 - [A new cluster's alerts were skipped in an old Kafka topic](new-clusters-alerts-were-skipped.md)
 - [The Java client's flush succeeded although a batch was never sent](producer-dropped-a-batch.md)
+- [An impatient Python client never left a paused node](python-stayed-at-a-paused-node.md)
 - [Success that was reported, and not done](success-reported-too-early.md)
+- [A site that took over a region saved national numbers as other people's](taken-region-hid-national-numbers.md)
 - [Two clusters each got half of a Kafka topic](two-clusters-split-a-topic.md)
 - [Files and Kafka counted the wrong person](two-parsers.md)
 - [A resumed watch named a watermark that T had not reached](watch-invented-a-watermark.md)
 
 ## Backups, restores and upgrades
 
+- [A backup that began as a site was lost stored nothing](backup-as-a-site-went.md)
 - [A backup could lack acknowledged batches while T was within its 15 s](backup-at-a-late-t.md)
 - [A restore took a drill's backup for the newest](drill-backup-is-newest-for-a-while.md)
 - [A drill's backups could hide the real cluster's](drill-backup-passed-for-the-newest.md)
@@ -274,6 +302,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A stranger ended a node with unfinished heads of requests](heads-of-many-pieces.md)
 - [A relay overwrote a saved ledger entry in spite of TLS](plain-bytes-under-tls.md)
 - [One token could block a lane's named batches for two hours](receipts-under-many-names.md)
+- [Revocations made the cluster's record grow without a bound](revocations-without-a-bound.md)
 - [A revoked token still saved the batches that it had begun](revoked-in-mid-request.md)
 - [A stranger used up a bookie's memory, and T froze](stranger-at-the-bookie.md)
 - [A stranger at the tunnel port ended a node](stranger-at-the-tunnel-port.md)
@@ -287,6 +316,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 - [A node that started under load could hang for good](deadlock-while-starting.md)
 - [An empty replica hid what T was waiting for](empty-replica-hid-a-wait.md)
+- [The tests' judges excused what the promises do not](judges-excused-too-much.md)
 - [The checker held the last count against a later recount](last-count-judged-too-late.md)
 - [`cluster up` sometimes took its own new process for a stranger](one-byte-command-line.md)
 - [`tercet plan` promised rates that no run had given](plan-promised-too-much.md)
