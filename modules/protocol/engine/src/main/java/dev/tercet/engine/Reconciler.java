@@ -8,6 +8,7 @@ import dev.tercet.cluster.Peers;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Reconciler {
     private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+
+    /** Asks a node that has left to read the record. Nobody gossips to it any more, so it would hear of that last. */
+    private static final Rpc<Boolean, Boolean> FAREWELL = new Rpc<>("farewell", Boolean.class, Boolean.class);
 
     private final Platform platform;
     private final ClusterState state;
@@ -46,6 +50,10 @@ final class Reconciler {
     }
 
     void run() {
+        platform.network().serve(FAREWELL, _ -> {
+            editor.refresh();
+            return true;
+        });
         while (!state.isRemoved()) {
             absences.observe();
             try {
@@ -108,8 +116,15 @@ final class Reconciler {
                 platform.counters().increment(Counter.REPLICA_MOVES);
             }
         }
-        missingFrom(after.pending().leaving(), before.pending().leaving())
-                .forEach(node -> LOG.info("{} has left the cluster", node));
+        for (String node :
+                missingFrom(after.pending().leaving(), before.pending().leaving())) {
+            LOG.info("{} has left the cluster", node);
+            if (!node.equals(state.self())) {
+                // If this is lost, the node hears in a reply to its own gossip.
+                var _ = platform.network()
+                        .call(node, FAREWELL, true, platform.tuning().cluster().gossipTimeoutMillis);
+            }
+        }
     }
 
     private static List<String> missingFrom(List<String> these, List<String> candidates) {

@@ -68,6 +68,10 @@ final class RecordEditor {
         return written;
     }
 
+    void refresh() {
+        state.learn(read());
+    }
+
     private ClusterRecord read() {
         return Json.read(scheduler.await(registry.read(ClusterRecord.KEY)).bytes(), ClusterRecord.class);
     }

@@ -181,11 +181,14 @@ class MoveTest {
         assertThat(cluster.status().moves()).anyMatch(move -> move.part().equals(Status.Move.LANES));
 
         cluster.start(world.machine("c-1"));
-        cluster.awaitWhole();
-        assertThat(cluster.record().topology().nodeNames(1)).containsExactly("b-2", "b-3");
-        // Another site may have made the change, and the news takes a round of gossip.
-        world.runFor(500);
+        long startMillis = world.elapsedMillis();
+        cluster.await(_ -> cluster.record().topology().node("b-1").isEmpty(), 120_000);
+        // Another site may have made the change, and the news may take as long as one round of gossip.
+        world.runFor(250);
         assertThat(cluster.call("b-1", Engine::retired)).isDone();
+        cluster.awaitWhole();
+        assertThat(world.elapsedMillis() - startMillis).isLessThan(120_000);
+        assertThat(cluster.record().topology().nodeNames(1)).containsExactly("b-2", "b-3");
         world.machine("b-1").wipe();
         assertNothingIsLost();
     }
