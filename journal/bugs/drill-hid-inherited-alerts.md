@@ -8,6 +8,6 @@ A drill wrote one alert to the real topic. The real cluster raised two more, and
 
 **Fix.** Another cluster's id counts only if this cluster has that alert too. If a partition ends with any other, the whole topic is read to find where to resume.
 
-**Test.** `AlertTopicTest.norAfterThatOfAnEarlierDrill`.
+**Test.** `AlertTopicTest.norAfterThatOfAnEarlierDrill`, and `itResumesAfterTheLastAlertThatItsOriginOrItselfHasSent` for the reading of the whole topic. No test covers how the command collects the inherited ids from the feed.
 
-**Cost.** On a restored cluster, the command reads the feed of alerts once when it starts.
+**Cost.** On a restored cluster, the command reads the feed of alerts once when it starts, and after a drill the whole topic.

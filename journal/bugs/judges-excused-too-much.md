@@ -18,8 +18,11 @@ CI was green while about 70 bugs were there. **Found by** a code review of `modu
 | Notes, verdicts, contacts and exports were not judged, and a promise that was never tried passed | Mostly closed | See below. | `ReviewChecksTest`, `ForgedAnswerTest`, `CheckerTest` |
 | The tests ran far from the shipped shape | Partly closed | Half of the drawn clusters have the shipped epoch. | |
 
-**Notes and verdicts.** Analysts at every site edit the top alerts, and send some edits twice. Every later reply must have each saved note exactly once, and the last edit's state and owner, or else that verdict among the earlier ones.
+**Notes and verdicts.** Analysts at every site edit the top alerts, and send some edits twice. On real processes each edits about every 8 s, since at every 2 s an alert could pass its limit of 100 notes.
+Every later reply must have each saved note exactly once, and the last edit's state and owner, or else that verdict among the earlier ones.
 At the end every edited alert must be shown. Contacts are compared with the recount. The seeds from 13,000,000 run the scans, do all this, and also compare whole exports.
+
+**The checker's own test.** The small server in `PlantedBugTest` knows only the count. Its failures to answer other kinds of question are left out of its history, and every promise must then hold.
 
 **Untried promises.** A fault test fails if it never tries a promise. Those that take a particular fault are exempt, unless the test names them in `Scenario.mustTry`.
 
@@ -29,7 +32,7 @@ That is because every edge was counted within the run, a pace takes under four t
 
 ## What is left
 
-- During a change of nodes or plan, the checker counts neither failed questions nor slow replies. Nor does it time replies in a flood, or at a site that has just started, where [some take over 5 s](../../docs/known-issues.md).
+- During a change of nodes or plan, the checker counts neither failed questions nor slow replies. Nor does it time replies in a flood, or at a site that has just started, where [some have taken over 5 s](busy-node-replied-late.md).
 - The 2.5 s beyond the promised 5 s are for the way there and back, and for the recorder. Only the simulation judges the 5 s exactly.
 - `site_unreachable` passes during any fault, and the simulation counts it only as one more 503. It limits no errors during faults.
 - The death after a return meets small graphs, so no copy takes a minute then.

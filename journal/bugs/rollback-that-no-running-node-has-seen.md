@@ -23,5 +23,6 @@ Syncing each T at every node before it is shown would let a node that was *not* 
 The only evidence that is sure to be outside the copies is with the clients. One that passes its last watermark as `min_watermark` is never shown an older one.
 
 **Test.** `ColdStartFaultsTest.copiesThatArePutBackOnRunningMachinesDoNotStart`, with real voters. `RolledBackRegistryTest.noOlderWatermarkIsShownBeforeANodeWithProofHasStarted` is expected to fail.
+Two older tests in `ColdStartFaultsTest` need a cluster that was put back to start, so they now restart its machines too. Their assertions are the same.
 
 **Cost.** To put a whole cluster back from copies on purpose, on machines that have kept running, the voters must be started with `trustVoterDisk`.

@@ -16,5 +16,5 @@ Asking the spare later, when it returns, was not built. By then T has passed the
 **Test.** `ReplicatedLogTest.norCanTwoDisksThatLackOnlyTheLastMoment`, and the two tests before it; `LostLaneRecordsTest.aSpareThatDidNotSurviveAPowerCutIsWaitedForUntilItIsRemoved`.
 
 **Cost.** After a loss of power, an absent machine also stops the lanes whose spare it held. At a site of two nodes that is every lane, where it was every other one; T was frozen in that case already. At a larger site, T now waits for a machine that held only a spare.
-`DeadlineTest` expected the other lane of such a site to go on. It now expects a prompt refusal that names the machine, and shows the use of another lane with an absent partner.
+That wait is [an open bug](absent-spare-stops-a-lane.md). `DeadlineTest` shows that the refusal is prompt and names the machine.
 The bookmark takes up to two small writes to the registry each second for each lane, and one more read in a takeover. Above 100 nodes it moves less often, every 10 ms for each node.

@@ -143,6 +143,7 @@ class ColdStartFaultsTest {
         List<Topology.Site> sites = new ArrayList<>(cluster.topology.sites());
         Topology.Node extra = new Topology.Node("host-3", "localhost", TestCluster.freePorts(), 0);
         sites.set(0, sites.getFirst().withNodes(List.of(sites.getFirst().nodes().getFirst(), extra)));
+        cluster.close();
         cluster = new TestCluster(new Topology(sites, cluster.topology.links(), null), root.resolve("ours"), null);
         cluster.start(0, 1, 2, 3);
         Storage leftover = cluster.node(3);

@@ -47,6 +47,9 @@ final class TestCluster implements AutoCloseable {
     private final Map<Integer, Object> folderLocks = new HashMap<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
 
+    /** That of a cluster which was open when this one was made, or null. */
+    private final String outerMemoryFolder;
+
     TestCluster(int size, Path root, Path secrets) {
         this(topology(size), root, secrets);
     }
@@ -58,7 +61,7 @@ final class TestCluster implements AutoCloseable {
         // The voters' memories go with the test's folder.
         Path memory = root.resolve("memory");
         memory.toFile().mkdirs();
-        System.setProperty(VoterMemory.PROPERTY, memory.toString());
+        outerMemoryFolder = System.setProperty(VoterMemory.PROPERTY, memory.toString());
     }
 
     static Topology topology(int size) {
@@ -255,6 +258,11 @@ final class TestCluster implements AutoCloseable {
     public void close() {
         stop(nodes.keySet().stream().mapToInt(node -> node).toArray());
         threads.close();
+        if (outerMemoryFolder == null) {
+            System.clearProperty(VoterMemory.PROPERTY);
+        } else {
+            System.setProperty(VoterMemory.PROPERTY, outerMemoryFolder);
+        }
     }
 
     /** Enough of a network for the voters' one call. */

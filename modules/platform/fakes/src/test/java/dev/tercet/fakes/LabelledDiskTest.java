@@ -18,6 +18,7 @@ class LabelledDiskTest {
     private static final Owner OWNER = new Owner(0xc1, "a-1");
     private static final String GOLDEN = "tercet 8 00000000000000c1 a-1 parts/0/log 7e2e8cc2\n";
     private static final String FORMAT_5 = "tercet 5 00000000000000c1 a-1 parts/0/log 07749b3d\n";
+    private static final String FORMAT_7 = "tercet 7 00000000000000c1 a-1 parts/0/log fa9d8c9f\n";
 
     private final World world = new World(1, Topologies.of(2, 1));
     private final Machine machine = world.machine("a-1");
@@ -44,7 +45,16 @@ class LabelledDiskTest {
 
     @Test
     void aFileOfFormatFiveIsReadAndAppendedTo() {
-        raw.write("parts/0/log", (FORMAT_5 + FORMAT_5 + "some").getBytes(UTF_8));
+        assertIsReadAndAppendedTo(FORMAT_5);
+    }
+
+    @Test
+    void aFileOfFormatSevenIsReadAndAppendedTo() {
+        assertIsReadAndAppendedTo(FORMAT_7);
+    }
+
+    private void assertIsReadAndAppendedTo(String label) {
+        raw.write("parts/0/log", (label + label + "some").getBytes(UTF_8));
         assertThat(FolderCheck.ownerOf(platform.disk(), "a-1")).hasValue(OWNER);
         write(disk, "parts/0/log", " data");
         assertThat(read("parts/0/log")).isEqualTo("some data");

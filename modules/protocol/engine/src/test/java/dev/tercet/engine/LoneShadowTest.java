@@ -67,6 +67,7 @@ class LoneShadowTest {
             String asked = cluster.world.machine("a-1").isUp() ? "a-1" : "a-2";
             assertThat(cluster.call(asked, engine -> engine.operations().status())
                             .buffers())
+                    .isNotEmpty()
                     .allMatch(lane -> lane.bytes() < lane.limitBytes());
             send(1, 1_500);
         }

@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
@@ -60,6 +61,40 @@ class DeadlineTest {
             cluster.awaitFresh();
             assertThat(send(cluster, other, saved).stamp).isEqualTo(stamp);
             assertThat(cluster.readers.get("b-1").batches).containsOnlyKeys(2L);
+            cluster.world.runFor(2_000);
+            assertThat(cluster.nodes.get(other).membership().peers().liveReports())
+                    .allMatch(report -> report.laneWaits().isEmpty());
+        }
+    }
+
+    @Test
+    @KnownBug(page = "absent-spare-stops-a-lane", failsWith = "a batch without a producer goes to the other lane")
+    void theOtherLaneGoesOnBesideAnAbsentMachine() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            Ingest.Batch saved = Cluster.batch("p", 2, 10);
+            long stamp = cluster.save("a-1", saved);
+            Machine absent = cluster.world.machine(cluster.leaderOf(0, "p"));
+            String other = otherThan(absent);
+            cluster.world.machines().forEach(Machine::losePower);
+            cluster.world.machines().stream()
+                    .filter(machine -> machine != absent)
+                    .forEach(cluster::boot);
+            assertThat(send(cluster, other, Cluster.batch("p", 6, 10)).code).isEqualTo(ErrorCode.NOT_READY);
+            cluster.world.runFor(10_000);
+
+            Reply refusal = send(cluster, other, Cluster.batch("p", 8, 10));
+            assertThat(refusal.code).isEqualTo(ErrorCode.NOT_READY);
+            assertThat(refusal.detail).contains("waits for " + absent.name());
+            assertThat(refusal.tookMillis).isLessThan(100);
+            assertThat(send(cluster, other, Cluster.batch(null, 4, 10)).stamp)
+                    .as("a batch without a producer goes to the other lane")
+                    .isNotNull();
+
+            absent.wipe();
+            cluster.boot(absent);
+            cluster.awaitFresh();
+            assertThat(send(cluster, other, saved).stamp).isEqualTo(stamp);
+            assertThat(cluster.readers.get("b-1").batches).containsOnlyKeys(2L, 4L);
             cluster.world.runFor(2_000);
             assertThat(cluster.nodes.get(other).membership().peers().liveReports())
                     .allMatch(report -> report.laneWaits().isEmpty());

@@ -44,7 +44,7 @@ class UnweighedBatchesTest {
         assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
     }
 
-    /** The nodes count 10,000 records a second, and are offered 100,000. */
+    /** The nodes count 2,000 records a second, and are offered 100,000. */
     @Test
     @KnownBug(page = "least-backlog-on-slow-machines", failsWith = "the age of T")
     void aClusterThatCountsVerySlowlyLetsInNoMoreThanItCanCount() {
@@ -53,6 +53,7 @@ class UnweighedBatchesTest {
         assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
     }
 
+    /** The nodes count 10,000 records a second, and are offered 100,000. */
     @Test
     void aNewClusterLetsInNoMoreThanItCanCount() {
         cluster.millisPerBatch = 100;

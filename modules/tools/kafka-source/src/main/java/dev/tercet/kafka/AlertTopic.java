@@ -69,17 +69,29 @@ public final class AlertTopic implements AutoCloseable {
             List<TopicPartition> partitions = producer.partitionsFor(topic).stream()
                     .map(partition -> new TopicPartition(topic, partition.partition()))
                     .toList();
-            consumer.assign(partitions);
-            long last = highestId(consumer, partitions, 1, inherited);
-            return last == UNKNOWN ? highestId(consumer, partitions, Long.MAX_VALUE, inherited) : last;
+            return lastId(consumer, partitions, cluster, inherited);
         } catch (KafkaException e) {
             throw failure(e);
         }
     }
 
+    static long lastId(
+            Consumer<byte[], byte[]> consumer,
+            List<TopicPartition> partitions,
+            Operations.Identity cluster,
+            Set<Long> inherited) {
+        consumer.assign(partitions);
+        long last = highestId(consumer, partitions, 1, cluster, inherited);
+        return last == UNKNOWN ? highestId(consumer, partitions, Long.MAX_VALUE, cluster, inherited) : last;
+    }
+
     /** Among each partition's last messages. It is UNKNOWN if one of them is, and earlier ones were not read. */
-    private long highestId(
-            Consumer<byte[], byte[]> consumer, List<TopicPartition> partitions, long messages, Set<Long> inherited) {
+    private static long highestId(
+            Consumer<byte[], byte[]> consumer,
+            List<TopicPartition> partitions,
+            long messages,
+            Operations.Identity cluster,
+            Set<Long> inherited) {
         Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
         consumer.beginningOffsets(partitions)
                 .forEach((partition, first) ->

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Operations.Identity;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 class AlertTopicTest {
@@ -36,5 +40,33 @@ class AlertTopicTest {
         last.headers().add("tercet.cluster", "drill".getBytes(UTF_8));
         assertThat(AlertTopic.idOf(last, new Identity("restored", 1_000), Set.of(1L, 2L, 3L)))
                 .isEqualTo(AlertTopic.UNKNOWN);
+    }
+
+    @Test
+    void itResumesAfterTheLastAlertThatItsOriginOrItselfHasSent() {
+        assertThat(lastIdAmong("origin 1", "drill 901")).isEqualTo(1);
+        assertThat(lastIdAmong("origin 1", "restored 1001", "drill 9001")).isEqualTo(1_001);
+        assertThat(lastIdAmong("drill 901")).isZero();
+    }
+
+    /** Each message is its author and its id. The restored cluster has inherited the alerts 1 to 3. */
+    private static long lastIdAmong(String... messages) {
+        TopicPartition partition = new TopicPartition("alerts", 0);
+        var consumer = new MockConsumer<byte[], byte[]>("earliest") {
+            /** The mock forgets what it has delivered, so each reading needs the messages again. */
+            @Override
+            public synchronized void seek(TopicPartition sought, long from) {
+                super.seek(sought, from);
+                for (int offset = (int) from; offset < messages.length; offset++) {
+                    String[] words = messages[offset].split(" ", 2);
+                    var message = new ConsumerRecord<>("alerts", 0, offset, words[1].getBytes(UTF_8), new byte[0]);
+                    message.headers().add("tercet.cluster", words[0].getBytes(UTF_8));
+                    addRecord(message);
+                }
+            }
+        };
+        consumer.updateBeginningOffsets(Map.of(partition, 0L));
+        consumer.updateEndOffsets(Map.of(partition, (long) messages.length));
+        return AlertTopic.lastId(consumer, List.of(partition), new Identity("restored", 1_000), Set.of(1L, 2L, 3L));
     }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /**
  * Something that was done to the cluster, and was surely in force between two times in ms since 1970.
@@ -75,10 +76,17 @@ public record Fault(Kind kind, List<String> targets, long from, long until) {
     /** Whether the node that was asked may have been down, paused, starting or alone because of it. */
     boolean mayStop(Reply reply) {
         return switch (kind) {
-            case NODE -> targets.stream().anyMatch(label -> label.contains(reply.node()));
+            case NODE -> targets.stream().anyMatch(label -> names(label, reply.node()));
             case CHANGE, STARVED -> true;
             default -> silences(reply.site());
         };
+    }
+
+    /** A fault of oslo-10 does not name oslo-1. */
+    private static boolean names(String label, String node) {
+        return Pattern.compile("\\b" + Pattern.quote(node) + "\\b")
+                .matcher(label)
+                .find();
     }
 
     boolean spans(Reply reply) {

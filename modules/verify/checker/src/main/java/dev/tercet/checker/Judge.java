@@ -16,7 +16,10 @@ public final class Judge {
      * @param clockErrorMs how far apart the recorders' clocks may be
      */
     public static Verdict judge(List<Path> histories, List<Fault> faults, long clockErrorMs) throws IOException {
-        History history = History.read(histories);
+        return judge(History.read(histories), faults, clockErrorMs);
+    }
+
+    static Verdict judge(History history, List<Fault> faults, long clockErrorMs) {
         Verdict verdict = new Verdict();
         new IngestChecks(history, faults, clockErrorMs, verdict).run();
         new ExactnessChecks(history, verdict).run();

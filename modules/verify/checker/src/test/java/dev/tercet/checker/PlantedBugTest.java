@@ -50,14 +50,18 @@ class PlantedBugTest {
             Thread.sleep(7_000);
             recorder.finish(Duration.ofSeconds(4));
         }
-        return Judge.judge(List.of(history), List.of(cut), 0);
+        // The server knows only the count, and fails every other kind of question.
+        History recorded = History.read(List.of(history));
+        recorded.answers()
+                .removeIf(answer -> answer.question().kind() != Event.Kind.COUNT
+                        && !answer.reply().succeeded());
+        return Judge.judge(recorded, List.of(cut), 0);
     }
 
     @Test
     void aSoundServerPasses() throws Exception {
         Verdict verdict = VERDICTS.get(null).get();
-        // The server knows only the count, and fails every other kind of question.
-        assertThat(verdict.broken()).as("%s", verdict).isSubsetOf(Promise.EVERYTHING_IS_ANSWERED);
+        assertThat(verdict.broken()).as("%s", verdict).isEmpty();
         assertThat(verdict.figure("triangles")).isPositive();
     }
 

@@ -37,6 +37,14 @@ class ReplyChecksTest {
     }
 
     @Test
+    void aFaultDoesNotExcuseANodeWithASimilarName() {
+        failSurges("a-2");
+        assertThat(broken(fault(Fault.Kind.NODE, "a-2-loses:b-1+c-1"))).isEmpty();
+        assertThat(broken(fault(Fault.Kind.NODE, "killed:a-20"))).containsExactly(Promise.EVERYTHING_IS_ANSWERED);
+        assertThat(broken(fault(Fault.Kind.NODE, "killed:virginia-2"))).containsExactly(Promise.EVERYTHING_IS_ANSWERED);
+    }
+
+    @Test
     void noSiteIsUnreachableBetweenFaults() {
         String body = "{\"code\": \"site_unreachable\"}";
         ask(Event.Kind.COUNT, reply("a-2", 30, 0, 503, body));
