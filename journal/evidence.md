@@ -81,7 +81,7 @@ At each site a script also sent eight tiny batches a second, and resent, altered
   At `8ae86f45`, without the throttle and with the shadow at Oregon behind a link twice as wide, redundancy was whole 48 s after the heal, but T was up to 8 s old and another site refused batches meanwhile. That run was cut short, and not recounted.
 - **Status said `redundant` for some seconds just after the heal,** since it measures replicas against T, which was still frozen.
 - **Beyond memory, expiry crowds out ingest.** That cluster took about 1.4M records/s until edges began to expire. Departures cannot be refused, so intake then swung between almost nothing and 1.3M/s, also long after the faults, with T up to 14.8 s old.
-  The 280 s of load took 885 s to save, with two million refusals. Retention was turned off for the last 30 s of that, so that the drivers could end.
+  The 280 s of load took 885 s to save, with two million refusals. Retention was turned off for the last 30 s of that, so that the drivers could end. Expiry [has since been paced](bugs/expiry-held-t-back.md), but this run was not repeated.
 - In the first run, the tiny batches of one lane were refused for 30 s while T caught up. Each site as a whole kept acknowledging.
 
 **One more run used `bin/checker`,** at `0e14c899`, offering 800,000 records/s for three minutes, with heaps of 512 MB, a retention of 60 s and two erasures. Two parts and epochs of 1 s were chosen so that an epoch needs several passes, though no counter shows that it did.
@@ -163,7 +163,7 @@ T was moving again 35 s after the last start, but counting barely kept up, and T
 
 - Under overload, the new rule cut intake to about 50,000 records/s within 40 s, and T was fresh 58 s after the cut. After the power loss it still stayed 80 to 90 s old until the next fault.
   The rule does not apply in the state `OUTAGE`, which lasted 48 s after the restart and again while the site was away. That state admitted 1 to 1.2M records/s, all that these machines could count.
-  **This is not fixed.** The cap during an outage should follow the measured capacity, and not the configured rate.
+  The cap during an outage [has since been made to follow](bugs/overload-during-an-outage.md) the measured capacity, and not the configured rate. This run was not repeated.
 - In the forgetting run, T was 27 s old when the site was lost, since it had not caught up from the power loss 95 s before. It was fresh for a moment just after the retirement, and then 19 to 34 s old for two minutes,
   while the site's replicas were made again twice. 15,134 attempts were refused as `falling_behind`, against 1,381 before. The earlier code was not run through these faults on these machines, so a slower recovery in the code is not ruled out.
 - With small memory, T was fresh 80 s after the first power loss and 147 s after the last, which was just after the load had ended. 20,057 attempts were refused as `falling_behind`, where none had been.
@@ -254,6 +254,46 @@ Such a node probably cannot accept the connection. In the last run, T was 1.0 s 
 
 Status was never FRESH while batches were refused for the clock. It named the absent machine and a command in 392 replies of 392. No wrong folder was changed.
 These runs did not try higher rates, overload, full disks or memory, empty or old disks, adding machines, or large graphs.
+
+### Recovery from each fault
+
+From one run of `bin/test` at `2705123`, on 32 cores with three clusters at a time, and so a load average of up to 244. "Whole" is when
+status says `redundant` and every node is ready, counted from the end of the fault.
+
+| Fault | Longest staleness | Fresh after the fault's end | Whole |
+|---|--:|--:|--:|
+| None | median 0.5 to 1.5 s | | |
+| A node is killed; the leader | 7.2 s; 4.4 s | throughout | 9 s; 16 s |
+| A node is paused; the leader | 4.5 s; 8.2 s | throughout | 3 s; 6 s |
+| A node is isolated; the leader | 4.0 s; 8.6 s | throughout | 3 s; 4 s |
+| A node loses some of its peers; the leader | 5.7 s; 8.5 s | throughout | 2 s; 3 s |
+| An empty or old disk; a corrupt one | 10.0 s; 8.6 s | throughout | 11 to 19 s; up to 31 s |
+| Everything is killed | | 19 s, with the start of ten JVMs | 18 s after they listen |
+| A site is cut off for 25 s; a 2-3 split | frozen | 5 s; 7 s | 6 s; 8 s |
+| A site is down for 45 s, and again in its replay | frozen | 27 s after the second restart | 26 s after its nodes listen |
+| A site is retired | frozen until then | 7 to 23 s | 7 to 28 s |
+| An empty site takes its place | 6.0 s | throughout | 28 s |
+| A link is starved; dead | 7.3 s; 4.2 s | throughout | up to 2 s |
+| No path is wide enough | 7.3 s | throughout | 2 s |
+| Overload; with a node killed | 4.1 s; 4.6 s | throughout | |
+| Full memory; a full disk | 2.5 s; 3.0 s | throughout | |
+| Clocks step by up to 6 hours | 1.8 s | throughout | |
+| A node is added; a new plan while a node is dead | 2.7 s; 4.9 s | throughout | |
+
+At `7111185`, on 20 separate machines of 3 cores with lossless links, through 36 random faults at 80,000 records/s and up to 97M edges:
+
+| Fault | Longest staleness | Fresh after the fault's end | Whole |
+|---|--:|--:|--:|
+| A node is killed or loses power | 3.1 s | throughout | 6 to 16 s |
+| A node is paused or isolated | 5.1 s | throughout | up to 3 s |
+| A node loses only some of its peers | 4.1 s | throughout | up to 2 s |
+| A disk is wiped; slow | 3.3 s; 3.1 s | throughout | 21 to 30 s when wiped |
+| A link is dead one way; narrow | 4.9 s; 3.6 s | throughout | at once |
+| A site is cut off; a 2-3 split | frozen | 3 to 6 s | 2 to 10 s |
+| A site loses power; every site does | frozen | 13 to 15 s; 20 to 27 s | 14 to 22 s; 19 to 48 s |
+| A site's clocks step by seconds or hours | 2.0 s | throughout | at once |
+
+With under a core for each cold node, an overload and a node's death together left T up to 14.7 s old, and slow listings of triangles then arrived 15.1 to 17.3 s stale. One [slower machine](bugs/overload-and-a-death.md) reached 18.2 s.
 
 ### Planted bugs
 

@@ -12,7 +12,7 @@ The lanes divide the surplus evenly, and each may take at least a quarter more t
 
 The first form of this fix could refuse ordinary traffic. When the site was found to be missing, counting seemed to take one step after a pause of 4 s, which halved the usual rate. That step is now left out of the average.
 
-**What is left.** A cluster that was nearly idle has shown no speed. Each of its lanes may take its [initial allowance](../admission.md) every 4 s, which is at least 75,000 records a second. Machines that count more slowly than that can still need over 30 s after a prompt retirement.
+**What is left.** A cluster that was nearly idle has shown no speed, so [it can still take too much](idle-cluster-flooded-as-an-outage-begins.md).
 
 **Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodAsTheOutageBegins` and `AdmissionControllerTest`. `UnpacedWorkTest.anOutageRefusesNothingThatCanBeCounted` guards the other side.
 

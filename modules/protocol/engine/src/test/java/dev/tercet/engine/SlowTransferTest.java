@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -17,14 +18,23 @@ import org.junit.jupiter.api.Test;
 class SlowTransferTest {
     private static final long FIRST = 100_000_000_000L;
     private static final int BATCH_RECORDS = 10_000;
-    private static final double BYTES_PER_MILLI = 100;
 
     @Test
     void aCopyLeavesTFresh() {
+        assertACopyLeavesTFresh(100, 2_500);
+    }
+
+    @Test
+    @KnownBug(page = "least-pace-of-a-copy-on-slow-machines", failsWith = "the age of T")
+    void soDoesOneOnMachinesThatCannotKeepTheLeastPace() {
+        assertACopyLeavesTFresh(20, 12_500);
+    }
+
+    private static void assertACopyLeavesTFresh(double bytesPerMilli, long millisPerBatch) {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 2)))) {
             for (Machine machine : cluster.world.machines()) {
                 machine.setMemoryBytes(4 << 20);
-                cluster.start(machine.name(), BusyProcessor.in(machine.boot(), BYTES_PER_MILLI), cluster.topology);
+                cluster.start(machine.name(), BusyProcessor.in(machine.boot(), bytesPerMilli), cluster.topology);
             }
             cluster.world.runFor(8_000);
             Random random = new Random(1);
@@ -32,7 +42,7 @@ class SlowTransferTest {
                 Edges records = Edges.wrap(
                         random.longs(2 * BATCH_RECORDS, FIRST, 2 * FIRST).toArray());
                 cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)));
-                cluster.world.runFor(2_500);
+                cluster.world.runFor(millisPerBatch);
             }
             cluster.awaitWhole();
 

@@ -6,6 +6,7 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -172,6 +173,19 @@ class UnpacedWorkTest {
         cluster.operate(operations -> operations.retire("c"));
         offer(1, 30);
         assertThat(offer(1, 5)).as("the age of T after the retirement").isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
+    @KnownBug(page = "idle-cluster-flooded-as-an-outage-begins", failsWith = "the age of T after the retirement")
+    void aRetirementMakesTFreshAfterSuchAFloodOfAnIdleCluster() {
+        startWithSlowCounting();
+        world.machines(2).forEach(Machine::wipe);
+        offer(0, 5);
+        offer(12, 12);
+
+        cluster.operate(operations -> operations.retire("c"));
+        offer(0, 30);
+        assertThat(offer(0, 5)).as("the age of T after the retirement").isLessThan(FRESH_MILLIS);
     }
 
     @Test
