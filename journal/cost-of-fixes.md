@@ -31,7 +31,7 @@ Disk grew by 35 to 36% and the memory of graphs and tallies by 34%, which is cle
 
 An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more disk and a peak rate of 3.74 against 3.81 million records a second, which was within the noise.
 
-**We did not measure** later commits, each fix by itself, separate machines, TLS, a graph beyond memory, long runs, or speed during faults, exports and backups. The figures below come from each fix's own page.
+**We did not measure** later commits, each fix by itself, separate machines, TLS, a graph beyond memory, long runs, or speed during faults, exports and backups. So the fixes of format 8 were not measured. The figures below come from each fix's own page.
 
 ## Availability
 
@@ -41,6 +41,7 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - After [all machines were suspended together](bugs/clock-leap-stopped-ingest.md), batches are refused for up to 72 s in place of 7.5 s. After more than two hours, an operator must restart the cluster.
 - A batch whose node has spent its share of a quota is [refused if an election takes over 2.5 s](bugs/three-deadlines-for-one-batch.md). On a quiet lane, a batch of over 192 kB [waits for up to three more round trips](bugs/large-batch-on-a-narrow-uplink.md).
 - A [retired site](bugs/restart-after-a-retirement.md) no longer helps to make a quorum, and while too few voters are left, [each restart needs the operator](bugs/trust-that-outlasted-its-start.md).
+- With three voters left, [a write is on two disks](bugs/retired-sites-keep-their-seats.md), so a start needs two of them intact.
 - Reading or editing alerts takes [one more round trip to the quorum](bugs/t-went-back-in-alerts.md), and a default watch cannot begin at a site that is cut off.
 - A search for rings fails if it needs [over 10 s](bugs/ring-search-blocked-reads.md) or [too much heap](bugs/ring-question-unbounded.md). Scans that are far behind [skip a stretch](bugs/scans-never-caught-up.md), whose rings raise no alert.
 - During an outage, what the remaining sites cannot count is [refused at once](bugs/overload-during-an-outage.md), where it used to be buffered.
@@ -57,6 +58,20 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - A backup can [begin up to 15 s later](bugs/backup-at-a-late-t.md), because it waits for T.
 - If no node answers, a command can [outlast its time limit](bugs/later-urls-were-never-tried.md) by about 5 s for each URL or site.
 - While callers without a token flood a node with requests whose replies they do not read, a slow download of the console's files [can be cut off](bugs/strangers-block-scrapes-together.md).
+- After a loss of power, an absent machine also [stops T and the lanes whose spare it held](bugs/absent-spare-stops-a-lane.md), which is an open bug.
+- For 5 s after a pause of 3 s, a node refuses [erasures](bugs/abandoned-erasure-took-later-records.md) and [some other orders](bugs/late-setting-undid-a-later-one.md).
+- For 15 s after a pause with an erasure in it, a node refuses [notes, owners and list entries](bugs/paused-node-listed-an-erased-number.md).
+- A busy node [refuses a batch or leaves it in doubt](bugs/busy-node-replied-late.md), where it acknowledged late.
+- A slow search [gets 429](bugs/rings-arrived-stale.md), where it was answered late.
+- A batch that is sent right after [its denial](bugs/saved-after-its-denial.md) waits for about half a second.
+- Traffic that rises sharply in [an outage's first 25 s](bugs/flood-as-an-outage-begins.md) can be refused.
+- Large batches on their way to [a silent partner](bugs/uplink-that-has-just-narrowed.md) may be refused. Without a quorum their lane waits.
+- Beyond memory, each copy and drop of [a change of triples](bugs/copy-beyond-memory-held-t-back.md) takes 20 to 90 s longer.
+- [Edges from before retention was turned on](bugs/expiry-paced-too-late.md) may stay longer.
+- On starved machines, [the registry's leader keeps changing](bugs/stuttering-leader.md), at about 2 s without a quorum each time.
+- A removal waits until [the alerts are copied](bugs/removed-node-took-its-alerts.md), and each change to them reads one more document.
+- After a new disk, whole redundancy [waits for the alerts](bugs/new-disks-lost-the-alerts.md).
+- [Two alerts can show the same ring](bugs/merged-ring-stayed-closed.md).
 
 ## Disk and memory
 
@@ -69,19 +84,25 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - A node with a memory budget under 64 MB [writes to disk more often](bugs/small-node-passed-its-budget.md).
 - When the receipts of saved batches have lost a copy, they [cross to the partner site once more](bugs/receipts-kept-two-copies.md), at 32 bytes for each batch.
 - The lanes [keep a receipt](bugs/kafka-retry-undid-an-erasure.md) for each batch of the Kafka source.
+- Lanes can [take more disk than `backlog_mb`](bugs/lanes-filled-after-a-retirement.md) while T is fresh.
+- Every node [keeps every page of alerts](bugs/new-disks-lost-the-alerts.md).
+- [Early stages of rings](bugs/first-stage-forgotten-at-a-failover.md) take up to 5 MB, and each scan sends up to 50 kB of them to every site.
+- Each voter [writes a small file in `/dev/shm`](bugs/restart-beside-an-absent-voter.md) with each sync, and each election [adds a write](bugs/old-copy-that-has-run.md).
 
 ## Formats and protocols
 
-- The cluster's format is now 7, since [the protocols between nodes](bugs/leftover-node.md) have changed. Data of format 5 is read as it is, but the only way back is a backup from before the upgrade.
+- The cluster's format is now 8, since [the protocols between nodes](bugs/leftover-node.md) have changed. Data of formats 5 and 7 is read as it is, but the only way back is a backup from before the upgrade.
 - [Backups](bugs/two-backups-at-once.md), [pages of alerts](bugs/confirmed-note-dropped.md), [receipts](bugs/receipts-under-many-names.md) and [ledgers](bugs/vanished-ledger.md) have new versions or fields. The old ones are still read, but earlier releases refuse the new backups.
 - The [guard on the log's connections](bugs/plain-bytes-under-tls.md) sets a field of BookKeeper by reflection, which an upgrade of that library can break.
-- A named batch and its receipt [each take 8 more bytes](bugs/forgotten-batch-is-denied.md), a lane writes up to 1.2 MB every ten minutes about the receipts that it has forgotten, and a look-up of an unsaved batch can get 410 instead of 404, which sending the batch again settles.
+- A named batch and its receipt [each take 8 more bytes](bugs/forgotten-batch-is-denied.md).
+- A lane writes up to 2 MB every ten minutes about [the receipts that it has forgotten](bugs/unsaved-batch-gets-410.md), and keeps up to 7 MB of them in its heap. Beyond 32,768 runs of sequences, a look-up of an unsaved batch can get 410.
 - Each entry in the list of erasures [names its lane](bugs/lost-erasure-stays-listed.md), which takes about 20 bytes, and reading the list also reads each lane's document in the registry.
 - Each entry in that list also has a field that says [whether the erasure was finished](bugs/late-erasure-took-later-notes.md).
 - A backup's manifest has [one more field](bugs/drill-was-let-in-again.md), which tells a drill from the cluster that it came from.
 - An operator's command that changes the sites or the plan takes [one more request](bugs/order-carried-out-late.md), and the cluster's record has one more field.
 - Such a command [writes to the registry once](bugs/restore-did-not-call-off-a-retirement.md) even if it changes nothing.
 - Nodes have one more kind of call, with which they [tell each other to halt](bugs/last-node-missed-the-rollback-alarm.md) after a rollback.
+- Another call [tells a node that it has been removed](bugs/removed-voter-had-not-heard-yet.md).
 
 ## What users must do
 
@@ -95,9 +116,15 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - Give each node [a heap of 96 MB, and 64 MB more for each part that it leads](bugs/heap-too-small-for-its-parts.md), or it will not start.
 - State `parts` in the configuration if you want [that refusal to come early](bugs/heap-check-counted-other-parts.md), since otherwise it comes only once most voters are up and a new cluster has been founded.
 - Give `--watermark` to [restore a cluster that was itself restored](bugs/drill-backup-is-newest-for-a-while.md), for as long as its predecessor's backups are in the same place.
-- Expect that alerts [may be sent to Kafka once more](bugs/drill-hid-alerts-from-kafka.md) if a drill has written to a restored cluster's topic.
 - Check on a Kafka source that crashed and stayed down for over two hours, since it [may need an operator](bugs/kafka-replay-undoes-an-erasure.md).
 - Let your scripts expect [exit code 6, which means that a change is in doubt](bugs/refused-change-was-carried-out.md), when a change finds no quorum.
+- Keep the connection [open in both directions](bugs/saved-after-its-denial.md) until a named batch has its reply.
+- Give `international=True` in Python for [arrays and other tables](bugs/national-number-in-an-array.md) too.
+- Give `--region` or `--international` at [a site that has only taken a region over](bugs/taken-region-hid-national-numbers.md).
+- Give `trustVoterDisk` to [put a cluster back from copies](bugs/rollback-that-no-running-node-has-seen.md) on machines that have kept running.
+- Replace the token key after [12,000 revocations](bugs/revocations-without-a-bound.md).
+- Over HTTP, send `seen_version` with [retention and revocations](bugs/late-setting-undid-a-later-one.md). The command does, at one more request.
+- On a restored cluster, let `alerts --to-kafka` [read the whole feed](bugs/drill-hid-inherited-alerts.md) when it starts, and after a drill the whole topic.
 
 ## Targets that were not reached
 
