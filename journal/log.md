@@ -12,9 +12,9 @@ quantities that the named tests assert on, so `mvn test -pl modules/protocol/rep
 ## Where a ledger ends
 
 A bookie that has restarted never says "absent" again, only "unsure". The end is the first entry that a fenced bookie
-never had, or that all are unsure of, leaving aside those at retired sites and a [spare](bugs/death-beside-a-restart.md) that is down. Otherwise the
-takeover waits. The price: if the writer or its partner is dead and the other bookies have restarted, the lane stands still until
-the dead one is back. Bad disks at both sites of one ledger can still lose data, which [a bookmark in the registry](bugs/two-old-disks-beside-an-absent-spare.md) shows.
+never had, or that all are unsure of, leaving aside those at retired sites and a [spare](bugs/death-beside-a-restart.md) that is down and being removed. Otherwise the
+takeover waits. The price: if one of the three is dead and the others have restarted, the lane [stands still](bugs/absent-spare-stops-a-lane.md) until
+the dead one is back. Bad disks under every copy of one ledger can still lose data, which [a bookmark in the registry](bugs/every-copy-of-a-lane-is-old.md) shows, but for the last second.
 
 Each bookie is asked by its own task, so the dead one costs nothing. The unconfirmed tail is copied to the new ledger
 before anything is served, since an entry that was found on one disk has one copy.

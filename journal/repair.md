@@ -49,5 +49,5 @@ Three planted bugs had survived all tests, because simulated disks were never fa
 | Planted bug | Test |
 |---|---|
 | Lanes are trimmed at T, not at what is on disk | `lanesKeepWhatIsCountedButNotYetOnDisk` |
-| A generation takes over before it is on disk | `theOldGenerationStaysUntilTheNewOneIsOnDisk` |
-| A snapshot is sealed before the log has the edges that were only deduplicated | `aSnapshotHoldsNoEdgeThatTheLogLacks` |
+| A generation takes over before it is on disk | Now `aReplicaStaysUntilItsSuccessorIsOnDisk` |
+| A snapshot is sealed before the log has the edges that were only deduplicated | It went with the snapshots |

@@ -58,7 +58,7 @@ Credits can take nearly as many bytes as the records do, so moving a prefix betw
 
 ### Checked
 
-The simulation's family of prefixes moves them under faults, retention and erasures. `PrefixTest` fails if a move does not wait for the lanes, and if the drop is left out; the two were tried together.
+The simulation's family of prefixes moves them under faults, retention and erasures. A test, which has been removed with these moves, failed if a move did not wait for the lanes, and if the drop was left out; the two were tried together.
 In `ShapeTest`, on eight real processes at 50,000 records/s, a site without a region took one in 16 s, and then another region's prefix in 173 s, of which 130 were the wait for `history_s`. A node was killed during the copy.
 T was at most 3.4 s old, and every answer agreed with the recount. That graph had 7 million edges, so **it says nothing about the pace on a large one**.
 

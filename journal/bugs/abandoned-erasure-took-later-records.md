@@ -10,6 +10,7 @@
 If the lane has the erasure already, the node leaves the alerts to [the repair of interrupted erasures](late-erasure-took-later-notes.md), which spares what was written later.
 
 A node cannot see a delay that is not its own, as in a proxy. Nor does this cover a pause that begins while the erasure is being handed to its lane.
+Such an erasure still takes the later records. That breaks no promise, since an erasure in doubt may be carried out, and it is then listed with the stamp up to which it took them.
 
 **Test.** `AlertsTest.anErasureThatHasWaitedInAPausedNodeDoesNotTakeWhatCameAfterItsResend` in `engine`.
 

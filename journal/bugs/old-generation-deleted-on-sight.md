@@ -12,4 +12,4 @@
 **Fix.** Only a generation older than the record's oldest is deleted, and only while every part of the answering one has a live, verified replica on disk through all that the lanes
 have dropped. A folder that is *newer* than the registry halts the node. Leaving it alone would not do, since the next plan would get its number and write into it.
 
-**Held by** `RepairTest.aNodeThatWasAwayKeepsItsOldGenerationWhileTheNewOneLacksACopy` and `aRegistryThatHasForgottenAGenerationDoesNotMakeNodesDeleteIt`. Both fail on the old code.
+**Held by** two tests that failed on the old code. For the present storage they are `RepairTest.aNodeThatWasAwayKeepsItsReplicasWhileTheirSuccessorsLackACopy` and `aRegistryThatHasForgottenAMoveDoesNotMakeNodesDeleteTheirReplicas`.

@@ -15,4 +15,5 @@ so it ran through a thin stretch, the full rate came back, and a dense stretch f
 Refusing costs no throughput here, since counting is busy with the backlog anyway. The price is that after an outage of minutes, producers are refused unless T moves at 3.5 times the clock.
 `CatchingUpTest.shortOutagesUnderAnOverloadDoNotAddUp` found T 24 s old with the first fix.
 
-**Still open.** On separate machines this fix limits intake as it should, but T stayed 80 to 90 s old after a power loss all the same, because of what was admitted during the outage itself ([the run](../evidence.md#combined-faults-on-separate-machines)).
+**What it left.** On separate machines this fix limited intake as it should, but T stayed 80 to 90 s old after a power loss all the same, because of what was admitted during the outage itself ([the run](../evidence.md#combined-faults-on-separate-machines)).
+Intake during an outage [has since been limited](overload-during-an-outage.md) to what is being counted. That run was not repeated.

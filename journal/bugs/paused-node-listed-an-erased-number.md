@@ -10,6 +10,7 @@ A request to watch a number reached a node that was paused. The number was erase
 That covers the requests that were under way, and those that it takes up in the next 15 s.
 
 A node cannot see a delay that is not its own, as in a proxy, nor a suspension that stops its monotonic clock too.
+Such a request still brings the number back. It cannot be told from one that was written after the erasure, which is allowed, so that breaks no promise.
 
 **Test.** `AlertsTest.aNodeThatWasPausedDoesNotBringBackAnErasedNumber` in `engine`.
 

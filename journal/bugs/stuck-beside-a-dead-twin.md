@@ -2,7 +2,7 @@
 
 *This bug was in the earlier storage, which has been removed.*
 
-**Found by** reading, then reproduced by `EngineTest.totalsAreRecountedWhenOneReplicaIsDownAndTheOtherHasLostItsDisk`: T
+**Found by** reading, then reproduced by a test that went with that storage: T
 stopped when the disk was emptied, and had not moved 50 s later.
 
 **Cause.** A tally that can get neither credits nor its peer replica's log reports itself stuck, after waiting 20 s for a replica

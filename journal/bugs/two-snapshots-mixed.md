@@ -14,4 +14,4 @@ Only cramped seeds failed, because with the shipped sizes a simulated snapshot f
 
 **Fix.** Each snapshot gets a random folder name that is never used again. The label ties a file to its path, so a piece can now belong
 to only one snapshot. The general rule: two files with the same path must never contradict each other. An id inside every piece would
-have worked too, at the price of a new format. `RestartTest.anOldBackupCopiedOverTheFolderDoesNotMixTwoSnapshots` fails without the fix.
+have worked too, at the price of a new format. A test failed without the fix. For the present storage it is `RestartTest.anOldBackupCopiedOverTheFolderDoesNotMixTwoStatesOfAGraph`.
