@@ -23,6 +23,8 @@ and moves six nodes to it, one at a time, while records arrive. That proves the 
 For that, `bin/upgrade-test FROM TO` runs the same test between any two commits, and belongs before each release. It passed from the last commit without versions (`14edc47`) to the first with them.
 To a commit of another format it failed as it should, with "the file answers/progress has format 1, but this release reads format 2".
 
+The upgrade from format 7 to format 8 has not been run on real processes. Unit tests read a file and two documents of format 7.
+
 ## The class path
 
 The command and the node shared one class path, so every node carried Kafka's client, and would have carried Parquet and Avro. A list of libraries to leave out would miss the next one.

@@ -40,7 +40,7 @@ That is because every edge was counted within the run, a pace takes under four t
 - A page is excused the round trip to the farthest site, even if that is away.
 - The flood of the largest batches has only repeats, since the checker could not recount so many edges.
 - Without a site to spare, the simulation demands no freshness through a fault of a voter or a link. It never does with a cramped tuning.
-- Exports are not judged on real processes under faults. Notes are judged there only if the traffic raises an alert, and the verdict says whether it did. No seed makes most clocks wrong.
+- Exports are not judged on real processes under faults. Notes are judged there only if the traffic raises an alert, which `ClockTest` demands. No seed makes most clocks wrong.
 - Computing takes no simulated time, and the real clusters get 50,000 records/s, so no gate sees a backlog of Halvard's size.
 
 **Cost.** One more fault test and 96 more seeds.

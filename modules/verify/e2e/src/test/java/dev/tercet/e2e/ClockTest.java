@@ -13,7 +13,10 @@ class ClockTest {
     @Test
     void aSitesClocksMayBeWrongOrStep() throws Exception {
         Scenario.onThreeSites("clocks", scenario -> {
-            scenario.mustTry(Promise.WATERMARK_FREEZES_WITHOUT_A_SITE, Promise.LONE_SITE_ACKNOWLEDGES_NOTHING);
+            scenario.mustTry(
+                    Promise.WATERMARK_FREEZES_WITHOUT_A_SITE,
+                    Promise.LONE_SITE_ACKNOWLEDGES_NOTHING,
+                    Promise.NOTES_AND_VERDICTS_SURVIVE);
             for (long offsetMs : new long[] {5_000, HOURS_MS, -HOURS_MS, 0}) {
                 step(scenario, "oslo", offsetMs);
             }
