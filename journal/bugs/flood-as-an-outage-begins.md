@@ -14,6 +14,6 @@ The first form of this fix could refuse ordinary traffic. When the site was foun
 
 **What is left.** A cluster that was nearly idle has shown no speed, so [it can still take too much](idle-cluster-flooded-as-an-outage-begins.md).
 
-**Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodAsTheOutageBegins` and `AdmissionControllerTest`. `UnpacedWorkTest.anOutageRefusesNothingThatCanBeCounted` guards the other side.
+**Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodAsTheOutageBegins` and `AdmissionControllerTest`. `UnpacedWorkTest.anOutageRefusesNothingThatCanBeCounted` guards the other side, and fails if that step is counted.
 
 **Cost.** Traffic that rises sharply in an outage's first 25 s or so can be refused. The estimate is low when the load is light, since an epoch's fixed work counts as busy time.
