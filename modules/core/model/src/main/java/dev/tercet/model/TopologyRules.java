@@ -147,7 +147,7 @@ final class TopologyRules {
                 "parts times shards_per_part must be at most %d",
                 Settings.MAX_SHARDS);
         require(settings.backlogMb() >= 1, "backlog_mb must be 1 or more");
-        require(settings.historyS() >= 1, "history_s must be 1 or more");
+        require(settings.historyS() >= 2, "history_s must be 2 or more, since no scan for rings fits into less");
         require(
                 settings.retentionS() >= 0 && settings.retentionS() <= RetentionPolicy.MAX_SECONDS,
                 "retention_s must be 0 to " + RetentionPolicy.MAX_SECONDS);

@@ -47,6 +47,7 @@ final class Detector {
 
     private final Graph graph;
     private final AlertTuning tuning;
+    private final int windowS;
     private final Offload offload;
     private final Pace pace = new Pace();
     private final Memory memory;
@@ -55,6 +56,11 @@ final class Detector {
     private boolean wasCutShort;
 
     Detector(Graph graph, AlertTuning tuning, Offload offload) {
+        this(graph, tuning, tuning.windowS, offload);
+    }
+
+    Detector(Graph graph, AlertTuning tuning, int windowS, Offload offload) {
+        this.windowS = windowS;
         this.graph = graph;
         this.tuning = tuning;
         this.offload = offload;
@@ -69,7 +75,7 @@ final class Detector {
         int unknownS = Math.clamp((stamp - pace.knownThrough()) / 1000, 1, tuning.lookBackS);
         pace.add(graph.growth(stamp, unknownS), graph.retentionS(), stamp - tuning.memoryMillis);
         hasScanned = true;
-        long windowStart = stamp - tuning.windowS * 1000L;
+        long windowStart = stamp - windowS * 1000L;
         long since = Math.min(windowStart, pace.reachOf(tuning.lookBackEdges, oldest));
         Set<Long> leftOut = new HashSet<>(lists.numbers(ListName.ALLOW));
         lists.erasures().stream()
@@ -80,7 +86,8 @@ final class Detector {
         Neighbourhood neighbourhood = new Neighbourhood(leftOut);
         List<Group> groups = List.of();
         wasCutShort = false;
-        List<Answers.Subscriber> unread = new Suspects(graph, tuning, offload).at(stamp, pace, leftOut, watched);
+        List<Answers.Subscriber> unread =
+                new Suspects(graph, tuning, windowS, offload).at(stamp, pace, leftOut, watched);
         for (int reads = 1; !unread.isEmpty(); reads++) {
             read(neighbourhood, unread, stamp, since, backfills);
             GroupSearch search = new GroupSearch(neighbourhood, pace);

@@ -30,6 +30,7 @@ final class Scanner {
     private final Scheduler scheduler;
     private final AlertTuning tuning;
     private final ClusterState state;
+    private final Timetable timetable;
     private final Graph graph;
     private final AlertStore store;
     private final Lifecycle lifecycle;
@@ -52,6 +53,7 @@ final class Scanner {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().alerts();
         this.state = membership.state();
+        this.timetable = Timetable.of(tuning, historyMillis());
         this.graph = graph;
         this.store = store;
         this.lifecycle = lifecycle;
@@ -63,17 +65,17 @@ final class Scanner {
         while (true) {
             state.changed().await(isInCharge);
             // A node that is no longer in charge drops its memory of edges, since it would miss erasures.
-            Detector detector = new Detector(graph, tuning, scheduler::offload);
+            Detector detector = new Detector(graph, tuning, timetable.windowS(), scheduler::offload);
             while (isInCharge.getAsBoolean()) {
                 try {
-                    if (state.changed().await(this::isDue, tuning.stepMillis)) {
+                    if (state.changed().await(this::isDue, timetable.stepMillis())) {
                         scanNext(detector);
                     }
                 } catch (TercetException e) {
                     LOG.debug("A scan for rings failed: {}", e.getMessage());
                     platform.counters().increment(Counter.ALERT_SCAN_RETRIES);
                     costlyFailures += e.code() == ErrorCode.TOO_COSTLY ? 1 : 0;
-                    scheduler.sleep(tuning.stepMillis);
+                    scheduler.sleep(timetable.stepMillis());
                     expireWithoutAScan(detector);
                 }
             }
@@ -134,7 +136,8 @@ final class Scanner {
     }
 
     private long newest() {
-        return Math.floorDiv(state.watermarkMillis() - tuning.trailMillis, tuning.stepMillis) * tuning.stepMillis;
+        return Math.floorDiv(state.watermarkMillis() - timetable.trailMillis(), timetable.stepMillis())
+                * timetable.stepMillis();
     }
 
     private void scanNext(Detector detector) {
@@ -169,12 +172,12 @@ final class Scanner {
         if (scannedThrough == 0) {
             return newest;
         }
-        long next = Math.min(newest, scannedThrough + tuning.windowS * 1000L);
-        long oldest = newest - historyMillis() * 2 / 3 / tuning.stepMillis * tuning.stepMillis;
+        long next = Math.min(newest, scannedThrough + timetable.windowS() * 1000L);
+        long oldest = newest - timetable.wayBackMillis();
         if (graph.isLongAgo(next)) {
             // Each run of failures halves the way back.
             long wayBack = (newest - next) >> Math.min(costlyFailures / tuning.costlyAttempts, Integer.SIZE);
-            oldest = Math.max(oldest, newest - wayBack / tuning.stepMillis * tuning.stepMillis);
+            oldest = Math.max(oldest, newest - wayBack / timetable.stepMillis() * timetable.stepMillis());
         }
         if (next < oldest) {
             LOG.warn("The time from {} to {} is not scanned for rings", scannedThrough, oldest);

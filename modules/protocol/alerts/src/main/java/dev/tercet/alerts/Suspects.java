@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * Ranks those who surged against their own past. A hub closes many triangles in every window, and so is no suspect. Nor
  * is somebody in an old circle, who closes several with one new contact. A ring's member gains both at once.
  */
-record Suspects(Graph graph, AlertTuning tuning, Detector.Offload offload) {
+record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload offload) {
     /** The least growth that is expected of anybody in a window, so that a quiet network does not divide by zero. */
     private static final double MIN_GROWTH = 1e-3;
 
@@ -19,9 +19,9 @@ record Suspects(Graph graph, AlertTuning tuning, Detector.Offload offload) {
 
     /** Watched numbers first, and then those who are furthest ahead. */
     List<Answers.Subscriber> at(long stamp, Pace pace, Set<Long> leftOut, Set<Long> watched) {
-        long windowStart = stamp - tuning.windowS * 1000L;
+        long windowStart = stamp - windowS * 1000L;
         // Most who surge close one triangle, which says too little to be worth a look-up.
-        List<Answers.Surge> surges = graph.surges(stamp, tuning.windowS, tuning.surgers).stream()
+        List<Answers.Surge> surges = graph.surges(stamp, windowS, tuning.surgers).stream()
                 .filter(surge -> surge.closed() > 1 || watched.contains(surge.subscriber()))
                 .filter(surge -> !leftOut.contains(surge.subscriber()))
                 .toList();

@@ -891,13 +891,27 @@ class AlertsTest {
         assertThat(list("b-1")).isEmpty();
     }
 
-    @Test
-    @KnownBug(page = "short-history-raises-no-alerts", failsWith = "the alerts with a short history")
-    void aRingIsRaisedHoweverShortTheHistory() {
-        topology = Topologies.of(3, 2, new Settings(500, null, null, 6, null));
+    @ParameterizedTest
+    @ValueSource(ints = {2, 6, 12})
+    void aRingIsRaisedHoweverShortTheHistory(int historyS) {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, historyS, null));
         start(36);
         raise(0);
         assertThat(list("a-1")).as("the alerts with a short history").hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 30})
+    void scansGoOnAfterAnOutageThatOutlastsTheHistory(int historyS) {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, historyS, null));
+        start(37);
+        raise(0);
+        world.machines().forEach(Machine::kill);
+        world.runFor(60_000);
+        world.machines().forEach(this::launch);
+        world.runFor(20_000);
+        raise(1);
+        assertThat(list("a-1")).hasSize(2);
     }
 
     @Test

@@ -13,6 +13,9 @@ public final class AlertTuning extends DerivedSection {
     /** Scans stay this far behind T, which leaves time to record that a batch was a backfill. */
     public final long trailMillis = deadlines.lateMillis;
 
+    /** A history of this length holds a window, a step and the trail. With a shorter one, all three shrink. */
+    public final long fullHistoryMillis = 2 * windowS * 1000L;
+
     /** A scan that is further behind T than this does without past counts, whose cost grows with their age. */
     public final long behindMillis = 3 * windowS * 1000L;
 
