@@ -27,7 +27,7 @@ and goes first to the lane that has lately had least ([the bug](bugs/flood-that-
 **While a site is missing, all of this goes by the epoch that the tallies have passed** (`Counted`), since T is frozen on purpose ([the bug](bugs/overload-during-an-outage.md)). Below, T stands for that epoch too.
 
 **The log has room while less is in flight than it confirms in 1 s.** A stamped batch holds T back until it is saved,
-and a longer queue makes a narrow link look dead ([the bug](bugs/starved-links.md)).
+and a longer queue makes a narrow link look dead ([the bug](bugs/starved-links.md)). Beyond 192 kB, it has none while an append is [much slower than usual](bugs/small-batches-on-a-narrowing-uplink.md).
 
 A pause and an overload begin alike, so a batch is held for as long as [its deadline](bugs/batches-that-hung.md) allows, about 4.5 s.
 Once one has been refused, those that would not come in within 2 s are refused at once for 5 s, and large ones before they are parsed.
@@ -51,6 +51,7 @@ The cap is twice the usual rate, or 1.25 times the lane's share of the site's `r
 out the backlog that producers bring back from an outage ([why](catching-up.md#the-cap)). Without `records_per_s` there is a cap
 only while T loses ground. While a site is missing and the others count on, the cap is 1.25 times the usual rate. A lane that was overloaded when the trouble began is capped at its usual rate, which is then what can be counted.
 A node that has just started, or whose site was cut off, has a rate of zero until T has caught up, for a minute at most, unless another site is missing or [a lane is stuck](bugs/restarted-node-starves-its-lanes.md). However low the rate, the bucket lets a batch through every 5 s ([why](bugs/ingest-stopped-while-catching-up.md)).
+A batch of over 10,000 records must also wait until the lane has [paid for what it took](bugs/large-batches-as-an-outage-begins.md), at the rate that can be counted.
 
 ## What it replaced
 
@@ -82,7 +83,7 @@ The rule's earlier mistakes are in [narrow-everywhere](bugs/narrow-everywhere.md
 - About a second of traffic is in before anything shows. So a sudden drop in capacity to much under a twelfth can put T
   over 15 s behind once, and so can a first batch in every lane, if together they take that long to count.
 - A site's outage is known only after 4.5 s, and a node that is already refusing goes on refusing until T is 15 s old.
-- After an outage, a cluster that cannot count even one batch from each lane in 5 s does not catch up until its producers send less.
+- After an outage, a cluster that cannot count even 10,000 records from each lane in 5 s does not catch up until its producers send less.
 
 ## Which lane
 

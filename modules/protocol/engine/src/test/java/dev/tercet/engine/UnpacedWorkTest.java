@@ -18,6 +18,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work that must not come faster than it can be counted. A node counts about 1,000 edges a second. */
 @Tag("slow")
@@ -175,6 +177,21 @@ class UnpacedWorkTest {
         assertThat(offer(1, 5)).as("the age of T after the retirement").isLessThan(FRESH_MILLIS);
     }
 
+    /** One large batch takes 4 s to count. The flood ends at the retirement, or goes on. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aRetirementMakesTFreshAfterAFloodOfLargeBatches(int laterPerS) {
+        startWithSlowCounting();
+        assertThat(offerBesideATrickle(0, 20)).as("the age of T while loading").isLessThan(5_000);
+        world.machines(2).forEach(Machine::wipe);
+        offerBesideATrickle(2, 25);
+
+        cluster.operate(operations -> operations.retire("c"));
+        for (int second = 1; offerBesideATrickle(laterPerS, 1) >= FRESH_MILLIS; second++) {
+            assertThat(second).as("the seconds until T is fresh").isLessThan(30);
+        }
+    }
+
     @Test
     @KnownBug(page = "idle-cluster-flooded-as-an-outage-begins", failsWith = "the age of T after the retirement")
     void aRetirementMakesTFreshAfterSuchAFloodOfAnIdleCluster() {
@@ -226,20 +243,36 @@ class UnpacedWorkTest {
         long oldestMillis = 0;
         for (int second = 0; second < seconds; second++) {
             for (int batch = 0; batch < batchesPerS; batch++) {
-                Edges records = Edges.wrap(
-                        random.longs(2 * BATCH_RECORDS, FIRST, 2 * FIRST).toArray());
-                // Loops cost nothing, and make the 10,000 records that a lane may always hold a second's work.
-                while (records.size() < 10 * BATCH_RECORDS) {
-                    records.add(1, 1);
-                }
-                world.machine("a-1")
-                        .start(() -> ingest.save(new Ingest.Batch(null, 0, records)))
-                        .whenComplete((_, failure) -> refusals += failure == null ? 0 : 1);
+                send(ingest, BATCH_RECORDS);
             }
             world.runFor(1_000);
             Status status = cluster.status();
             oldestMillis = Math.max(oldestMillis, status.now() - status.watermark());
         }
         return oldestMillis;
+    }
+
+    private long offerBesideATrickle(int largeBatchesPerS, int seconds) {
+        Ingest ingest = cluster.call("a-1", Engine::ingest);
+        long oldestMillis = 0;
+        for (int second = 0; second < seconds; second++) {
+            send(ingest, BATCH_RECORDS / 2);
+            for (int batch = 0; batch < largeBatchesPerS; batch++) {
+                send(ingest, 8 * BATCH_RECORDS);
+            }
+            oldestMillis = Math.max(oldestMillis, offer(0, 1));
+        }
+        return oldestMillis;
+    }
+
+    private void send(Ingest ingest, int edges) {
+        Edges records = Edges.wrap(random.longs(2L * edges, FIRST, 2 * FIRST).toArray());
+        // Loops cost nothing, and make the 10,000 records that a lane may always hold a second's work.
+        while (records.size() < 10 * edges) {
+            records.add(1, 1);
+        }
+        world.machine("a-1")
+                .start(() -> ingest.save(new Ingest.Batch(null, 0, records)))
+                .whenComplete((_, failure) -> refusals += failure == null ? 0 : 1);
     }
 }

@@ -204,6 +204,15 @@ final class AdmissionController {
         if (sitesLeft == 1 || countsOn || lagMillis >= tuning.catchUpMillis) {
             return Double.POSITIVE_INFINITY;
         }
+        return countablePerS(usualPerS, meanPerS, trustedPerS);
+    }
+
+    /** A lane takes a large batch beyond its backlog limit only while it keeps to this rate, which is never a guess from the configuration. */
+    double largePerS(double usualPerS, double meanPerS, double trustedPerS) {
+        return countablePerS(usualPerS, meanPerS, trustedPerS) / Math.pow(2, Math.min(halvings, 2));
+    }
+
+    private double countablePerS(double usualPerS, double meanPerS, double trustedPerS) {
         double sparePerS = usualBusyPercent < tuning.leastBusyPercent || meanPerS < tuning.leastShownPerS
                 ? trustedPerS
                 : meanPerS * (100 * sitesLeft / usualBusyPercent - 1);

@@ -190,7 +190,8 @@ final class Lane {
     /** Returns the batch's epoch, or nothing if the log has withdrawn it. */
     private OptionalLong attempt(StoredBatch batch, Deadline deadline, Denials.@Nullable Heard heard) {
         // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
-        Deadline stampBy = deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.confirmMillis));
+        Deadline stampBy =
+                deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.slowConfirmMillis));
         BatchId batchId = batch.id();
         if (batchId != null) {
             awaitReceipts(stampBy);

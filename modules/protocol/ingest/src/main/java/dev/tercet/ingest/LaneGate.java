@@ -29,6 +29,7 @@ final class LaneGate {
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
     private final long newUntilMillis;
+    private final long safeBytes;
     private final AdmissionController controller;
     private final Throughput throughput;
     private final LaneId id;
@@ -39,6 +40,9 @@ final class LaneGate {
     private final BacklogLimit backlog;
     private final Turns turns;
     private final TokenBucket allowance;
+    /** The allowance forgives a debt after a period. A large batch must also wait for this bucket, which does not. */
+    private final TokenBucket largeOnes;
+
     private final Reserve reserve;
 
     private record Waiting(Signal turn, int records) {}
@@ -50,6 +54,10 @@ final class LaneGate {
     private long queuedBytes;
     private long queuedRecords;
     private long windowBytes;
+    /** The log's quickest confirmation of late. */
+    private long promptMillis;
+
+    private long promptUntilMillis = Long.MIN_VALUE;
     private long epochWithRoom;
     private long stampedMillis;
     private boolean isOvertaking;
@@ -89,7 +97,9 @@ final class LaneGate {
         long lateMillis = platform.tuning().deadlines().lateMillis;
         newUntilMillis = scheduler.monotonicMillis() + lateMillis;
         allowance = new TokenBucket(lateMillis, tuning.periodMillis);
+        largeOnes = new TokenBucket(lateMillis, tuning.catchUpMillis);
 
+        safeBytes = platform.tuning().ingest().safeUplinkBytes;
         windowBytes = tuning.minWindowBytes;
     }
 
@@ -136,7 +146,7 @@ final class LaneGate {
         return controller.isRefusing()
                 && !closed
                 && !reserve.hasRoom(likelyRecords, backlog.backlog())
-                && !hasTokens()
+                && !hasTokens(likelyRecords)
                 && (awaitsTurn(records) || !backlog.hasRoomSoon(scheduler.monotonicMillis(), queuedRecords));
     }
 
@@ -150,13 +160,15 @@ final class LaneGate {
         }
         backlog.add(scheduler.monotonicMillis(), settings.stampOf(epoch), records, controller.isRefusing());
 
+        double usualPerS = throughput.perS(id);
         if (controller.hasAllowance()) {
-            double usualPerS = throughput.perS(id);
             double perS = Math.min(
                     controller.allowancePerS(usualPerS, (double) configuredPerS, wasOverloaded),
                     controller.unseenPerS(usualPerS, throughput.meanPerS(), backlog.trustedPerS()));
             allowance.take(scheduler.monotonicMillis(), records, perS);
         }
+        double largePerS = controller.largePerS(usualPerS, throughput.meanPerS(), backlog.trustedPerS());
+        largeOnes.take(scheduler.monotonicMillis(), records, largePerS);
     }
 
     /** @param bytes all that was in flight once the record was appended, and so was confirmed while it waited */
@@ -164,6 +176,11 @@ final class LaneGate {
         long promptBytes = Math.clamp(
                 bytes * tuning.windowMillis / Math.max(1, waitedMillis), tuning.minWindowBytes, tuning.maxWindowBytes);
         windowBytes = waitedMillis > tuning.windowMillis ? promptBytes : Math.max(windowBytes, promptBytes);
+        long nowMillis = scheduler.monotonicMillis();
+        if (waitedMillis <= promptMillis || nowMillis >= promptUntilMillis) {
+            promptMillis = waitedMillis;
+            promptUntilMillis = nowMillis + tuning.periodMillis;
+        }
         wakeFirst();
     }
 
@@ -177,6 +194,9 @@ final class LaneGate {
         backlog.observe(nowMillis, watermark, throughput.shareOfBusiest(id), overdueMillis, isWanted);
         if (!controller.hasAllowance() && stillMillis < tuning.stalledMillis) {
             wasOverloaded = backlog.isOverloaded(nowMillis);
+        }
+        if (backlog.hasRoom(nowMillis)) {
+            largeOnes.fill();
         }
         turns.observe(nowMillis);
         reserve.observe(watermark);
@@ -196,7 +216,7 @@ final class LaneGate {
     }
 
     private boolean countingHasRoom(int records) {
-        return (backlog.hasRoom(scheduler.monotonicMillis()) && !awaitsTurn(records)) || hasTokens();
+        return (backlog.hasRoom(scheduler.monotonicMillis()) && !awaitsTurn(records)) || hasTokens(records);
     }
 
     private boolean awaitsTurn(int records) {
@@ -204,11 +224,18 @@ final class LaneGate {
     }
 
     /** While an outage is in doubt, a lane that was not overloaded still takes a batch now and then. */
-    private boolean hasTokens() {
+    private boolean hasTokens(long records) {
         long nowMillis = scheduler.monotonicMillis();
+        if (isLarge(records) && !largeOnes.hasTokens(nowMillis)) {
+            return false;
+        }
         return controller.hasAllowance()
                 ? allowance.hasTokens(nowMillis)
                 : controller.doubtsAnOutage() && !wasOverloaded && nowMillis - stampedMillis >= tuning.periodMillis;
+    }
+
+    private boolean isLarge(long records) {
+        return records > tuning.minBacklogRecords;
     }
 
     /** Coarse stamps leave epochs unused, which a lane whose share is small cannot afford. */
@@ -220,7 +247,11 @@ final class LaneGate {
     }
 
     private boolean logHasRoom() {
-        return stamper.stalledMillis() < tuning.logStalledMillis && stamper.unconfirmedBytes() < windowBytes;
+        boolean mayHaveNarrowed = stamper.unconfirmedBytes() > safeBytes
+                && stamper.stalledMillis() > 2 * promptMillis + tuning.logHiccupMillis;
+        return !mayHaveNarrowed
+                && stamper.stalledMillis() < tuning.logStalledMillis
+                && stamper.unconfirmedBytes() < windowBytes;
     }
 
     private TercetException refusal(int records) {

@@ -18,6 +18,10 @@ final class TokenBucket {
         return emptyUntilMillis <= nowMillis;
     }
 
+    void fill() {
+        emptyUntilMillis = Double.NEGATIVE_INFINITY;
+    }
+
     void take(long nowMillis, int records, double perS) {
         double costMillis = records == 0 ? 0 : 1_000.0 * records / perS;
         emptyUntilMillis =

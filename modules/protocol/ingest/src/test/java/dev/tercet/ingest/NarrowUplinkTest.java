@@ -3,11 +3,18 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every link of one site carries 2 Mbit/s, and its lane is idle until a large batch arrives. */
 @Tag("slow")
@@ -51,6 +58,28 @@ class NarrowUplinkTest {
         }
     }
 
+    /** Each batch has 50 kB, so the traffic is eight or ten times what the links then carry. */
+    @ParameterizedTest(name = "{1} batches a second on {0} Mbit/s")
+    @CsvSource({"1, 20", "2, 50"})
+    void manySmallBatchesLeaveTFreshAndAreMostlySavedOrRefused(double mbitS, int perS) {
+        try (Cluster cluster = wide()) {
+            List<ErrorCode> outcomes = narrowUnderLoad(cluster, mbitS, perS, 10_000);
+            assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(15_000);
+            assertThat(Collections.frequency(outcomes, ErrorCode.IN_DOUBT))
+                    .as("the batches in doubt")
+                    .isLessThan(Collections.frequency(outcomes, null) / 2);
+        }
+    }
+
+    @Test
+    @KnownBug(page = "uplink-that-all-but-closes", failsWith = "the age of T")
+    void aLinkThatNarrowsToAnEightiethOfItsTrafficLeavesTFresh() {
+        try (Cluster cluster = wide()) {
+            narrowUnderLoad(cluster, 0.5, 50, 20_000);
+            assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(15_000);
+        }
+    }
+
     @Test
     void aWithdrawnBatchIsNotCountedUntilItIsSentAgain() {
         try (Cluster cluster = wide()) {
@@ -87,6 +116,23 @@ class NarrowUplinkTest {
             assertCountedOnce(cluster, 2, stamp, 100_000);
             assertCountedOnce(cluster, 3, cluster.world.await(small).stamp(), 10);
         }
+    }
+
+    /** Returns how the batches have ended since the links narrowed, with null for one that was saved. */
+    private static List<ErrorCode> narrowUnderLoad(Cluster cluster, double mbitS, int perS, int records) {
+        List<ErrorCode> outcomes = new ArrayList<>();
+        for (int batch = 0; batch < 30 * perS; batch++) {
+            if (batch == 5 * perS) {
+                cluster.world.starveLink(0, 1, mbitS);
+                cluster.world.starveLink(0, 2, mbitS);
+                outcomes.clear();
+            }
+            var _ = cluster.send("a-1", Cluster.batch("p", batch + 1, records))
+                    .whenComplete(
+                            (_, failure) -> outcomes.add(failure == null ? null : ((TercetException) failure).code()));
+            cluster.world.runFor(1_000 / perS);
+        }
+        return outcomes;
     }
 
     private static void assertCountedOnce(Cluster cluster, long batch, long stamp, int edges) {

@@ -55,6 +55,14 @@ class UnweighedBatchesTest {
 
     /** The nodes count 10,000 records a second, and are offered 100,000. */
     @Test
+    @KnownBug(page = "slow-batch-in-every-lane", failsWith = "the age of T")
+    void batchesThatEachTakeSecondsLeaveTFresh() {
+        cluster.millisPerBatch = 6_000;
+        new Senders(cluster, 50_000, 1).offer(20, "a-1", 2, "b-1", 2);
+        assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
     void aNewClusterLetsInNoMoreThanItCanCount() {
         cluster.millisPerBatch = 100;
         new Senders(cluster, 1_000, 1).offer(30, "a-1", 50, "b-1", 50);

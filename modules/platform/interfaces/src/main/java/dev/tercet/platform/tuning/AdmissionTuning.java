@@ -81,6 +81,9 @@ public final class AdmissionTuning extends DerivedSection {
     /** While the oldest append has waited this long, no more are let in, since the log may be about to fail over. */
     public final long logStalledMillis = deadlines.nodeSilenceMillis;
 
+    /** An append that takes this much longer than twice the quickest may be the first sign that its link has narrowed. */
+    public final long logHiccupMillis = 100;
+
     /** The window of a new or very slow log: a quarter of a second at 0.5 Mbit/s. */
     public final long minWindowBytes = shrink(16 << 10, 300);
 

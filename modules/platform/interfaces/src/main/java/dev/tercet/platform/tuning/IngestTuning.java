@@ -14,6 +14,9 @@ public final class IngestTuning extends DerivedSection {
     /** The longest that a healthy log takes to confirm a batch. */
     public final long confirmMillis = deadlines.refusalMillis / 5;
 
+    /** Over a narrow link it takes up to this long: a full window, and the batch that has overdrawn it. */
+    public final long slowConfirmMillis = 2 * confirmMillis;
+
     /** No attempt is started with less time left than this, since it could only end in doubt. */
     public final long lastAttemptMillis = confirmMillis / 2;
 
@@ -49,6 +52,9 @@ public final class IngestTuning extends DerivedSection {
 
     /** Every link is taken to carry this much, which is 0.5 Mbit/s, so that small batches need no measurement. */
     public final long leastUplinkBytesPerS = 64 << 10;
+
+    /** So a lane may have this much on its way, whatever becomes of the link. */
+    public final long safeUplinkBytes = leastUplinkBytesPerS * carryMillis / 1_000;
 
     /** While an operator accepts a loss, no node leads that lane for at most this long. It takes a dozen round trips. */
     public final long standBackMillis = deadlines.freshMillis;

@@ -1,0 +1,12 @@
+# T is stale for a while if a busy site's links all but close
+
+A lane took 40 Mbit/s in batches of 100 kB, and all its site's links fell to 1 Mbit/s. T was 17 s old before it recovered. No answer was wrong.
+
+**Found by** a developer, on the simulated runtime, while mending [the milder case](small-batches-on-a-narrowing-uplink.md). It was not tried on real processes.
+
+**Cause.** A lane cannot notice a narrower link in less than a round trip, and it waits for two and 100 ms. What it has stamped meanwhile must cross the link to its partner, and then reach the other sites over links that are as narrow.
+
+**Still open.** We tried withdrawing small batches too, once 192 kB were in flight, [as is done with large ones](uplink-that-has-just-narrowed.md). In this case T then became 24 to 30 s old.
+Bytes that have been sent stay in the link's queue, and a withdrawn batch is sent again on top of them.
+
+**Test.** `NarrowUplinkTest.aLinkThatNarrowsToAnEightiethOfItsTrafficLeavesTFresh` is expected to fail.
