@@ -47,7 +47,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [ZooKeeper's election did not settle behind a proxy](election-behind-a-proxy.md)
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
-- [With a site retired and two more faults, sites went up to 48 s without an answer](gaps-with-a-site-retired.md)
+- [With a site retired and two more faults, sites went up to 48 s without an answer](gaps-with-a-site-retired.md) (**open**)
 - [Lanes filled while a retired site's replicas were made again](lanes-filled-after-a-retirement.md)
 - [A node went on running after a rollback had been proved](last-node-missed-the-rollback-alarm.md)
 - [A node that was left over from an old cluster froze the new one](leftover-node.md)
@@ -82,6 +82,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A refused drill was let in again once the oldest backup was deleted](drill-was-let-in-again.md)
 - [An empty replica passed for a verified copy](empty-replica-verified.md)
 - [Status said that a node was decades behind](empty-tally-was-decades-behind.md)
+- [A node passed its memory budget when epochs outran the rewrites](epochs-outran-the-rewrites.md)
 - [One small batch ran a duty out of heap, at every replay](every-round-was-kept.md)
 - [Two damaged replicas could not mend each other](files-that-could-not-mend-each-other.md)
 - [A flood in the first 15 s of an outage left T stale after a prompt retirement](flood-as-an-outage-begins.md)
@@ -230,7 +231,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A search for rings stopped all listings, surges and alerts](ring-search-blocked-reads.md)
 - [Rings arrived up to 21 s stale](rings-arrived-stale.md)
 - [After a site was cut off for 150 s, no ring raised an alert any more](scans-never-caught-up.md)
-- [With a history of a few seconds, no alert is raised](short-history-raises-no-alerts.md) (**open**)
+- [With a short history, no alert was raised](short-history-raises-no-alerts.md)
 - [Surges name an erased number for up to 15 minutes](surges-name-an-erased-number.md) (**open**)
 - [T went backward in the list of alerts, and in a new watch](t-went-back-in-alerts.md)
 - [Questions got `site_unreachable` while all sites were up](unreachable-while-all-were-up.md)

@@ -60,6 +60,14 @@ class MemoryTest {
     }
 
     @Test
+    void epochsThatOutrunTheRewritesStayWithinTheBudget() {
+        world.machines().forEach(machine -> machine.disk().slowFileSyncs(300));
+        cluster.growInEveryEpoch(200);
+
+        assertThat(peakShare).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void aRetirementNeedsNoMoreMemory() {
         loseAndRetireSiteC();
 

@@ -53,7 +53,8 @@ final class MemoryShares {
      * @return false if there is no room because the disk is full
      */
     boolean awaitRoom() {
-        if (deltaBytes() > reservedBytes && deltaReserveBytes() > reservedBytes || isOverBudget()) {
+        if (deltaBytes() + headroomBytes() / 2 > reservedBytes && deltaReserveBytes() > reservedBytes
+                || isOverBudget()) {
             squeeze();
         }
         while (deltaBytes() > rewriteBytes()) {
@@ -140,11 +141,19 @@ final class MemoryShares {
         return canGiveWay && bytes > budgetBytes && graphBytes() < sizedForBytes;
     }
 
-    /** The caches borrow what the deltas will not need soon, and make up for the epoch by which each replica may pass its share. */
+    /** The caches borrow what the deltas will not need soon. */
     private double deltaReserveBytes() {
         long deltaBytes = deltaBytes();
-        double slackBytes = Math.max(tuning.deltaSlackBytes, tuning.deltaSlackShare * graphBytes());
-        return Math.clamp(mostDeltaBytes(), deltaBytes, deltaBytes + slackBytes);
+        return Math.clamp(mostDeltaBytes(), deltaBytes + headroomBytes(), deltaBytes + slackBytes());
+    }
+
+    /** Each replica may pass the deltas' share by an epoch, and the caches cannot give way while it is applied. */
+    private double headroomBytes() {
+        return Math.min(slackBytes(), tuning.deltaHeadroomShare * graphBytes());
+    }
+
+    private double slackBytes() {
+        return Math.max(tuning.deltaSlackBytes, tuning.deltaSlackShare * graphBytes());
     }
 
     private double rewriteBytes() {

@@ -44,6 +44,9 @@ public final class StoreTuning extends DerivedSection {
     /** They leave at least this much, since an epoch's changes are no fewer on a small node. */
     public final long deltaSlackBytes = shrink(32 << 20, 32 << 10);
 
+    /** Deltas that have filled their share are still left that slack, up to this share of the graph's memory. */
+    public final double deltaHeadroomShare = 0.15;
+
     /** Both shares may grow by this much, as long as the caches keep enough to read ahead. */
     public final double extraDeltaShare = 0.3;
 
