@@ -152,7 +152,7 @@ final class Voter implements AutoCloseable {
         VoterServer server = running;
         return server == null
                 ? new Reply(report.get(), storedWords, VoterMemory.NO_TOKEN, forgottenZxid)
-                : new Reply(report.get(), server.usedWords(), server.memoryOf(question.node()), 0);
+                : new Reply(report.get(), server.usedWords(), server.memoryOf(question.voter()), 0);
     }
 
     private void run() throws IOException, InterruptedException, Supervisor.Fatal {

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It also notes how far the registry has got, which can show that a disk was put back from a copy.
  *
- * <p>The voter may have run on another machine meanwhile. So each memory has a random token, and the registry says with
- * which one the voter last ran. Thread-safe.
+ * <p>The voter may have run on another machine meanwhile, or another node may have had its id. So each memory has a
+ * random token, and the registry says with which one each id last ran. Thread-safe.
  *
  * <pre>
  * token: 8 | manifest, or zeros | length: 4 | the last report that was noted, as JSON
@@ -97,13 +97,13 @@ final class VoterMemory implements AutoCloseable {
     }
 
     /** The token with which that voter last ran, by one copy of the registry. */
-    static long tokenIn(DataTree tree, String node) {
-        byte[] bytes = ZooRegistry.in(tree, key(node)).bytes();
+    static long tokenIn(DataTree tree, long voter) {
+        byte[] bytes = ZooRegistry.in(tree, key(voter)).bytes();
         return bytes.length == Long.BYTES ? Longs.fromByteArray(bytes) : NO_TOKEN;
     }
 
-    private static String key(String node) {
-        return "memory-" + node;
+    private static String key(long voter) {
+        return "memory-" + voter;
     }
 
     long token() {
@@ -111,10 +111,10 @@ final class VoterMemory implements AutoCloseable {
     }
 
     /** Must be called now and then while the voter runs. It does not block. */
-    synchronized void publish(DataTree tree, String node, Registry registry) {
-        int version = ZooRegistry.in(tree, key(node)).version();
-        if (publishing.isDone() && tokenIn(tree, node) != token) {
-            publishing = registry.write(key(node), Longs.toByteArray(token), version);
+    synchronized void publish(DataTree tree, long voter, Registry registry) {
+        int version = ZooRegistry.in(tree, key(voter)).version();
+        if (publishing.isDone() && tokenIn(tree, voter) != token) {
+            publishing = registry.write(key(voter), Longs.toByteArray(token), version);
         }
     }
 

@@ -120,8 +120,8 @@ final class VoterServer implements AutoCloseable {
     }
 
     /** See {@link VoterMemory}. Only a voter that has been in a quorum since its own start says. */
-    long memoryOf(String node) {
-        return hasCaughtUp ? VoterMemory.tokenIn(database.getDataTree(), node) : VoterMemory.NO_TOKEN;
+    long memoryOf(long voter) {
+        return hasCaughtUp ? VoterMemory.tokenIn(database.getDataTree(), voter) : VoterMemory.NO_TOKEN;
     }
 
     /** For a voter whose disk is known to hold all that it has acknowledged. */
@@ -237,7 +237,7 @@ final class VoterServer implements AutoCloseable {
                 trustDisk(memory);
                 noteProgress(memory);
                 hasCaughtUp = true;
-                memory.publish(database.getDataTree(), self.name(), registry);
+                memory.publish(database.getDataTree(), id, registry);
                 vouching.publish(ZooRegistry.in(database.getDataTree(), Vouching.key(self.name())), registry);
                 beatIfLeading(registry, tick);
             }

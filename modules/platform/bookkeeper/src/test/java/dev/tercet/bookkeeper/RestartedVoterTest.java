@@ -4,9 +4,12 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.bookkeeper.ColdStart.State;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Registry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -20,7 +23,11 @@ class RestartedVoterTest {
 
     @BeforeEach
     void start(@TempDir Path root) throws Exception {
-        cluster = new TestCluster(3, root, null);
+        Topology three = TestCluster.topology(3);
+        Topology.Node successor = new Topology.Node(TestCluster.name(3), "localhost", TestCluster.freePorts(), 0);
+        List<Topology.Site> sites = new ArrayList<>(three.sites());
+        sites.set(1, sites.get(1).withNodes(List.of(sites.get(1).nodes().getFirst(), successor)));
+        cluster = new TestCluster(new Topology(sites, three.links(), three.settings()), root, null);
         cluster.start(0, 1, 2);
         awaitRemembered();
     }
@@ -59,6 +66,22 @@ class RestartedVoterTest {
         cluster.stop(1, 2);
         cluster.rollBack(1);
         Files.write(cluster.memory(1), firstMachine);
+        assertItWaits();
+    }
+
+    @Test
+    void itWaitsIfAnotherNodeHasHadItsSeatSince() throws Exception {
+        Topology before = cluster.topology;
+        cluster.start(3);
+        cluster.stop(1);
+        for (int node : List.of(0, 2, 3)) {
+            cluster.node(node).learn(before.withoutNode(TestCluster.name(1)));
+        }
+        Outcomes.await("the successor has caught up", () -> cluster.hasCopy(3));
+        Thread.sleep(2000);
+
+        cluster.stop(2, 3);
+        cluster.node(0).learn(before);
         assertItWaits();
     }
 
