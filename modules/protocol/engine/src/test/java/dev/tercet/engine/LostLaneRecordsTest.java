@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks with records of a lane are lost. If no copy is left, that must be told, and cost nothing but those records. */
 @Tag("slow")
@@ -60,6 +62,66 @@ class LostLaneRecordsTest {
             cluster.awaitWhole();
             assertThat(cluster.record().topology().nodeNames()).doesNotContain(spare.name());
             assertThat(edges(cluster)).isEqualTo(cluster.edges());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void soIsTheLeaderOrItsPartner(int holder) {
+        try (Cluster cluster = started(3, 2)) {
+            cluster.growInEveryEpoch(3);
+            Machine dead = holders(cluster).get(holder);
+            cluster.world.machines().forEach(Machine::losePower);
+            cluster.world.machines().stream()
+                    .filter(machine -> !machine.equals(dead))
+                    .forEach(cluster::start);
+            cluster.world.runFor(20_000);
+            assertThat(cluster.status().heldBackBy())
+                    .extracting(Status.Cause::name)
+                    .contains(dead.name());
+
+            cluster.remove(dead);
+            cluster.awaitWhole();
+            assertThat(cluster.record().topology().nodeNames()).doesNotContain(dead.name());
+            assertThat(edges(cluster)).isEqualTo(cluster.edges());
+        }
+    }
+
+    /** The bookmark shows that the other two disks are old, so the removal must not give the third up. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRemovalWaitsForTheOnlyGoodDiskAndStatusNamesIt(boolean isDiskLost) {
+        try (Cluster cluster = started(List.of(2, 2, 2, 1, 1))) {
+            cluster.world.cutSite(4);
+            cluster.world.runFor(2_000);
+            Machine dead = holders(cluster).getLast();
+            List<Machine> others = cluster.world.machines(0);
+            List<Machine.Backup> old = others.stream().map(Machine::backUp).toList();
+            cluster.saveOneBatch();
+            cluster.world.runFor(1_500);
+            cluster.world.machines().forEach(Machine::kill);
+            others.getFirst().rollBack(old.getFirst());
+            others.getLast().rollBack(old.getLast());
+            cluster.world.heal();
+            cluster.world.machines().stream()
+                    .filter(machine -> !machine.equals(dead))
+                    .forEach(cluster::start);
+            cluster.world.runFor(10_000);
+            cluster.remove(dead);
+            cluster.world.runFor(20_000);
+            assertThat(cluster.status().heldBackBy())
+                    .anyMatch(cause -> cause.name().equals(dead.name())
+                            && String.valueOf(cause.remedy()).startsWith("start it"));
+
+            if (isDiskLost) {
+                startEmpty(cluster, List.of(dead));
+                awaitAndAcceptLoss(cluster);
+            } else {
+                cluster.start(dead);
+            }
+            cluster.awaitWhole();
+            assertThat(cluster.record().topology().nodeNames()).doesNotContain(dead.name());
+            assertThat(edges(cluster) == cluster.edges()).isEqualTo(!isDiskLost);
         }
     }
 

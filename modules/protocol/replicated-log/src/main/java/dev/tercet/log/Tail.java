@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>a fenced bookie never had it, and now never will; or
  *   <li>every bookie has restarted and lacks it, or is gone for good, so there is nobody left to ask; or
- *   <li>the spare is down and an operator is removing it, and the other two have restarted and lack it, and they have all
- *       that the {@link Bookmark} names. Otherwise two of three are not enough, since both their disks may be old.
+ *   <li>a node is down and an operator is removing it, and the others have restarted and lack it, and they have all that
+ *       the {@link Bookmark} names. Otherwise two of three are not enough, since both their disks may be old.
  * </ul>
  *
  * <p>If none of them has anything of the ledger, or the entry that the bookmark names, it has {@linkplain #hasVanished vanished}, and its end is unknown.
@@ -185,18 +185,14 @@ final class Tail {
     private boolean hasEnded() {
         List<String> silent = silentNodes();
         return gap > hint
-                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || lacksOnlyARemovedSpare(silent));
+                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || lacksOnlyRemovedNodes(silent));
     }
 
-    /** A removal ends only once the lanes have moved, so a dead spare is given up for it, unless the others are known to have lost entries. */
-    private boolean lacksOnlyARemovedSpare(List<String> silent) {
+    /** A removal ends only once the lanes have moved, so a dead node is given up for it, unless the others are known to have lost entries. */
+    private boolean lacksOnlyRemovedNodes(List<String> silent) {
         List<String> unsure = lacking(Ledgers.Presence.UNSURE);
-        return segment.nodes().size() == 3
-                && silent.equals(segment.nodes().subList(1, 2))
-                && bookies.isDown(silent.getFirst())
-                && bookies.isLeaving(silent.getFirst())
-                && !fenced.contains(silent.getFirst())
-                && bookies.areAtTwoSites(unsure)
+        return silent.stream()
+                        .allMatch(node -> bookies.isDown(node) && bookies.isLeaving(node) && !fenced.contains(node))
                 && gap > bookmarked
                 && !unsure.stream().allMatch(node -> missingAt(node).containsKey(0L))
                 && scheduler.monotonicMillis() - beganMillis
