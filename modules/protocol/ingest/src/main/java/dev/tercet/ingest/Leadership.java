@@ -157,7 +157,9 @@ final class Leadership {
     }
 
     private void attempt(LaneId id) {
+        long startMillis = scheduler.monotonicMillis();
         long pauseMillis = tuning.deposedMillis;
+        long rivalMillis = 0;
         try (Scope scope = platform.scope().child()) {
             lead(id, scope);
         } catch (TercetException ended) {
@@ -166,6 +168,7 @@ final class Leadership {
             } else {
                 LOG.debug("Could not take over lane {}: {}", name(id), ended.getMessage());
                 pauseMillis = lostEnds.containsKey(id) ? tuning.deposedMillis : retryMillis;
+                rivalMillis = ended.code() == ErrorCode.FENCED ? scheduler.monotonicMillis() - startMillis : 0;
             }
             if (ended.code() == ErrorCode.FENCED) {
                 // Random backoff, so that two would-be leaders stop fencing each other.
@@ -175,7 +178,16 @@ final class Leadership {
         waitsByLog.remove(id.logKey());
         waitsByLog.remove(id.receiptsKey());
         scheduler.sleep(pauseMillis);
+        awaitRival(id, rivalMillis);
         attempted.remove(id);
+    }
+
+    /** The node that has fenced this one's takeover is likely to be as slow, and to fence it in turn would start both again. */
+    private void awaitRival(LaneId id, long tookMillis) {
+        Deadline deadline = Deadline.after(scheduler, Math.min(tookMillis, tuning.rivalMillis));
+        while (deadline.remainingMillis() > 0 && id.leader(peers).isEmpty()) {
+            scheduler.sleep(retryMillis);
+        }
     }
 
     private void lead(LaneId id, Scope scope) {
@@ -242,6 +254,10 @@ final class Leadership {
                 log = logs.takeOver(
                         scope, id.receiptsKey(), rolling, waitingFor::accept, end -> checkEndOfReceipts(end, lane));
             } catch (TercetException failed) {
+                if (failed.code() == ErrorCode.FENCED) {
+                    // Only the node that wins the lane tries again, or the loser would take the receipts from it.
+                    scheduler.await(lane);
+                }
                 scheduler.sleep(retryMillis);
             }
         }

@@ -35,6 +35,9 @@ public final class IngestTuning extends DerivedSection {
     /** A deposed leader waits from once to twice this long, so that gossip can name its successor first. */
     public final long deposedMillis = vary(2_000, 1_500, 3_000);
 
+    /** A node whose takeover was fenced gives its rival as long as it took itself, but no more than this. */
+    public final long rivalMillis = deadlines.freshMillis;
+
     /** A node leaves a failover to each better candidate for this long. The second must still keep T fresh. */
     public final long nextCandidateMillis = deadlines.freshMillis * 2 / 3;
 

@@ -1,0 +1,49 @@
+package dev.tercet.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All nodes start at once, and are so slow that a takeover lasts until the next candidate begins its own. */
+class SlowTakeoverTest {
+    private static final int LANES = 6;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void neighboursDoNotKeepFencingEachOther(int seed) {
+        try (Cluster cluster = new Cluster(seed, Topologies.of(3, 2))) {
+            World world = cluster.world;
+            world.machines().forEach(Machine::kill);
+            world.runFor(3_000);
+            for (Machine machine : world.machines()) {
+                machine.disk().slowSyncs(2_000);
+                world.scope().spawn("start", () -> {
+                    world.scheduler().sleep(world.random().nextLong(3_000));
+                    cluster.boot(machine);
+                });
+            }
+            world.runFor(3_100);
+
+            // There is time for two takeovers, one after the other.
+            Set<Integer> acknowledging = new TreeSet<>();
+            for (int round = 0; round < 60 && acknowledging.size() < LANES; round++) {
+                for (int lane = 0; lane < LANES; lane++) {
+                    int sentTo = lane;
+                    String node = world.machines(lane / 2).get(round % 2).name();
+                    var _ = cluster.send(node, Cluster.batch("p", 2L * round + lane % 2, 1))
+                            .thenRun(() -> acknowledging.add(sentTo));
+                }
+                world.runFor(500);
+            }
+            assertThat(acknowledging)
+                    .as("the lanes that have acknowledged a batch within 30 s")
+                    .hasSize(LANES);
+        }
+    }
+}
