@@ -42,6 +42,7 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - A batch whose node has spent its share of a quota is [refused if an election takes over 2.5 s](bugs/three-deadlines-for-one-batch.md). On a quiet lane, a batch of over 192 kB [waits for up to three more round trips](bugs/large-batch-on-a-narrow-uplink.md).
 - A [retired site](bugs/restart-after-a-retirement.md) no longer helps to make a quorum, and while too few voters are left, [each restart needs the operator](bugs/trust-that-outlasted-its-start.md).
 - With three voters left, [a write is on two disks](bugs/retired-sites-keep-their-seats.md), so a start needs two of them intact.
+- A lane whose new leader dies in the middle of a slow, contested takeover [waits up to 15 s longer](bugs/slow-neighbours-fenced-each-other.md).
 - Reading or editing alerts takes [one more round trip to the quorum](bugs/t-went-back-in-alerts.md), and a default watch cannot begin at a site that is cut off.
 - A search for rings fails if it needs [over 10 s](bugs/ring-search-blocked-reads.md) or [too much heap](bugs/ring-question-unbounded.md). Scans that are far behind [skip a stretch](bugs/scans-never-caught-up.md), whose rings raise no alert.
 - During an outage, what the remaining sites cannot count is [refused at once](bugs/overload-during-an-outage.md), where it used to be buffered.
@@ -104,12 +105,14 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - A backup's manifest has [one more field](bugs/drill-was-let-in-again.md), which tells a drill from the cluster that it came from.
 - An operator's command that changes the sites or the plan takes [one more request](bugs/order-carried-out-late.md), and the cluster's record has one more field.
 - Such a command [writes to the registry once](bugs/restore-did-not-call-off-a-retirement.md) even if it changes nothing.
+- A batch that is passed to its lane's leader [says when it was sent](bugs/erasure-delayed-on-its-way.md).
 - Nodes have one more kind of call, with which they [tell each other to halt](bugs/last-node-missed-the-rollback-alarm.md) after a rollback.
 - Another call [tells a node that it has been removed](bugs/removed-voter-had-not-heard-yet.md).
 
 ## What users must do
 
 - [Stop every node to upgrade](../docs/deployment.md#upgrade-to-a-newer-format). The [changelog](../CHANGELOG.md) lists the smaller changes.
+- Send [no request behind a named batch](bugs/pipelined-batch-saved-after-its-denial.md) on the same connection until its reply has come.
 - Let `/livez` through [any proxy in front of the nodes](bugs/any-200-was-an-acknowledgement.md).
 - Give `--international`, or `international=True` in Python, for [international numbers without a `+`](bugs/national-number-saved-as-another.md).
 - If your Kafka settings [name a group](bugs/two-clusters-split-a-topic.md) and you gave no `--group`, add `--group tercet` to keep your offsets. Set the offsets when a topic has [dropped unread messages](bugs/kafka-skipped-dropped-messages.md).

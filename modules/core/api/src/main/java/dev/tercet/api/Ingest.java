@@ -1,6 +1,7 @@
 package dev.tercet.api;
 
 import dev.tercet.model.Edges;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** How records enter the cluster. Calls block, and fail with a TercetException. */
@@ -27,8 +28,12 @@ public interface Ingest {
      */
     Receipt save(Batch batch);
 
-    /** The same, for a batch that has already used some of the time in which it must be answered. */
-    default Receipt save(Batch batch, long spentMillis) {
+    /**
+     * The same, for a batch that has already used some of the time in which it must be answered.
+     *
+     * @param spentMillis goes on growing, so that no pause on the way to the lane gives the batch more time
+     */
+    default Receipt save(Batch batch, LongSupplier spentMillis) {
         return save(batch);
     }
 

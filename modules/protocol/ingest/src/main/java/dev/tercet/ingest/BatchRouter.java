@@ -1,6 +1,7 @@
 package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Peers;
@@ -17,12 +18,17 @@ import dev.tercet.platform.tuning.IngestTuning;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a batch, and hands it to the leader of its lane, which is this node or another of the same site. */
 final class BatchRouter {
-    /** @param remainingMillis what is left of the batch's time */
-    record Delivery(LaneId lane, byte[] batch, int sender, long remainingMillis, Denials.Heard heard) {}
+    /**
+     * @param remainingMillis what is left of the batch's time
+     * @param sentMillis by the agreed clock
+     */
+    record Delivery(
+            LaneId lane, byte[] batch, int sender, long remainingMillis, Denials.Heard heard, long sentMillis) {}
 
     record Saved(long stamp) {}
 
@@ -39,6 +45,7 @@ final class BatchRouter {
     private final ClusterState state;
     private final Peers peers;
     private final Network network;
+    private final AgreedClock clock;
     private final ClusterHealth health;
     private final Leadership leadership;
     private final EdgeCodec codec;
@@ -49,6 +56,7 @@ final class BatchRouter {
             ClusterState state,
             Peers peers,
             Network network,
+            AgreedClock clock,
             ClusterHealth health,
             Leadership leadership) {
         this.platform = platform;
@@ -58,6 +66,7 @@ final class BatchRouter {
         this.state = state;
         this.peers = peers;
         this.network = network;
+        this.clock = clock;
         this.health = health;
         this.leadership = leadership;
         codec = new EdgeCodec(state.homes());
@@ -73,8 +82,9 @@ final class BatchRouter {
      * with a producer is retried, since another could be saved twice and told the later stamp; and no later failure is
      * reported as a refusal.
      */
-    Ingest.Receipt save(Ingest.Batch batch, CostGate costs, long spentMillis) {
-        Deadline deadline = Deadline.after(scheduler, tuning.replyMillis - spentMillis);
+    Ingest.Receipt save(Ingest.Batch batch, CostGate costs, LongSupplier spentMillis) {
+        // The clock is read first, so that a pause in between can only shorten the time.
+        Deadline deadline = Deadline.after(scheduler, tuning.replyMillis).minus(spentMillis.getAsLong());
         Deadline stampBy = deadline.minus(tuning.confirmMillis);
         // An overloaded node gets many retries, and must not weigh those that it would refuse anyway.
         if (batch.producer() != null && stampBy.remainingMillis() > 2 * tuning.roomCheckMillis) {
@@ -85,9 +95,12 @@ final class BatchRouter {
     }
 
     Ingest.Receipt erase(String producer, long sequence, List<Erasure> erasures) {
+        Deadline deadline = Deadline.after(scheduler, tuning.replyMillis);
+        // This covers a pause before the deadline was set, and the deadline covers a later one.
+        peers.requireNotAbandoned();
         StoredBatch stored = StoredBatch.of(
                 BatchId.of(producer, sequence), erasures, state.record().seed());
-        return save(stored, producer, sequence, Deadline.after(scheduler, tuning.replyMillis));
+        return save(stored, producer, sequence, deadline);
     }
 
     private Ingest.Receipt save(StoredBatch stored, @Nullable String producer, long sequence, Deadline deadline) {
@@ -171,7 +184,9 @@ final class BatchRouter {
         }
         LaneReport last = id.lastReport(peers).orElseThrow().report();
         Denials.Heard heard = new Denials.Heard(last.term(), last.sealed());
-        Delivery delivery = new Delivery(id, batch.bytes(), batch.sender(), deadline.remainingMillis(), heard);
+        long sentMillis = clock.nowMillis();
+        Delivery delivery =
+                new Delivery(id, batch.bytes(), batch.sender(), deadline.remainingMillis(), heard, sentMillis);
         CompletableFuture<Saved> reply =
                 network.call(leader, SAVE, delivery, delivery.remainingMillis + tuning.hopMillis);
         CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
@@ -199,9 +214,12 @@ final class BatchRouter {
 
     private Saved receive(Delivery delivery) {
         Deadline deadline = Deadline.after(scheduler, delivery.remainingMillis);
-        return new Saved(leadership
-                .lane(delivery.lane)
-                .save(StoredBatch.decode(delivery.batch).from((char) delivery.sender), deadline, delivery.heard));
+        StoredBatch batch = StoredBatch.decode(delivery.batch).from((char) delivery.sender);
+        if (!batch.erasures().isEmpty()) {
+            // A late erasure would take later records, so its time on the way counts too.
+            deadline = deadline.minus(Math.max(0, clock.nowMillis() - delivery.sentMillis));
+        }
+        return new Saved(leadership.lane(delivery.lane).save(batch, deadline, delivery.heard));
     }
 
     private boolean wouldRefuse(RoomCheck check) {

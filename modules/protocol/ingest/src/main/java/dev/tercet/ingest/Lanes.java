@@ -85,7 +85,7 @@ public final class Lanes implements Ingest {
                         permitted,
                         new SavedErasures(
                                 platform, (erasures, epoch) -> erasureLister.list(erasures, epoch, id.logKey()))));
-        router = new BatchRouter(platform, state, peers, network, health, leadership);
+        router = new BatchRouter(platform, state, peers, network, membership.clock(), health, leadership);
         lookup = new BatchLookup(platform, state, peers, crossSite, leadership);
         String site = state.record().topology().sites().get(state.site()).name();
         CostLimit limit = new CostLimit(
@@ -136,11 +136,11 @@ public final class Lanes implements Ingest {
 
     @Override
     public Receipt save(Batch batch) {
-        return save(batch, 0);
+        return save(batch, () -> 0);
     }
 
     @Override
-    public Receipt save(Batch batch, long spentMillis) {
+    public Receipt save(Batch batch, LongSupplier spentMillis) {
         return router.save(batch, costs, spentMillis);
     }
 

@@ -18,6 +18,7 @@ import dev.tercet.feed.Feeds;
 import dev.tercet.feed.Merge;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -43,7 +45,7 @@ import java.util.stream.IntStream;
  */
 final class Cluster implements AutoCloseable {
     private static final long FAR_END = 1_000_000_000L;
-    private static final long EDGES = Sections.ALL & ~(1L << SmallHeap.TAG);
+    private static final long EDGES = Sections.ALL & ~(1L << SmallHeap.TAG) & ~(1L << Erasure.TAG);
 
     record Node(Membership membership, Feeds feeds, Lanes lanes) {}
 
@@ -57,6 +59,7 @@ final class Cluster implements AutoCloseable {
     final World world;
     final Map<String, Node> nodes = new TreeMap<>();
     final Map<String, Reader> readers = new TreeMap<>();
+    UnaryOperator<Platform> intercept = UnaryOperator.identity();
     long millisPerBatch;
     long millisPerEdge;
     long worstLagMillis;
@@ -102,7 +105,7 @@ final class Cluster implements AutoCloseable {
     }
 
     void boot(Machine machine) {
-        Platform platform = machine.boot();
+        Platform platform = intercept.apply(machine.boot());
         Membership membership = new Membership(platform, machine.name(), ++boots, record, progress);
         membership.start();
         Feeds feeds = new Feeds(platform, membership);

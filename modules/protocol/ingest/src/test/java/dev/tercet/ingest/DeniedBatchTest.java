@@ -47,6 +47,24 @@ class DeniedBatchTest {
         }
     }
 
+    /** The pause begins just as the lane's leader, which has read the batch itself, works out how much time is left. */
+    @Test
+    void aPauseOnTheWayToTheLaneGivesABatchNoMoreTime() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            Ingest.Batch batch = Cluster.batch(producerLedBy(cluster, "a-1"), 2, 10);
+            Machine leader = cluster.world.machine("a-1");
+            Lanes lanes = cluster.nodes.get("a-1").lanes();
+            var _ = leader.start(() -> lanes.save(batch, () -> {
+                leader.platform().scheduler().sleep(10_000);
+                return 0;
+            }));
+            cluster.world.runFor(6_000);
+            assertThat(isDenied(cluster, batch)).isTrue();
+
+            assertStaysDeniedUntilSentAgain(cluster, batch, "a-1");
+        }
+    }
+
     @Test
     void lookUpsDoNotKeepOutABatchThatIsSentAfterItsDenial() {
         try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {

@@ -99,10 +99,10 @@ class GoldenBytesTest {
     @Test
     void messages() {
         message(
-                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 5, 4_800, new Denials.Heard(3, 9)),
+                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 5, 4_800, new Denials.Heard(3, 9), 700),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368420102"
                         + "6673656e646572056f72656d61696e696e674d696c6c69731912c0"
-                        + "656865617264bf647465726d03667365616c656409ffff");
+                        + "656865617264bf647465726d03667365616c656409ff6a73656e744d696c6c69731902bcff");
         message(new BatchRouter.Saved(700), "bf657374616d701902bcff");
         message(
                 new BatchRouter.RoomCheck(LANE, null, 5),

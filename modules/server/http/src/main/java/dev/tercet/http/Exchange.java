@@ -119,15 +119,21 @@ final class Exchange {
         return mayBeSaved;
     }
 
-    /**
-     * Only a read can tell, and that may take a byte of a request that was sent ahead. The
-     * connection then ends after this reply, which tells the client to send that one again.
-     */
     boolean hasClientGone() {
-        if (!body.hasEnded()) {
-            // The byte would be missing from the body.
-            return false;
-        }
+        return body.hasEnded() && readAhead() < 0;
+    }
+
+    /** Unread bytes hide the end of a connection, so a client that has sent more may have gone as well. */
+    boolean isClientSurelyWaiting() {
+        return body.hasEnded() && readAhead() == 0;
+    }
+
+    /**
+     * Returns -1 at the end of the connection, 0 if nothing has come, and 1 if it has taken a byte of a request that was
+     * sent ahead. The connection then ends after this reply, which tells the client to send that one again. The body
+     * must have ended, or the byte would be missing from it.
+     */
+    private int readAhead() {
         try {
             int bytes = request.getConnectionMetaData()
                     .getConnection()
@@ -136,9 +142,9 @@ final class Exchange {
             if (bytes > 0) {
                 response.getHeaders().put(HttpHeader.CONNECTION, "close");
             }
-            return bytes < 0;
+            return bytes;
         } catch (IOException reset) {
-            return true;
+            return -1;
         }
     }
 

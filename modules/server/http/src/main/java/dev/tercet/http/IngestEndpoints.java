@@ -49,7 +49,7 @@ final class IngestEndpoints {
         this.audit = audit;
         this.metrics = metrics;
         this.memory = metrics.quota("batches", limits.batchBytes());
-        this.lookUps = metrics.quota("look-ups", limits.questions());
+        this.lookUps = metrics.quota("batch look-ups", limits.questions());
     }
 
     List<Route> routes() {
@@ -88,10 +88,11 @@ final class IngestEndpoints {
             long readNanos = System.nanoTime();
             LongSupplier spentMillis = () -> (checkedInNanos + System.nanoTime() - readNanos) / 1_000_000;
             // After a pause, this node reads batches that their producers have given up and looked up since.
-            if (producer != null && exchange.hasClientGone()) {
+            if (producer != null && !exchange.isClientSurelyWaiting()) {
                 throw new TercetException(
                         ErrorCode.BAD_REQUEST,
-                        "a named batch is saved only if its connection stays open for the reply");
+                        "a named batch is saved only if its connection stays open for the reply, and no other request"
+                                + " is sent on it before then");
             }
             return isBackfill ? backfill(exchange, batch, spentMillis) : save(exchange, batch, spentMillis);
         }
@@ -119,7 +120,7 @@ final class IngestEndpoints {
         int charged = charge(exchange.token(), batch, spentMillis);
         exchange.mayBeSaved(true);
         try {
-            Ingest.Receipt receipt = ingest.save(batch, spentMillis.getAsLong());
+            Ingest.Receipt receipt = ingest.save(batch, spentMillis);
             metrics.acknowledged(receipt.records());
             return receipt;
         } catch (TercetException e) {

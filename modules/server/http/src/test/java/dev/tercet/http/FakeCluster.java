@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /** A backend whose answers are plain functions of the watermark, so that a test can tell at which one each was made. */
@@ -88,8 +89,8 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
-    public Receipt save(Batch batch, long spentMillis) {
-        spentBeforeSaveMillis = spentMillis;
+    public Receipt save(Batch batch, LongSupplier spentMillis) {
+        spentBeforeSaveMillis = spentMillis.getAsLong();
         return save(batch);
     }
 

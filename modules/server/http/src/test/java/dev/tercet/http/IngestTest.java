@@ -60,6 +60,34 @@ class IngestTest extends Served {
         assertThat(cluster.spentBeforeSaveMillis).isGreaterThanOrEqualTo(100);
     }
 
+    /** The request behind the batch hides the end of the connection. */
+    @Test
+    void norIfItWasSentAheadAmongOtherRequests() throws IOException {
+        CompletableFuture<Void> asked = new CompletableFuture<Void>().orTimeout(60, TimeUnit.SECONDS);
+        CompletableFuture<Void> left = new CompletableFuture<Void>().orTimeout(60, TimeUnit.SECONDS);
+        cluster.onQuestion = _ -> {
+            asked.complete(null);
+            left.join();
+        };
+        String batch = Wiretap.head(
+                        "POST /v1/edges?producer=p&sequence=1", operator, "Content-Type: text/csv", "Content-Length: 3")
+                + "1,2";
+        try (Wiretap wire = connect()) {
+            wire.send(Wiretap.head("GET /v1/count", operator) + batch);
+            asked.join();
+            wire.send(Wiretap.head("GET /v1/count", operator)).stopSending();
+            left.complete(null);
+            assertThat(wire.reply().status()).isEqualTo(200);
+            assertThat(wire.reply().verdict()).isEqualTo("400 bad_request refused");
+        }
+        assertThat(cluster.saved).isEmpty();
+    }
+
+    @Test
+    void lookUpsOfBatchesHaveAGaugeOfTheirOwn() throws IOException {
+        assertThat(get("/metrics").text()).contains("{of=\"batch look-ups\"}", "{of=\"look-ups\"}");
+    }
+
     @Test
     void badInputSavesNothing() throws IOException {
         Wiretap.Reply reply = post("/v1/edges", "text/csv", "1,2\n\n3,x\n");

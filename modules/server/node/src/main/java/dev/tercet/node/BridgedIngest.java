@@ -3,7 +3,7 @@ package dev.tercet.node;
 import dev.tercet.api.Ingest;
 import dev.tercet.platform.tuning.IngestTuning;
 import dev.tercet.platform.tuning.Tuning;
-import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Ingest} for HTTP threads. A batch's wait for its task counts towards its time, and ends with it. */
@@ -12,12 +12,15 @@ record BridgedIngest(Bridge bridge) implements Ingest {
 
     @Override
     public Receipt save(Batch batch) {
-        return save(batch, 0);
+        long startNanos = System.nanoTime();
+        return save(batch, () -> (System.nanoTime() - startNanos) / 1_000_000);
     }
 
     @Override
-    public Receipt save(Batch batch, long spentMillis) {
-        return inTime(spentMillis, (ingest, spent) -> ingest.save(batch, spent));
+    public Receipt save(Batch batch, LongSupplier spentMillis) {
+        return bridge.callWithin(
+                TUNING.lastReplyMillis - spentMillis.getAsLong(),
+                backend -> backend.ingest().save(batch, spentMillis));
     }
 
     @Override
@@ -40,13 +43,10 @@ record BridgedIngest(Bridge bridge) implements Ingest {
 
     @Override
     public long stampOf(String site, String producer, long sequence, long spentMillis) {
-        return inTime(spentMillis, (ingest, spent) -> ingest.stampOf(site, producer, sequence, spent));
-    }
-
-    private <T> T inTime(long spentMillis, BiFunction<Ingest, Long, T> call) {
         long startNanos = System.nanoTime();
         return bridge.callWithin(
                 TUNING.lastReplyMillis - spentMillis,
-                backend -> call.apply(backend.ingest(), spentMillis + (System.nanoTime() - startNanos) / 1_000_000));
+                backend -> backend.ingest()
+                        .stampOf(site, producer, sequence, spentMillis + (System.nanoTime() - startNanos) / 1_000_000));
     }
 }

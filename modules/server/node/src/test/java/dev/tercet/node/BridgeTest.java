@@ -77,7 +77,7 @@ class BridgeTest {
             var _ = scheduler.scope().async(() -> hogs.complete(true) && yields.join());
             hogs.join();
 
-            assertThatThrownBy(() -> outside.save(BATCH, 4_800))
+            assertThatThrownBy(() -> outside.save(BATCH, () -> 4_800))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
             yields.complete(true);
             bridge.run(_ -> {});
@@ -91,7 +91,7 @@ class BridgeTest {
             Ingest stuck = new Saving(() -> scheduler.await(new CompletableFuture<>(), 20_000));
             bridge.open(scheduler, scheduler.scope(), new Backend(stuck, null, null, null, null));
             bridge.run(_ -> {});
-            assertThatThrownBy(() -> outside.save(BATCH, 4_500)).hasMessageContaining("too busy");
+            assertThatThrownBy(() -> outside.save(BATCH, () -> 4_500)).hasMessageContaining("too busy");
         }
     }
 
