@@ -37,15 +37,19 @@ _LONGEST_PAUSE_S = 2.0
 
 
 class TercetError(Exception):
-    """`code` is one of the API's stable codes. From `ingest`, "in_doubt" means that the last batch may have been saved."""
+    """`code` is one of the API's stable codes.
 
-    def __init__(self, code, detail, status=503, may_be_saved=False, retry_after_s=0):
+    From `ingest`, the first `saved_rows` rows are saved, and "in_doubt" means that the batch after them may be too.
+    """
+
+    def __init__(self, code, detail, status=503, may_be_saved=False, retry_after_s=0, saved_rows=0):
         super().__init__(f"{detail} [{code}]")
         self.code = code
         self.detail = detail
         self.status = status
         self.may_be_saved = may_be_saved
         self.retry_after_s = retry_after_s
+        self.saved_rows = saved_rows
 
     @property
     def temporary(self):
@@ -97,7 +101,16 @@ class Client:
         if not international and not _are_plain_pairs(records):
             if not all(str(number).startswith("+") for side in (0, 1) for number in frame.iloc[:, side]):
                 raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
-        return max(self._save(pairs[start : start + batch]) for start in range(0, len(pairs), batch))
+        stamps = []
+        for start in range(0, len(pairs), batch):
+            try:
+                stamps.append(self._save(pairs[start : start + batch]))
+            except TercetError as error:
+                if not stamps:
+                    raise
+                detail = f"the first {start:,} of {len(pairs):,} rows are saved, and the next batch failed: {error.detail}"
+                raise TercetError(error.code, detail, error.status, error.may_be_saved, error.retry_after_s, start) from error
+        return max(stamps)
 
     def count(self, at=None):
         """A dict of `triangles`, `edges` and `watermark`."""

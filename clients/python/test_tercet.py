@@ -68,6 +68,18 @@ class StandInTest(unittest.TestCase):
     def test_every_node_is_tried_however_short_the_patience(self):
         self.assertEqual(tercet.Client([NOBODY, self.healthy()], patience_s=0).ingest([(1, 2)]), 700)
 
+    def test_an_ingest_that_fails_part_of_the_way_says_how_many_rows_are_saved(self):
+        refused = (429, {"code": "quota_exceeded", "detail": "it is used up", "outcome": "refused"})
+        unknown = (503, {"code": "in_doubt", "detail": "it is late", "outcome": "unknown"})
+        for failure in [refused, unknown]:
+            replies = [(200, {"stamp": 700}), (200, {"stamp": 800}), failure]
+            client = tercet.Client(self.serve(lambda _: replies.pop(0)), patience_s=0)
+            with self.assertRaisesRegex(tercet.TercetError, "the first 4 of 7 rows are saved") as caught:
+                client.ingest([(1, 2)] * 7, batch=2)
+            error = caught.exception
+            self.assertEqual((error.code, error.saved_rows, error.may_be_saved), (failure[1]["code"], 4, failure is unknown))
+            self.assertEqual(client.watermark, 800)
+
     def test_a_frame_of_bare_digits_is_refused_unless_they_are_said_to_be_international(self):
         client = tercet.Client(self.healthy())
         text = "caller,callee\n07911123456,07911123457\n"
