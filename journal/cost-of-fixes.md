@@ -102,6 +102,7 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - A lane writes up to 2 MB every ten minutes about [the receipts that it has forgotten](bugs/unsaved-batch-gets-410.md), and keeps up to 7 MB of them in its heap. Beyond 32,768 runs of sequences, a look-up of an unsaved batch can get 410.
 - Each entry in the list of erasures [names its lane](bugs/lost-erasure-stays-listed.md), which takes about 20 bytes, and reading the list also reads each lane's document in the registry.
 - Each entry in that list also has a field that says [whether the erasure was finished](bugs/late-erasure-took-later-notes.md).
+- An exported list of erasures [marks those that were lost](bugs/restore-passed-over-a-lost-erasure.md), but only from its first export after the loss was accepted.
 - A backup's manifest has [one more field](bugs/drill-was-let-in-again.md), which tells a drill from the cluster that it came from.
 - An operator's command that changes the sites or the plan takes [one more request](bugs/order-carried-out-late.md), and the cluster's record has one more field.
 - Such a command [writes to the registry once](bugs/restore-did-not-call-off-a-retirement.md) even if it changes nothing.

@@ -33,7 +33,7 @@ final class AcceptLossCommand implements Runnable {
                 lost,
                 () -> "Lane " + lane + " goes on. Its batches and erasures with stamps after " + lost.after()
                         + ", through " + lost.through() + ", are lost: send them again."
-                        + " `tercet erasures` counts the erasures among them."
+                        + " `tercet erasures` counts the erasures among them. Export their list again."
                         + " See tercet status too, since more of the lane may be lost.");
     }
 }

@@ -104,8 +104,9 @@ final class EraseCommand implements Callable<Integer> {
         if (!inUse.isEmpty()) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
-                    "these numbers were erased before the backup, but may have been in use again by then, so they were"
-                            + " left in the graph: " + inUse
+                    "the backup has edges of these numbers, although their erasures came before it. Either an erasure was"
+                            + " lost with a lane's records, or the number was in use again. Some of the edges may be"
+                            + " newer than the erasure, so they were left in the graph: " + inUse
                             + ". Erase those that are not in use with `tercet erase NUMBER`");
         }
         return 0;
@@ -167,13 +168,15 @@ final class EraseCommand implements Callable<Integer> {
         list.erasures().forEach(order -> order.fingerprints().forEach(one -> done.merge(one, order.done(), Math::max)));
         LongUnaryOperator erasedAt = number -> done.getOrDefault(Privacy.fingerprint(list.salt(), number), 0L);
         Set<Long> found = new TreeSet<>();
+        Set<Long> erasedEarlier = new TreeSet<>();
         String cursor = null;
         do {
             Answers.ExportPage page =
                     client.export(ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.LATEST);
             for (long[] row : page.rows()) {
-                if (erasedAt.applyAsLong(row[0]) > since) {
-                    found.add(row[0]);
+                long stamp = erasedAt.applyAsLong(row[0]);
+                if (stamp > 0) {
+                    (stamp > since ? found : erasedEarlier).add(row[0]);
                 }
             }
             cursor = page.next();
@@ -198,6 +201,16 @@ final class EraseCommand implements Callable<Integer> {
             }
         }
         found.removeAll(inUse);
+        Set<String> lost = ErasuresCommand.stillLost(list);
+        for (long number : erasedEarlier) {
+            if (lost.contains(Privacy.fingerprint(list.salt(), number))) {
+                inUse.add(number);
+            } else {
+                // A list that was exported before a loss was accepted does not know of it.
+                output.note(number + " was erased at " + erasedAt.applyAsLong(number)
+                        + ", before the backup, and keeps its edges. Erase it if it has not been in use since.");
+            }
+        }
         return found;
     }
 

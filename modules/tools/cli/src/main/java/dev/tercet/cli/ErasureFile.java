@@ -26,11 +26,10 @@ record ErasureFile(Path path) {
         return list;
     }
 
-    /** Lost erasures go in with the others, since a restore should carry them out too. */
+    /** Lost erasures go in with the others, since a restore should carry them out too. They also stay under {@code lost}. */
     void add(Privacy.OrderPage listed) throws IOException {
-        List<Privacy.Order> orders = Stream.concat(listed.erasures().stream(), listed.lost().stream())
-                .toList();
-        Privacy.OrderPage list = new Privacy.OrderPage(listed.salt(), listed.complete(), orders, null);
+        List<Privacy.Order> orders = union(listed.erasures(), listed.lost());
+        Privacy.OrderPage list = new Privacy.OrderPage(listed.salt(), listed.complete(), orders, listed.lost(), null);
         byte[] json = Json.write(Files.exists(path) && Files.size(path) > 0 ? joined(read(), list) : list);
         Path draft =
                 Files.createTempFile(path.toAbsolutePath().resolveSibling(""), path.getFileName() + ".", ".partial");
@@ -55,9 +54,12 @@ record ErasureFile(Path path) {
         return new Privacy.OrderPage(
                 list.salt(),
                 list.complete() || old.complete() && joinsUp,
-                Stream.concat(old.erasures().stream(), list.erasures().stream())
-                        .distinct()
-                        .toList(),
+                union(old.erasures(), list.erasures()),
+                union(old.lost(), list.lost()),
                 null);
+    }
+
+    private static List<Privacy.Order> union(List<Privacy.Order> some, List<Privacy.Order> more) {
+        return Stream.concat(some.stream(), more.stream()).distinct().toList();
     }
 }

@@ -102,11 +102,13 @@ final class ErasuresCommand implements Callable<Integer> {
         return orders;
     }
 
-    /** The fingerprints whose last erasure was lost. */
+    /** The fingerprints whose last erasure was lost. An exported list has the lost orders among the others too. */
     static Set<String> stillLost(Privacy.OrderPage list) {
         Map<String, Long> lost = new HashMap<>();
         list.lost().forEach(order -> order.fingerprints().forEach(one -> lost.merge(one, order.stamp(), Math::max)));
-        list.erasures()
+        Set<Privacy.Order> lostOrders = Set.copyOf(list.lost());
+        list.erasures().stream()
+                .filter(order -> !lostOrders.contains(order))
                 .forEach(order -> order.fingerprints()
                         .forEach(one ->
                                 lost.computeIfPresent(one, (_, stamp) -> order.stamp() >= stamp ? null : stamp)));

@@ -77,6 +77,37 @@ class ForgettingCommandsTest {
         assertThat(run.err()).contains("left in the graph: [48]", "47 was erased at 500");
     }
 
+    /** The first export was taken before the loss was accepted. */
+    @Test
+    void aLostErasureFromBeforeTheBackupIsNotPassedOverUntilItHasBeenMadeAgain() throws IOException {
+        ErasureFile file = new ErasureFile(folder.resolve("erasures.json"));
+        List<String> number = List.of(Privacy.fingerprint("salt", 48));
+        List<Privacy.Order> lost = List.of(new Privacy.Order(400, 500, number));
+        file.add(new Privacy.OrderPage("salt", true, lost, null));
+        file.add(new Privacy.OrderPage("salt", true, List.of(), lost, null));
+
+        Run run = tercet("erase", "--again", file.path(), "--since", 900);
+        assertThat(run.exitCode()).isNotZero();
+        assertThat(run.err()).contains("lost with a lane's records", "left in the graph: [48]");
+        assertThat(changes).containsExactly("/v1/erasures/alerts?numbers=48&through=500");
+
+        file.add(new Privacy.OrderPage("salt", false, List.of(new Privacy.Order(600, 600, number)), null));
+        assertThat(tercet("erase", "--again", file.path(), "--since", 900).exitCode())
+                .isZero();
+    }
+
+    /** The list may have been exported before its erasure was lost. */
+    @Test
+    void aNumberThatKeepsItsEdgesAlthoughItWasErasedIsNamed() throws IOException {
+        Path list = folder.resolve("erasures.json");
+        Privacy.Order order = new Privacy.Order(400, 500, List.of(Privacy.fingerprint("salt", 48)));
+        new ErasureFile(list).add(new Privacy.OrderPage("salt", true, List.of(order), null));
+
+        Run run = tercet("erase", "--again", list, "--since", 900);
+        assertThat(run.exitCode()).isZero();
+        assertThat(run.err()).contains("48 was erased at 500, before the backup, and keeps its edges");
+    }
+
     @Test
     void anErasureSaysWhatIsLeft() {
         assertThat(tercet("erase", 47).out()).contains("Surges", "audit logs", "backups", "names");
