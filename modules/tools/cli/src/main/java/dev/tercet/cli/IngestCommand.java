@@ -64,7 +64,7 @@ final class IngestCommand implements Callable<Void> {
         try {
             send(client, producer, rejects);
             files.requireNoneMisread();
-        } catch (IOException | TercetException e) {
+        } catch (IOException | RuntimeException e) {
             output.note("Stopped with " + Words.number(producer.progress().records()) + " records acknowledged.");
             throwAnyDoubtBehind(e, producer);
             throw e;

@@ -3,11 +3,14 @@ package dev.tercet.cli;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
+import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -32,7 +35,7 @@ final class ParquetRows {
             columns.forEach(column -> file.indexOf(column, header));
             double bytesPerRow = (double) bytes / parquet.getFileMetaData().numRows();
             try (RowReader rows = parquet.buildRowReader()
-                    .projection(ColumnProjection.columns(columns.get(0), columns.get(1)))
+                    .projection(projection(parquet.getFileSchema(), columns))
                     .build()) {
                 for (long row = 1; rows.hasNext(); row++) {
                     rows.next();
@@ -46,6 +49,23 @@ final class ParquetRows {
                     bytesRead.accept((long) (row * bytesPerRow) - (long) ((row - 1) * bytesPerRow));
                 }
             }
+        } catch (TercetException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // Hardwood meets damage with unchecked exceptions of many kinds.
+            throw new IOException(
+                    file.label() + " cannot be read as Parquet: "
+                            + Objects.toString(e.getMessage(), e.toString()),
+                    e);
         }
+    }
+
+    /** Hardwood takes a name with a dot for a path, and any other for the first field of that name at any depth. */
+    private static ColumnProjection projection(FileSchema schema, List<String> columns) {
+        boolean isAmbiguous = columns.stream().anyMatch(name -> name.contains("."))
+                || schema.getColumns().stream()
+                        .anyMatch(field -> columns.contains(field.name())
+                                && !field.name().equals(field.fieldPath().topLevelName()));
+        return isAmbiguous ? ColumnProjection.all() : ColumnProjection.columns(columns.get(0), columns.get(1));
     }
 }

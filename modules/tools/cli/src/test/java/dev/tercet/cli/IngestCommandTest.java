@@ -88,6 +88,17 @@ class IngestCommandTest {
     }
 
     @Test
+    void aDamagedParquetFileIsNamedAndDoesNotHideWhatWasSentBeforeIt() throws IOException {
+        String bytes = Files.readString(Path.of("src/test/resources/nested.parquet"), StandardCharsets.ISO_8859_1);
+        Path damaged = Files.writeString(
+                folder.resolve("damaged.parquet"), bytes.replace("+47", "+46"), StandardCharsets.ISO_8859_1);
+        assertThat(ingest(file(3, 0), damaged).err()).contains("3 records acknowledged", damaged + " cannot be read");
+
+        replyToBatches = "{\"sta";
+        assertThat(ingest(file(3, 0), damaged, "--timeout=0").exitCode()).isEqualTo(Exit.IN_DOUBT.code());
+    }
+
+    @Test
     void aWaitThatFailsSaysThatTheRecordsAreSaved() throws IOException {
         Run run = ingest(file(3, 0), "--wait");
         assertThat(run.exitCode()).isNotZero();

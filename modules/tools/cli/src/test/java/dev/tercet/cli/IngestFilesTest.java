@@ -71,6 +71,16 @@ class IngestFilesTest {
         assertThatThrownBy(() -> readFile("--columns=callee,other")).hasMessageContaining("column named other");
     }
 
+    /** Written by PyArrow. Before the columns a, b and leg.b comes the group leg, with its own a and b. */
+    @Test
+    void aParquetColumnIsNotMistakenForANestedFieldOfTheSameName() throws IOException {
+        file = Path.of("src/test/resources/nested.parquet");
+        readFile("--columns=a,b");
+        readFile("--columns=a,leg.b");
+        assertThat(records).containsExactly("4791234567,4791234568", "4791234567,4791234569");
+        assertThatThrownBy(() -> readFile("--columns=a,leg")).hasMessageContaining("string or an integer");
+    }
+
     /** The library draws on a thread of its own, where a missing class would show only as an empty screen. */
     @Test
     void theProgressBarIsDrawn() {
