@@ -124,6 +124,7 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - State `parts` in the configuration if you want [that refusal to come early](bugs/heap-check-counted-other-parts.md), since otherwise it comes only once most voters are up and a new cluster has been founded.
 - Give `--watermark` to [restore a cluster that was itself restored](bugs/drill-backup-is-newest-for-a-while.md), for as long as its predecessor's backups are in the same place.
 - Check on a Kafka source that crashed and stayed down for over two hours, since it [may need an operator](bugs/kafka-replay-undoes-an-erasure.md).
+- After replacing the token key, run the new command [`tercet token revoke-older`](bugs/revocations-stayed-full.md).
 - Let your scripts expect [exit code 6, which means that a change is in doubt](bugs/refused-change-was-carried-out.md), when a change finds no quorum.
 - Keep the connection [open in both directions](bugs/saved-after-its-denial.md) until a named batch has its reply.
 - Give `international=True` in Python for [arrays and other tables](bugs/national-number-in-an-array.md) too.

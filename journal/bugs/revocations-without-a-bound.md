@@ -10,4 +10,4 @@ Each revocation added to the record that also holds the plan and the retired sit
 
 **Test.** `RevocationTest`.
 
-**Cost.** A cluster whose list is full can end further tokens only all at once, or by their expiry. A restore from a backup starts with an empty list.
+**Cost.** A cluster whose list is full can end further tokens only all at once, or by their expiry. [That empties the list](revocations-stayed-full.md), and so does a restore from a backup.

@@ -99,6 +99,12 @@ public interface Operations {
      */
     List<Token> revoke(String idOrName, boolean unlisted);
 
+    /**
+     * Revokes every token that was created before this one, and returns those that are listed. One revocation then
+     * stands for all the earlier ones, which makes room in a full list.
+     */
+    List<Token> revokeOlder(Token own);
+
     /** Cheap, and safe from any thread. */
     boolean isRevoked(Token token);
 

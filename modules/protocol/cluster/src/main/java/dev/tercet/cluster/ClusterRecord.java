@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -202,7 +203,13 @@ public record ClusterRecord(
 
     /** See {@link Revocation#merge}. */
     public ClusterRecord revoking(List<Revocation> more) {
-        List<Revocation> all = Revocation.merge(revocations, more);
+        return revoking(more, _ -> false);
+    }
+
+    /** The same, and drops the revocations that the new ones make needless. */
+    public ClusterRecord revoking(List<Revocation> more, Predicate<Revocation> needless) {
+        List<Revocation> all =
+                Revocation.merge(revocations.stream().filter(needless.negate()).toList(), more);
         return new ClusterRecord(
                 format,
                 version + 1,

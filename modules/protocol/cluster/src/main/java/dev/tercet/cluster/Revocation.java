@@ -5,6 +5,7 @@ import dev.tercet.model.TercetException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,20 @@ public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "nothing is revoked: a cluster lists at most " + MAX_LISTED
-                            + " revoked names and ids; replace the token key instead, as docs/security.md describes");
+                            + " revoked names and ids; replace the token key, and make room with"
+                            + " `tercet token revoke-older`, as docs/security.md describes");
         }
         return List.copyOf(byText.values());
+    }
+
+    /**
+     * Whether it covers only tokens that were issued by this moment. Only a listed token is revoked by its id alone, and
+     * it stays listed until long after it has expired.
+     *
+     * @param laterIds of the listed tokens that were issued after the moment
+     */
+    public boolean endsBy(long moment, Set<String> laterIds) {
+        return (issuedUpTo == null || issuedUpTo <= moment) && !laterIds.contains(idOrName);
     }
 
     private Revocation orWider(Revocation other) {

@@ -189,6 +189,11 @@ final class ControlPlane implements Operations {
     }
 
     @Override
+    public List<Token> revokeOlder(Token own) {
+        return revocations.revokeOlder(tokens.tokens(), own, seenVersion);
+    }
+
+    @Override
     public boolean isRevoked(Token token) {
         return revocations.isRevoked(token);
     }

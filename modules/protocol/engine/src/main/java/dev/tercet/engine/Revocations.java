@@ -8,6 +8,8 @@ import dev.tercet.cluster.Revocation;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Revokes tokens in the cluster record, and keeps a copy of the revocations that any thread may check. */
@@ -43,6 +45,22 @@ final class Revocations {
         editor.order(seenVersion, record -> record.revoking(added));
         current = state.record().revocations();
         return covered;
+    }
+
+    /** See {@link dev.tercet.api.Operations#revokeOlder}. */
+    List<Token> revokeOlder(List<Token> listed, Token own, int seenVersion) {
+        // A token from a clock that is ahead must not end those that are yet to be created.
+        long moment = Math.min(own.issued() - 1, clock.nowMillis());
+        Set<String> laterIds = listed.stream()
+                .filter(token -> token.issued() > moment)
+                .map(Token::id)
+                .collect(Collectors.toSet());
+        editor.order(
+                seenVersion,
+                record -> record.revoking(
+                        List.of(Revocation.ofEveryToken(moment)), other -> other.endsBy(moment, laterIds)));
+        current = state.record().revocations();
+        return listed.stream().filter(token -> token.issued() <= moment).toList();
     }
 
     boolean isRevoked(Token token) {

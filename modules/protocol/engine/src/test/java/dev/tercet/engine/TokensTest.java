@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Role;
 import dev.tercet.api.Token;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Revocation;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +77,36 @@ class TokensTest {
     }
 
     @Test
+    void theRemedyForAFullListMakesRoomAndBringsNoTokenBack() {
+        Token old = token("1", "nils");
+        Token fromAClockAhead = new Token("2", "nils", Role.ANALYST, old.issued() + DAY_MILLIS, null, null);
+        List.of(old, fromAClockAhead).forEach(token -> cluster.operate(node -> node.register(token)));
+        cluster.operate(node -> node.revoke("nils", false));
+        cluster.world.runFor(2_000);
+        Token own = token("3", "operator");
+        Token neverUsed = token("4", "kari");
+        cluster.operate(node -> node.revoke("kari", true));
+        fillTheRevocations(old.issued());
+        assertThatThrownBy(() -> at("b-1", node -> node.revoke("ola", true))).hasMessageContaining("revoke-older");
+
+        assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(own))).containsExactly(old);
+        cluster.operate(node -> node.revoke("ola", true));
+        cluster.world.runFor(2_000);
+        assertThat(List.of(old, fromAClockAhead, neverUsed, own, token("5", "nils")))
+                .map(token -> at("d-2", node -> node.isRevoked(token)))
+                .containsExactly(true, true, true, false, false);
+    }
+
+    @Test
+    void aTokenFromAClockAheadCannotRevokeThoseThatAreYetToBeCreated() {
+        Token ahead = new Token("1", "ops", Role.OPERATOR, cluster.world.nowMillis() + DAY_MILLIS, null, null);
+        cluster.operate(node -> node.revokeOlder(ahead));
+        cluster.world.runFor(5_000);
+        Token later = token("2", "nils");
+        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(later))).isFalse();
+    }
+
+    @Test
     void nodesThatReserveAtOnceShareOneQuotaWhichStartsAgainTheNextDay() {
         Token feed = new Token("1", "feed", Role.INGEST, 0, null, 1_000L);
         List<CompletableFuture<Long>> grants = cluster.world.machines().stream()
@@ -90,6 +124,21 @@ class TokensTest {
                     machine.platform().scheduler(), machine.platform().registry(), () -> now);
             assertThat(machine.call(() -> reserveOrZero(registry, feed, 300))).isEqualTo(now == DAY_MILLIS ? 300 : 0);
         }
+    }
+
+    private void fillTheRevocations(long issuedUpTo) {
+        var machine = cluster.world.machine("a-1");
+        var platform = machine.platform();
+        machine.run(() -> {
+            var stored = platform.scheduler().await(platform.registry().read(ClusterRecord.KEY));
+            ClusterRecord record = Json.read(stored.bytes(), ClusterRecord.class);
+            ClusterRecord full =
+                    record.revoking(IntStream.range(record.revocations().size(), 12_000)
+                            .mapToObj(number -> new Revocation("name-" + number, issuedUpTo))
+                            .toList());
+            platform.scheduler()
+                    .await(platform.registry().write(ClusterRecord.KEY, Json.write(full), stored.version()));
+        });
     }
 
     private static long reserveOrZero(TokenRegistry registry, Token token, long wanted) {

@@ -73,6 +73,15 @@ class AccessTest extends Served {
     }
 
     @Test
+    void onlyAnOperatorRevokesTheOlderTokens() throws IOException {
+        String analyst = issuer.issue("kari", Role.ANALYST).token();
+        assertThat(call("POST /v1/tokens/revoke-older", analyst).status()).isEqualTo(403);
+        String nils = issuer.issue("nils", Role.OPERATOR).token();
+        assertThat(call("POST /v1/tokens/revoke-older", nils).status()).isEqualTo(200);
+        assertThat(cluster.revokedBefore).containsExactly("nils");
+    }
+
+    @Test
     void onlyATokenThatIsNewToTheNodeNeedsRoomAmongTheAnonymous() throws IOException {
         Limits noRoom = new Limits(4, 64 << 20, 16, 12, 8, 50_000, 600_000, 200);
         Tokens tokens = Tokens.load(folder);

@@ -30,6 +30,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<Moment> moments = new CopyOnWriteArrayList<>();
     final Set<String> revoked = ConcurrentHashMap.newKeySet();
+    final Set<String> revokedBefore = ConcurrentHashMap.newKeySet();
     final Set<Token> listed = ConcurrentHashMap.newKeySet();
     volatile Runnable onSave = () -> {};
     volatile Runnable onRoomCheck = () -> {};
@@ -280,6 +281,12 @@ final class FakeCluster implements Ingest, Answers, Operations {
     @Override
     public List<Token> revoke(String idOrName, boolean unlisted) {
         revoked.add(idOrName);
+        return List.copyOf(listed);
+    }
+
+    @Override
+    public List<Token> revokeOlder(Token own) {
+        revokedBefore.add(own.name());
         return List.copyOf(listed);
     }
 

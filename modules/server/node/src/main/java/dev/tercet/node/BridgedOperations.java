@@ -95,6 +95,12 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
                 backend -> backend.operations().havingSeen(seenVersion).revoke(idOrName, unlisted));
     }
 
+    @Override
+    public List<Token> revokeOlder(Token own) {
+        return bridge.call(
+                backend -> backend.operations().havingSeen(seenVersion).revokeOlder(own));
+    }
+
     /** Every request asks this, so it must not wait for the protocol's turn. */
     @Override
     public boolean isRevoked(Token token) {

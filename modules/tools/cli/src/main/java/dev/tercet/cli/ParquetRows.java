@@ -54,9 +54,7 @@ final class ParquetRows {
         } catch (RuntimeException e) {
             // Hardwood meets damage with unchecked exceptions of many kinds.
             throw new IOException(
-                    file.label() + " cannot be read as Parquet: "
-                            + Objects.toString(e.getMessage(), e.toString()),
-                    e);
+                    file.label() + " cannot be read as Parquet: " + Objects.toString(e.getMessage(), e.toString()), e);
         }
     }
 

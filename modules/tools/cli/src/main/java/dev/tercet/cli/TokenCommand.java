@@ -145,6 +145,17 @@ final class TokenCommand {
                                 .collect(Collectors.joining("\n")));
     }
 
+    @Command(
+            name = "revoke-older",
+            description = "Revoke every token that was created before the one that gives this command.")
+    void revokeOlder(@Mixin Target target, @Mixin Output output) {
+        List<Token> tokens = target.client().revokeOlder();
+        output.print(
+                Map.of("tokens", tokens),
+                () -> "Every token that is older than this one is revoked. Of those, " + Words.number(tokens.size())
+                        + " are listed.");
+    }
+
     private static String time(@Nullable Long millis) {
         return millis == null
                 ? "never"

@@ -277,6 +277,12 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return Json.read(reply, Revoked.class).tokens;
     }
 
+    /** See {@link Operations#revokeOlder}. */
+    public List<Token> revokeOlder() {
+        record Revoked(List<Token> tokens) {}
+        return Json.read(order("/v1/tokens/revoke-older", new byte[0]), Revoked.class).tokens;
+    }
+
     static String joined(List<Long> numbers) {
         return numbers.stream().map(String::valueOf).collect(Collectors.joining(","));
     }
