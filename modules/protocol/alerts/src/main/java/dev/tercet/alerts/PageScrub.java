@@ -33,7 +33,7 @@ final class PageScrub implements Scrubber.Check {
             } catch (TercetException e) {
                 // The change that has replaced a page meanwhile has saved the new one at two sites.
                 if (currentPages().contains(name)) {
-                    throw e.code() == ErrorCode.NOT_READY ? withRemedy(e) : e;
+                    throw e.code() == ErrorCode.NOT_READY ? withRemedy(e, name) : e;
                 }
             }
         }
@@ -50,8 +50,10 @@ final class PageScrub implements Scrubber.Check {
         }
     }
 
-    private static TercetException withRemedy(TercetException e) {
+    private static TercetException withRemedy(TercetException e, PageName name) {
         return new TercetException(
-                e.code(), e.getMessage() + "; bring back a node or a file that has it, or restore a backup");
+                e.code(),
+                e.getMessage() + "; bring back a node that has it, or the file " + PageFiles.path(name)
+                        + ". If it is lost for good, take a backup --without-alerts, and restore that");
     }
 }

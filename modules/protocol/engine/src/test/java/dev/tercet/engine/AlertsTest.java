@@ -528,6 +528,7 @@ class AlertsTest {
         world.machines().forEach(this::deleteAlerts);
         world.runFor(tuning.disk().minScrubRestMillis);
         assertThat(status().repairs()).anyMatch(repair -> repair.contains("page 0 of the alerts"));
+        assertThat(status().repairs()).anyMatch(repair -> repair.contains(path) && repair.contains("--without-alerts"));
 
         machine.run(() -> platform.scheduler().offload(() -> disk.replace(path, bytes)));
         awaitRedundancy();
