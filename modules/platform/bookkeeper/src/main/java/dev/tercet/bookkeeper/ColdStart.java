@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * others count it as silent. But if all have been heard and exactly a quorum is intact, that quorum starts, because it
  * includes the most advanced voter that is left.
  *
+ * <p>A voter that is running votes, whatever it holds, and one that is joining holds nothing. So for each of those, one
+ * more of the intact voters stays out, and the running voters are still no quorum without the most advanced.
+ *
  * <p>Once {@link RetiredVoters} has settled that some voters count for nothing, every write is on a majority of the others.
  * Those that start are a majority of all the seats, so they share two voters with it, and one of those has a good disk.
  * The most advanced report says who is retired: had a site been restored since, a good disk among them would know.
@@ -98,7 +101,15 @@ public final class ColdStart {
             return false;
         }
         boolean isOnlyQuorum = all.size() == voters && intact.size() + 1 == voters / 2 + 1;
-        return isOnlyQuorum || mayStartWithOneOldDisk(voters, self, intact);
+        return (isOnlyQuorum && enoughStayOut(self, others, intact)) || mayStartWithOneOldDisk(voters, self, intact);
+    }
+
+    private static boolean enoughStayOut(Report self, List<Report> others, List<Report> intact) {
+        long runningEmpty = others.stream()
+                .filter(other -> other.state() != State.WAITING && !intact.contains(other))
+                .filter(other -> !ClusterId.differ(other.cluster(), self.cluster()))
+                .count();
+        return countAhead(self, intact, PROGRESS) == 0 || countWaitingBehind(self, intact) >= runningEmpty;
     }
 
     /** Whether starting could do any good, whatever the disks hold. Beside a leader, a voter catches up instead. */
@@ -164,10 +175,15 @@ public final class ColdStart {
         if (countAhead(self, others, PROGRESS) + silent < quorum - 1) {
             return true;
         }
-        boolean anotherStaysOut =
-                others.stream().anyMatch(other -> other.state() == State.WAITING && RANK.compare(other, self) < 0);
+        boolean anotherStaysOut = countWaitingBehind(self, others) > 0;
         // Only the leading quorum starts, so that a second bad disk usually does no harm either.
         return anotherStaysOut && countAhead(self, others, RANK) < quorum;
+    }
+
+    private static long countWaitingBehind(Report self, List<Report> others) {
+        return others.stream()
+                .filter(other -> other.state() == State.WAITING && RANK.compare(other, self) < 0)
+                .count();
     }
 
     private static long countAhead(Report self, List<Report> others, Comparator<Report> order) {

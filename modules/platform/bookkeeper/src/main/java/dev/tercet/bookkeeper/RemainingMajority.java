@@ -15,12 +15,14 @@ import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * ZooKeeper's test for a quorum, in which {@link RetiredVoters} do not count, and in the end have no seats.
  *
  * <p>A voter that has just started may have an old disk. Until it has caught up, any quorum that needs its vote must be a
- * majority of all the seats, which shares two voters with each smaller one.
+ * majority of all the seats, which shares two voters with each smaller one. That is not so for one that joins: a quorum
+ * of the others has every write, so it is like a voter that lags.
  */
 final class RemainingMajority extends QuorumMaj {
     private static final long NO_VOTER = -1;
@@ -31,6 +33,7 @@ final class RemainingMajority extends QuorumMaj {
     private volatile List<Long> restoredElsewhere = List.of();
     private volatile List<Long> retiredElsewhere = List.of();
     private volatile boolean isTrusted;
+    private volatile @Nullable RetiredVoters whenItJoined;
 
     // These belong to the thread that calls maintain().
     private CompletableFuture<?> writing = CompletableFuture.completedFuture(true);
@@ -58,6 +61,7 @@ final class RemainingMajority extends QuorumMaj {
     void join(RetiredVoters committed) {
         ignoredUntilCaughtUp = committed.ignored();
         retiredElsewhere = committed.settled();
+        whenItJoined = committed;
     }
 
     /** For a voter that is known to have forgotten nothing. */
@@ -92,7 +96,14 @@ final class RemainingMajority extends QuorumMaj {
         ignoredUntilCaughtUp.forEach(counted::remove);
         int voters = getVotingMembers().size();
         RetiredVoters stored = RetiredVoters.in(database.getDataTree());
-        RetiredVoters own = isTrusted ? stored : stored.withAllSeats();
+        RetiredVoters joined = whenItJoined;
+        RetiredVoters own = isTrusted || joined != null ? stored : stored.withAllSeats();
+        if (joined != null && database.getDataTreeLastProcessedZxid() == 0) {
+            if (peer.leader != null) {
+                return false; // It would replace the registry with nothing.
+            }
+            own = joined;
+        }
         if (peer.leader != null) {
             return own.isQuorum(voters, counted);
         }
@@ -116,6 +127,7 @@ final class RemainingMajority extends QuorumMaj {
         }
         boolean mayHaveWidened = !isTrusted || !ignoredUntilCaughtUp.isEmpty();
         isTrusted = true;
+        whenItJoined = null;
         retiredElsewhere = List.of();
         ignoredUntilCaughtUp = List.of();
         restoredElsewhere = List.of();

@@ -114,6 +114,35 @@ class ColdStartTest {
         });
     }
 
+    /** A voter that joins runs on an empty state until it reaches the leader. Another may be empty, and wait. */
+    @ParameterizedTest
+    @CsvSource({"3, 1, 0", "5, 2, 0", "5, 1, 1"})
+    void votersThatAreJoiningMakeNoQuorumWithAnOldDisk(int voters, int joining, int waiting) {
+        int quorum = voters / 2 + 1;
+        forEachCluster(quorum, reports -> {
+            long committed = reports.stream().mapToLong(Report::zxid).max().orElseThrow();
+            if (reports.stream().noneMatch(voter -> voter.zxid() < committed && voter.state() == State.WAITING)) {
+                return; // The voter with the old disk lacks the write, and has not started.
+            }
+            for (int empty = 0; empty < joining + waiting; empty++) {
+                reports.add(report(reports.size(), empty < joining, 0));
+            }
+            Predicate<Report> lacks = voter -> voter.zxid() < committed && voter.state() != State.WAITING;
+            if (reports.stream().filter(lacks).count() >= quorum) {
+                return; // They were a quorum before anybody started.
+            }
+            for (int round = 0; round < voters; round++) {
+                startAll(
+                        reports,
+                        self -> IntStream.range(0, 1 << voters)
+                                .anyMatch(heard -> ColdStart.mayStart(voters, self, others(reports, self, heard))));
+            }
+            assertThat(reports.stream().filter(lacks)).hasSizeLessThan(quorum);
+            assertThat(reports.stream().filter(voter -> voter.state() != State.WAITING))
+                    .hasSizeGreaterThanOrEqualTo(quorum);
+        });
+    }
+
     @Test
     void ofTwoVotersAnEmptyOneStartsButAForeignOneStopsBoth() {
         Report intact = report(1, false, 5);

@@ -8,25 +8,59 @@ import java.util.Set;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Voter 3 of five starts from nothing. Voters 1 and 2 are retired. */
 class RemainingMajorityTest {
-    /** Voter 3 starts from nothing. Voters 1 and 2 are retired, and have not heard of it. */
-    @Test
-    void aJoiningVoterMakesNoQuorumWithTheRetiredOnes(@TempDir Path folder) throws Exception {
+    private ZKDatabase empty;
+    private RemainingMajority majority;
+
+    @BeforeEach
+    void create(@TempDir Path folder) throws Exception {
         VoterFiles.createEmpty(folder);
         QuorumPeer peer = new QuorumPeer();
         peer.setMyid(3);
-        ZKDatabase empty = new ZKDatabase(new FileTxnSnapLog(folder.toFile(), folder.toFile()));
-        RemainingMajority majority =
-                new RemainingMajority(VoterServer.members(new Voters(TestCluster.topology(5)).all()), peer, empty);
+        empty = new ZKDatabase(new FileTxnSnapLog(folder.toFile(), folder.toFile()));
+        majority = new RemainingMajority(VoterServer.members(new Voters(TestCluster.topology(5)).all()), peer, empty);
+    }
+
+    @AfterEach
+    void close() throws Exception {
+        empty.close();
+    }
+
+    /** They have not heard of their retirement. */
+    @Test
+    void aJoiningVoterMakesNoQuorumWithTheRetiredOnes() {
         List<Long> retired = List.of(1L, 2L);
         majority.join(new RetiredVoters(retired, retired, retired));
 
-        assertThat(List.of(Set.of(1L, 2L, 3L), Set.of(1L, 2L, 4L), Set.of(1L, 3L, 4L)))
+        assertThat(List.of(Set.of(1L, 2L, 3L), Set.of(1L, 2L, 4L), Set.of(1L, 2L, 5L)))
                 .noneMatch(majority::containsQuorum);
         assertThat(List.of(Set.of(4L, 5L), Set.of(3L, 4L, 5L))).allMatch(majority::containsQuorum);
-        empty.close();
+    }
+
+    /** Voter 5 led, and has died before voter 3 could catch up. */
+    @Test
+    void aJoiningVoterMakesAQuorumOfTheSeatsThatAreLeft() {
+        majority.join(RetiredVoters.gone(List.of(1L, 2L)));
+        assertThat(majority.containsQuorum(Set.of(3L, 4L))).isTrue();
+    }
+
+    @Test
+    void aJoiningVoterCountsASeatThatIsNotGoneYet() {
+        majority.join(new RetiredVoters(List.of(1L, 2L), List.of(1L), List.of(1L)));
+        assertThat(List.of(Set.of(3L, 4L), Set.of(1L, 3L, 4L), Set.of(2L, 3L, 4L)))
+                .noneMatch(majority::containsQuorum);
+    }
+
+    /** Its disk may be old. */
+    @Test
+    void aVoterThatStartsColdNeedsAMajorityOfAllTheSeats() {
+        majority.ignoreUntilCaughtUp(List.of(1L, 2L));
+        assertThat(List.of(Set.of(3L, 4L), Set.of(1L, 3L, 4L))).noneMatch(majority::containsQuorum);
     }
 }
