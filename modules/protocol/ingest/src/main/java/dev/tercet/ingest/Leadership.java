@@ -254,10 +254,6 @@ final class Leadership {
                 log = logs.takeOver(
                         scope, id.receiptsKey(), rolling, waitingFor::accept, end -> checkEndOfReceipts(end, lane));
             } catch (TercetException failed) {
-                if (failed.code() == ErrorCode.FENCED) {
-                    // Only the node that wins the lane tries again, or the loser would take the receipts from it.
-                    scheduler.await(lane);
-                }
                 scheduler.sleep(retryMillis);
             }
         }
