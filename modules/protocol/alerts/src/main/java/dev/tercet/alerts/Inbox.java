@@ -109,6 +109,10 @@ final class Inbox implements Alerts {
             if (!found.edits().contains(fingerprint) && (edit.note() != null || edit.owner() != null)) {
                 requireNoErasureMissed(draft, takenUpMillis);
             }
+            // A late note takes nothing away, but a late verdict or owner would replace a newer one.
+            if (!found.edits().contains(fingerprint) && (edit.state() != null || edit.owner() != null)) {
+                membership.peers().requireNotAbandoned(takenUpMillis);
+            }
             StoredAlert alert = found.edits().contains(fingerprint) ? found : edited(found, edit, author, fingerprint);
             draft.put(alert);
             return details(alert, draft, watermark);
@@ -128,6 +132,7 @@ final class Inbox implements Alerts {
         return store.change(draft -> {
             if (!draft.lists().entries(list).contains(entry)) {
                 requireNoErasureMissed(draft, takenUpMillis);
+                membership.peers().requireNotAbandoned(takenUpMillis);
             }
             return changeList(draft, list, number, others -> Stream.concat(others, Stream.of(entry)));
         });
@@ -135,7 +140,13 @@ final class Inbox implements Alerts {
 
     @Override
     public Numbers remove(ListName list, long number) {
-        return store.change(draft -> changeList(draft, list, number, others -> others));
+        Runnable refusal = refusalOnceAbandoned();
+        return store.change(draft -> {
+            if (draft.lists().numbers(list).contains(number)) {
+                refusal.run();
+            }
+            return changeList(draft, list, number, others -> others);
+        });
     }
 
     @Override

@@ -53,7 +53,7 @@ final class PageScrub implements Scrubber.Check {
     private static TercetException withRemedy(TercetException e, PageName name) {
         return new TercetException(
                 e.code(),
-                e.getMessage() + "; bring back a node that has it, or the file " + PageFiles.path(name)
+                e.getMessage() + "; bring back a node that has it, or a node's own copy of " + PageFiles.path(name)
                         + ". If it is lost for good, take a backup --without-alerts, and restore that");
     }
 }

@@ -609,6 +609,36 @@ class AlertsTest {
     }
 
     @Test
+    void changesThatHaveWaitedInAPausedNodeDoNotUndoLaterOnes() {
+        start(36);
+        raise(0);
+        long wanted = 4_791_234_567L;
+        long unwanted = 4_791_234_568L;
+        Machine paused = world.machine("c-2");
+        Alerts stale = engines.get("c-2").alerts();
+        paused.pause();
+        var _ = paused.start(() -> stale.remove(ListName.WATCH, wanted));
+        var _ = paused.start(() -> stale.add(ListName.WATCH, unwanted, "", "nils"));
+        var _ = paused.start(() -> stale.edit(1, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
+        var _ = paused.start(() -> stale.edit(1, new Alerts.Edit(null, "nils", null, null), "nils"));
+        world.runFor(4_000);
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, wanted, "", "anna"));
+        ask("a-1", alerts -> alerts.remove(ListName.WATCH, unwanted));
+        ask("a-1", alerts -> alerts.edit(1, new Alerts.Edit(State.FRAUD, "anna", null, null), "anna"));
+        paused.resume();
+        world.runFor(10_000);
+
+        assertThat(ask("a-1", alerts -> alerts.numbers(ListName.WATCH)).numbers())
+                .map(Alerts.Listed::subscriber)
+                .containsExactly(wanted);
+        assertThat(ask("a-1", alerts -> alerts.get(1)).alert())
+                .extracting(Alerts.Alert::state, Alerts.Alert::owner)
+                .containsExactly(State.FRAUD, "anna");
+        assertThat(ask("c-2", alerts -> alerts.remove(ListName.WATCH, wanted)).numbers())
+                .isEmpty();
+    }
+
+    @Test
     void anErasureThatHasWaitedInAPausedNodeDoesNotTakeWhatCameAfterItsResend() {
         start(35);
         long number = 4_791_234_567L;
