@@ -70,6 +70,7 @@ Splitting an epoch's credits over several feed items would make the bound strict
 
 A rewind reads the log one chunk at a time, so its heap is small. But a shard that goes back past its file keeps the difference in a delta, which no rewrite can free.
 Rewriting files backward would bound that, and would break the rule that a shard's newest file is its best, on which repair depends. So the usual cause was removed instead: credits that spill to disk are now synced.
+Later, a long rewind got [temporary files](bugs/long-rewind-passes-the-budget.md), which leave that rule alone.
 They spill only when they have waited for 30 s or fill 16 MB, so a sound cluster seldom pays for it.
 The first attempt synced in the leader's own task. `SlowDiskTest` showed that a slow disk then stopped T, so the sync runs beside the epochs.
 
@@ -105,4 +106,4 @@ A hub's expiry was [spread over more epochs](bugs/hub-expires-in-one-epoch.md) l
 
 - The buffers of each leader, tally and gateway have fixed sizes, so a small heap holds only so many parts. [A node checks that when it starts](bugs/heap-too-small-for-its-parts.md).
 - The packed credits, at a few bytes for each subscriber, and the rows of one shard of a tally.
-- The deltas of a long rewind, when a team's credits were damaged everywhere, or one of its parts computes from far behind.
+- The deltas of a long rewind, if the disk has no room to spill them.

@@ -86,6 +86,7 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - Each part of the graph has [four replicas instead of three](bugs/death-at-a-lone-shadow.md), which takes a third more disk and a third more memory for tallies and indexes, and applies every change once more.
 - Each lane [notes its progress in the registry](bugs/two-old-disks-beside-an-absent-spare.md) with up to two small writes a second, and a takeover needs one more read.
 - The voters [keep a record of their past](bugs/old-copy-that-has-run.md), which takes one more document in the registry and one more write a second.
+- A rewind that would pass the memory budget [rewrites shards to temporary files](bugs/long-rewind-passes-the-budget.md), which takes time and up to their size in disk.
 - A node with a memory budget under 64 MB [writes to disk more often](bugs/small-node-passed-its-budget.md).
 - While rewrites are behind, the caches [leave more room for new changes](bugs/epochs-outran-the-rewrites.md).
 - When the receipts of saved batches have lost a copy, they [cross to the partner site once more](bugs/receipts-kept-two-copies.md), at 32 bytes for each batch.

@@ -47,7 +47,7 @@ On a machine with a load of 120 to 180, replicas with up to 23 MB of log were lo
 Every rewrite checks the file against the shard's running checksum, and every ten seconds the replicas compare those. Comparing files at a rewrite would find a difference up to six hours later, and not at all between files of different epochs.
 A follower copies its leader, so two against one proves nothing. Both sides stop answering and giving copies, and the cluster is in dispute until an operator ends that.
 
-**Not done.** A rewind holds what it undoes in the deltas, and a file never goes back in time, so a long rewind can exceed the memory budget.
+**Later.** A rewind holds what it undoes in the deltas, and a file never goes back in time. So a long rewind now [spills to temporary files](bugs/long-rewind-passes-the-budget.md).
 
 ## Planted bugs
 

@@ -1,15 +1,23 @@
-# A long rewind takes a node past its memory budget
+# A long rewind took a node past its memory budget
 
 On the simulated runtime, a node of 1 MB that returned after an outage passed its budget by 12%. A real node that goes far past its budget can be killed by its kernel. No answer is wrong.
 
-**Found by** `MemoryTest.aBacklogSpillsToo`, with other seeds.
+**Found by** `MemoryTest.aBacklogSpillsToo`, with other seeds. Neither the bug nor the fix was seen on real processes.
 
-**Cause.** A part that can copy nothing for 5 s [computes instead](rewind-to-late-credits.md), and its team rewinds to it. Whatever a shard undoes from before its file stays in its delta, and no rewrite can free it, because a shard's files only go forward.
-The caches [give way](rewind-past-the-budget.md), but nothing limits the rewind itself.
+**Cause.** A part that can copy nothing for 5 s [computes instead](rewind-to-late-credits.md), and its team rewinds to it. Whatever a shard undoes from before its file stayed in its delta, and no rewrite could free it, because a shard's files only go forward.
+The caches [give way](rewind-past-the-budget.md), but nothing limited the rewind itself.
 
-**Still open.** Nothing was built. A team mate that refused a long rewind would leave its site unable to count, just when copying has failed. A cure must write rewound shards to temporary files.
+**Fix.** Once rewound shards and tallies take 60% of the budget, the largest rewound shard is *spilled*. It is merged with its delta into a temporary file, which is checked like any rewrite, and then reads that file.
+Its own file and the log are untouched, and remain the permanent record. The temporary file loses its name at once, so no restart, copy or repair ever uses it. It goes at the first rewrite after the shard has passed its own file.
+If a spill fails or is damaged, the shard is loaded again. A rewind also takes smaller steps, so that one step cannot pass the budget.
+
+Refusing a long rewind was no cure, since it would leave a site unable to count just when copying has failed.
+
+**What is left.** If the disk has no room for a spill, the rewind stays in memory as before. Rewound shards may always take a quarter of the budget, however large the tallies are.
 
 **A smaller excess is by design.** Another seed passed the budget by 3%, with no rewind. In 30 more seeds, the only such excess was 1.7%: the deltas had passed their share, and the caches had not yet given way.
 A replica checks the memory only after each epoch, so each may pass its share by one epoch's changes. On a node of 1 MB that is a few percent.
 
-**Test.** `RewriteTest.aLongRewindStaysWithinTheBudget` is expected to fail.
+**Test.** `RewriteTest.aLongRewindStaysWithinTheBudget` and `aSpillLeavesThePermanentRecordAlone`. In one trial every rewind was made to spill, and 48 seeds of the simulation passed, with 603 spills.
+
+**Cost.** A long rewind and the way back wait for each spill, which rewrites one shard's file. A spilled shard takes twice its disk space meanwhile.

@@ -7,7 +7,7 @@ file is newer than that, the undone entries pile up in its delta, and no rewrite
 their full half of the budget.
 
 **Fix.** The caches give way to such deltas. That is enough while the rewind fits in the budget at all. One that spans a long
-outage of a site may not, and that is still open. This fix also [starved the caches](rewind-starved-the-caches.md).
+outage of a site may not, and so [spills to disk](long-rewind-passes-the-budget.md). This fix also [starved the caches](rewind-starved-the-caches.md).
 
 **Later,** `MemoryTest` found a node 3.6% over its budget, where 3% is allowed. A rewind shrank only its own replica's cache, and the node's other replicas
 followed at their next upkeep. A rewind now wakes them all.

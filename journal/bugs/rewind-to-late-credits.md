@@ -9,7 +9,7 @@ This one had just copied the whole log, and the credits were under a second from
 
 **Fix.** When the change log gains 7.5 s or more ahead of the credits, copying evidently works, and the 5 s begin again.
 
-**What is left.** A part that can copy nothing at all for 5 s still computes, and its team rewinds to it. That [can still pass the budget](long-rewind-passes-the-budget.md).
+**What is left.** A part that can copy nothing at all for 5 s still computes, and its team rewinds to it. Such a rewind now [spills to disk](long-rewind-passes-the-budget.md).
 
 **Test.** `ReadinessTest`, and the test that found it.
 

@@ -1,6 +1,7 @@
 package dev.tercet.store;
 
 import dev.tercet.graph.Shard;
+import org.jspecify.annotations.Nullable;
 
 /** A shard in memory, and where it stands. Only {@link LoadedShards} changes it, under its lock. */
 final class LoadedShard {
@@ -9,6 +10,9 @@ final class LoadedShard {
     final int number;
     final Shard shard;
     StoredFile file;
+    /** After a long rewind, the shard reads this nameless file in place of its own, until its next rewrite. */
+    @Nullable
+    StoredFile spilled;
     /** It stands at the end of this epoch, apart from what is staged. After a rewind that may be before its file. */
     long epoch;
 
@@ -49,6 +53,23 @@ final class LoadedShard {
 
     boolean isRewound() {
         return epoch < file.epoch;
+    }
+
+    /** What is frozen before the shard's file must never take that file's place. */
+    boolean isBeingSpilled() {
+        return isFrozen() && frozenAt < file.epoch;
+    }
+
+    boolean readsSpilled(int handle) {
+        return spilled != null && spilled.handle == handle;
+    }
+
+    /** Lets go of the spilled file, if there is one. */
+    void setSpilled(@Nullable StoredFile next) {
+        if (spilled != null) {
+            spilled.users--;
+        }
+        spilled = next;
     }
 
     boolean canFreeze() {

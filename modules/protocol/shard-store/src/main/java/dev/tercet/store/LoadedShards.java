@@ -94,7 +94,7 @@ final class LoadedShards implements AutoCloseable {
         return bytes;
     }
 
-    /** The deltas of shards that stand before their files. No rewrite can free those. */
+    /** The deltas of shards that stand before their files. Only a spill can free those. */
     long rewoundBytes() {
         long bytes = 0;
         for (LoadedShard loaded : shards.values()) {
@@ -152,6 +152,7 @@ final class LoadedShards implements AutoCloseable {
                 abandoned.remove(loaded);
                 loaded.shard.close();
                 loaded.file.users--;
+                loaded.setSpilled(null);
             }
         }
     }
@@ -232,6 +233,7 @@ final class LoadedShards implements AutoCloseable {
     /** Whether a rewrite of the shard could run now, if the log reaches so far. */
     boolean isDue(LoadedShard loaded, long logged) {
         return !loaded.file.isDamaged
+                && !loaded.isBeingSpilled()
                 && (loaded.isFrozen()
                         ? loaded.frozenAt <= logged
                         : loaded.isWanted && loaded.canFreeze() && staged.isEmpty() && loaded.epoch <= logged);

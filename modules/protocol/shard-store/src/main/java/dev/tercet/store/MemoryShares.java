@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Divides a node's memory among its replicas. The tallies and any rewound shards take what they need. Other deltas
+ * Divides a node's memory among its replicas. The tallies take what they need, and so do rewound shards until they are spilled. Other deltas
  * are kept within their share by rewriting the largest, and the page caches get the rest, so a graph that outgrows the
  * memory only gets slower. Replicas that compute come first for the caches.
  */
@@ -69,6 +69,20 @@ final class MemoryShares {
             freed.await(() -> deltaBytes() < before, pollMillis);
         }
         return true;
+    }
+
+    /** Whether the replica's rewound shards have passed their even share of what all such shards may hold. */
+    boolean mustSpill(Replica replica) {
+        long rewoundBytes = replica.shards.rewoundBytes();
+        if (rewoundBytes == 0) {
+            return false;
+        }
+        long rewound = replicas.get().stream()
+                .filter(other -> other.shards.rewoundBytes() > 0)
+                .count();
+        double mostBytes = Math.max(
+                tuning.leastGraphShare * budgetBytes, tuning.spillShare * budgetBytes - tallyBytes.getAsLong());
+        return rewoundBytes * rewound > mostBytes;
     }
 
     void freed() {

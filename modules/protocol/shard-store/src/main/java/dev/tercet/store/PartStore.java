@@ -376,6 +376,7 @@ public final class PartStore implements AutoCloseable {
             replica.shards.all().stream()
                     .filter(loaded -> loaded.file.handle == damage.file())
                     .forEach(loaded -> replica.markDamaged(loaded.file, String.valueOf(damage.getMessage())));
+            replica.shards.all().forEach(loaded -> loaded.isSuspect |= loaded.readsSpilled(damage.file()));
             throw incomplete(replica, damage);
         } catch (Mismatch mismatch) {
             replica.shards.all().forEach(loaded -> loaded.isSuspect = true);

@@ -1,5 +1,7 @@
 package dev.tercet.store;
 
+import static dev.tercet.graph.PageReader.PAGE_BYTES;
+
 import dev.tercet.feed.Chunk;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -7,8 +9,10 @@ import dev.tercet.platform.Counters;
 import dev.tercet.platform.Holding;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 
 /** Moves a replica's shards through its log, in either direction. Nothing may be staged. */
 final class Replayer {
@@ -19,6 +23,7 @@ final class Replayer {
     private final ChangeLog log;
     private final LoadedShards shards;
     private final long batchBytes;
+    private final long undoBytes;
     private final long looseEntries;
 
     Replayer(Replica replica, Stores node) {
@@ -30,6 +35,7 @@ final class Replayer {
         this.shards = replica.shards;
         this.looseEntries = node.tuning.looseEntries;
         this.batchBytes = Math.ceilDiv(node.platform.memoryBytes(), node.tuning.replayDivisor);
+        this.undoBytes = Math.ceilDiv(node.platform.memoryBytes(), node.tuning.undoDivisor);
     }
 
     /** Brings those shards up to the epoch that stand before it, each from its own place. */
@@ -37,7 +43,7 @@ final class Replayer {
         long after = moving.stream().mapToLong(loaded -> loaded.epoch).min().orElse(through);
         log.forEach(after, through, items -> {
             for (int from = 0, to; from < items.size(); from = to) {
-                to = endOfBatch(items, from);
+                to = endOfBatch(items, from, batchBytes);
                 List<Chunk.Item> batch = items.subList(from, to);
                 shards.locked(() -> shards.replay(moving, batch));
                 awaitRoom();
@@ -63,30 +69,55 @@ final class Replayer {
             LongSummaryStatistics bytes =
                     items.stream().mapToLong(item -> item.payload().length).summaryStatistics();
             counters.hold(Holding.REWIND, bytes.getSum(), bytes.getMax());
-            shards.locked(() -> {
-                List<Integer> numbers =
-                        shards.all().stream().map(loaded -> loaded.number).toList();
-                shards.undo(scheduler.offload(() -> items.stream()
-                        .flatMap(item -> ChangeCodec.decode(item.payload(), numbers, looseEntries).stream())
-                        .toList()));
-                shards.all().forEach(loaded -> loaded.epoch = after);
-            });
-            memory.squeeze();
-            memory.resizeCache(replica);
+            int end = items.size();
+            do {
+                int start = items.size() - endOfBatch(items.reversed(), items.size() - end, undoBytes);
+                undoBatch(
+                        items.subList(start, end),
+                        start == 0 ? after : items.get(start - 1).epoch());
+                end = start;
+            } while (end > 0);
         }
     }
 
+    private void undoBatch(List<Chunk.Item> items, long after) {
+        shards.locked(() -> {
+            List<Integer> numbers =
+                    shards.all().stream().map(loaded -> loaded.number).toList();
+            shards.undo(scheduler.offload(() -> items.stream()
+                    .flatMap(item -> ChangeCodec.decode(item.payload(), numbers, looseEntries).stream())
+                    .toList()));
+            shards.all().forEach(loaded -> loaded.epoch = after);
+        });
+        spillIfDue();
+        memory.squeeze();
+        memory.resizeCache(replica);
+    }
+
     void awaitRoom() {
+        spillIfDue();
         if (!memory.awaitRoom()) {
             throw new TercetException(
                     ErrorCode.DISK_FULL, "the memory is full, and the disk has no room for a rewrite");
         }
     }
 
+    /** A spill reads and writes a whole file, so it is not worth less than a page of memory. */
+    private void spillIfDue() {
+        while (memory.mustSpill(replica)) {
+            Optional<LoadedShard> largest = shards.all().stream()
+                    .filter(loaded -> loaded.isRewound() && !loaded.isFrozen() && loaded.deltaBytes > PAGE_BYTES)
+                    .max(Comparator.comparingLong(loaded -> loaded.deltaBytes));
+            if (largest.isEmpty() || !replica.rewriter.spill(largest.get())) {
+                return;
+            }
+        }
+    }
+
     /** Memory is checked only between batches, so each is small beside the budget. */
-    private int endOfBatch(List<Chunk.Item> items, int from) {
+    private static int endOfBatch(List<Chunk.Item> items, int from, long mostBytes) {
         int to = from;
-        for (long bytes = 0; to < items.size() && bytes < batchBytes; to++) {
+        for (long bytes = 0; to < items.size() && bytes < mostBytes; to++) {
             bytes += items.get(to).payload().length;
         }
         return to;

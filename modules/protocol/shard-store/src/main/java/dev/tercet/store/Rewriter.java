@@ -83,14 +83,13 @@ final class Rewriter {
         node.draftBytes += draftBytes;
         try {
             requireRoom(draftBytes);
-            if (writeDraft(loaded)) {
+            if (writeDraft(loaded, ShardFolder.REWRITE)) {
                 // Otherwise a power cut could leave a file that the log does not reach.
                 replica.log.syncThrough(loaded.frozenAt);
                 files.place(old, loaded.frozenAt, ShardFolder.REWRITE).ifPresent(file -> install(loaded, file));
             }
         } catch (DamagedPageException damage) {
-            replica.markDamaged(old, String.valueOf(damage.getMessage()));
-            replica.markIncomplete();
+            noteDamage(loaded, damage);
         } catch (TercetException e) {
             files.deleteDrafts(loaded.number, ShardFolder.REWRITE, List.of());
             throw e;
@@ -107,9 +106,89 @@ final class Rewriter {
         files.closeUnused();
     }
 
+    /**
+     * Merges a rewound shard with its delta into a file that only this process knows. The shard's own file stays its
+     * permanent record. It runs in the task that moves the shards, between epochs.
+     *
+     * @return false if the shard is being rewritten, or the disk has no room
+     * @throws TercetException CORRUPT if it fails, after which the shard must be loaded again
+     */
+    boolean spill(LoadedShard loaded) {
+        long draftBytes = loaded.file.bytes() + loaded.deltaBytes;
+        node.draftBytes += draftBytes;
+        try {
+            if (scheduler.offload(node.platform.disk()::freeBytes) < neededBytes(draftBytes)
+                    || !shards.locked(() -> beginSpill(loaded))) {
+                return false;
+            }
+            writeSpill(loaded);
+        } finally {
+            node.draftBytes -= draftBytes;
+        }
+        files.deleteDrafts(loaded.number, ShardFolder.SPILL, List.of());
+        shards.locked(shards::closeAbandoned);
+        files.closeUnused();
+        if (loaded.isFrozen()) {
+            throw new TercetException(ErrorCode.CORRUPT, replica.folder + " could not spill shard " + loaded.number);
+        }
+        return true;
+    }
+
+    private boolean beginSpill(LoadedShard loaded) {
+        if (loaded.isDropped || loaded.isFrozen() || !loaded.isRewound() || loaded.file.isDamaged) {
+            return false;
+        }
+        loaded.freeze(loaded.epoch);
+        loaded.isBeingRewritten = true;
+        return true;
+    }
+
+    private void writeSpill(LoadedShard loaded) {
+        try {
+            if (writeDraft(loaded, ShardFolder.SPILL)) {
+                installSpilled(loaded, files.openSpilled(loaded.number, loaded.frozenAt));
+            }
+        } catch (DamagedPageException damage) {
+            noteDamage(loaded, damage);
+        } catch (TercetException e) {
+            LOG.warn("{}: could not spill shard {}: {}", replica.folder, loaded.number, e.getMessage());
+        } finally {
+            loaded.isBeingRewritten = false;
+            if (loaded.isFrozen()) {
+                loaded.isSuspect = true;
+                replica.markIncomplete();
+            }
+        }
+    }
+
+    private void installSpilled(LoadedShard loaded, StoredFile file) {
+        shards.locked(() -> {
+            if (loaded.isDropped || file.isDamaged) {
+                file.users--;
+                return;
+            }
+            loaded.shard.install(file.content());
+            loaded.setSpilled(file);
+            loaded.frozenAt = LoadedShard.NOT_FROZEN;
+            // The spilled file is given up as soon as the shard has passed its own.
+            loaded.isWanted = true;
+            loaded.measure();
+        });
+    }
+
+    /** A spilled file needs no repair, since the shard can be loaded again without it. */
+    private void noteDamage(LoadedShard loaded, DamagedPageException damage) {
+        if (loaded.readsSpilled(damage.file())) {
+            replica.unload(loaded.number);
+        } else {
+            replica.markDamaged(loaded.file, String.valueOf(damage.getMessage()));
+            replica.markIncomplete();
+        }
+    }
+
     /** A draft that cannot be finished would only take the room of the voter, the bookie and the logs, again and again. */
     private void requireRoom(long draftBytes) {
-        long neededBytes = node.draftBytes + Math.min(draftBytes, node.tuning.spareDiskBytes);
+        long neededBytes = neededBytes(draftBytes);
         long freeBytes = scheduler.offload(node.platform.disk()::freeBytes);
         if (freeBytes < neededBytes) {
             throw new TercetException(
@@ -117,9 +196,13 @@ final class Rewriter {
         }
     }
 
+    private long neededBytes(long draftBytes) {
+        return node.draftBytes + Math.min(draftBytes, node.tuning.spareDiskBytes);
+    }
+
     /** Returns false if the shard was dropped meanwhile. */
-    private boolean writeDraft(LoadedShard loaded) {
-        String path = files.path(loaded.number, loaded.frozenAt, ShardFolder.REWRITE);
+    private boolean writeDraft(LoadedShard loaded, String suffix) {
+        String path = files.path(loaded.number, loaded.frozenAt, suffix);
         int handle = scheduler.offload(() -> replica.pages.open(path));
         try {
             Draft draft = new Draft(replica.pages.file(handle));
@@ -157,6 +240,7 @@ final class Rewriter {
                 loaded.shard.install(file.content());
                 unused = loaded.file;
                 loaded.file = file;
+                loaded.setSpilled(null);
                 loaded.frozenAt = LoadedShard.NOT_FROZEN;
                 loaded.measure();
             }

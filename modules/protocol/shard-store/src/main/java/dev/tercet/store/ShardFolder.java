@@ -37,6 +37,7 @@ final class ShardFolder {
     static final String REWRITE = ".new";
     static final String COPY = ".copy";
     static final String SALVAGE = ".salvage";
+    static final String SPILL = ".spill";
 
     private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,18})(\\..+)?");
     private static final int CHECK_PAGES = 256;
@@ -75,7 +76,7 @@ final class ShardFolder {
                                 .orElseGet(() -> emptyAtOrigin(shard));
                 leftovers.remove(file.name());
                 current.put(shard, file);
-                for (String suffix : List.of(REWRITE, SALVAGE)) {
+                for (String suffix : List.of(REWRITE, SALVAGE, SPILL)) {
                     epochsOf(names, shard, suffix).forEach(epoch -> disk.delete(path(shard, epoch, suffix)));
                 }
             }
@@ -155,6 +156,15 @@ final class ShardFolder {
                 scheduler.offload(() -> pages.close(draft.handle));
             }
         }
+    }
+
+    /** Opens a finished spill for one user. It never becomes current, and is no source for a copy or a repair. */
+    StoredFile openSpilled(int shard, long epoch) {
+        StoredFile file = scheduler.offload(() -> open(shard, epoch, SPILL));
+        file.users++;
+        file.isWrong = true;
+        replaced.add(file);
+        return file;
     }
 
     /** For a shard that is to be built again from a log that goes back to the origin. */

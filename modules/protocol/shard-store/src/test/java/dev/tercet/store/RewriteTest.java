@@ -3,7 +3,6 @@ package dev.tercet.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.PageReader;
@@ -15,9 +14,13 @@ import dev.tercet.platform.ReadBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica's life without damage: rewrites, trims, rewinds and a shortage of memory or disk. */
 class RewriteTest {
@@ -131,7 +134,6 @@ class RewriteTest {
     }
 
     @Test
-    @KnownBug(page = "long-rewind-passes-the-budget", failsWith = "the memory after a rewind")
     void aLongRewindStaysWithinTheBudget() {
         try (Rig rig = new Rig(9, false)) {
             Machine machine = rig.machine("a-1");
@@ -143,12 +145,71 @@ class RewriteTest {
             rig.world.runFor(3_000);
             PartStore store = rig.store("a-1");
             assertThat(store.memoryBytes()).as("the memory before").isLessThan(200_000);
-            machine.run(() -> {
-                rig.pause("a-1");
+            rig.pause("a-1");
+            var seeking = machine.start(() -> {
                 store.seek(rig.archived());
+                return true;
+            });
+            rig.await("the rewind has ended", () -> {
+                assertThat(store.deltaBytes()).as("the deltas during a rewind").isLessThan(200_000);
+                return seeking.isDone();
             });
             rig.world.runFor(3_000);
             assertThat(store.memoryBytes()).as("the memory after a rewind").isLessThan(200_000);
+            assertThat(machine.call(() -> Rig.readRows(store)).value()).isEqualTo(Rig.rowsAt(rig.archived()));
+
+            rig.resume("a-1");
+            rig.await("a-1 has computed it all again", () -> {
+                assertThat(store.memoryBytes()).as("the memory on the way back").isLessThan(200_000);
+                return store.position() == rig.sealed();
+            });
+            rig.setFlowing(true);
+            rig.world.runFor(10_000);
+            rig.assertAllExact();
+            assertThat(machine.haltReason()).isEmpty();
+            assertThat(machine.disk().files()).noneMatch(path -> path.endsWith(ShardFolder.SPILL));
+        }
+    }
+
+    /** Each fault comes while a rewound shard is being spilled. */
+    @ParameterizedTest
+    @ValueSource(strings = {"power", "spill", "file", "full"})
+    void aSpillLeavesThePermanentRecordAlone(String fault) {
+        try (Rig rig = new Rig(9, false)) {
+            Machine machine = rig.machine("a-1");
+            machine.setMemoryBytes(200_000);
+            rig.setArchiving(false);
+            rig.start();
+            rig.world.runFor(100_000);
+            rig.setFlowing(false);
+            rig.world.runFor(3_000);
+            PartStore store = rig.store("a-1");
+            List<String> files = rig.shardFiles("a-1");
+            rig.pause("a-1");
+            machine.run(() -> store.seek(rig.archived()));
+            rig.resume("a-1");
+            Supplier<Optional<String>> spill = () -> machine.disk().files().stream()
+                    .filter(path -> path.endsWith(ShardFolder.SPILL))
+                    .filter(path -> machine.disk().read(path).length > 2 * PageReader.PAGE_BYTES)
+                    .findFirst();
+            rig.await("a spill is on the disk", () -> spill.get().isPresent());
+            switch (fault) {
+                case "power" -> {
+                    machine.losePower();
+                    assertThat(rig.shardFiles("a-1")).isEqualTo(files);
+                    rig.boot("a-1");
+                }
+                case "spill" -> machine.disk().flipBit(spill.get().orElseThrow(), PageReader.PAGE_BYTES + 100);
+                case "file" -> files.forEach(path -> machine.disk().flipBit(path, PageReader.PAGE_BYTES + 100));
+                default -> machine.fillDisk(0);
+            }
+            rig.world.runFor(5_000);
+            machine.freeDisk();
+            rig.setFlowing(true);
+            rig.world.runFor(10_000);
+            rig.assertAllExact();
+            assertThat(machine.haltReason()).isEmpty();
+            assertThat(machine.disk().files()).noneMatch(path -> path.endsWith(ShardFolder.SPILL));
         }
     }
 

@@ -74,8 +74,14 @@ public final class StoreTuning extends DerivedSection {
     /** The graph counts on this share of the node's budget, however large the tallies are. */
     public final double leastGraphShare = 0.25;
 
+    /** Rewound shards are spilled to disk once they and the tallies take this share, well before the graph is down to its least. */
+    public final double spillShare = 0.6;
+
     /** A replay takes at most this fraction of the budget from the log at a time. It grows a few times in a delta. */
     public final int replayDivisor = 256;
+
+    /** A rewind takes this fraction at a time. It sizes the caches after each step, so its steps are larger. */
+    public final int undoDivisor = 64;
 
     /** A node runs one rewrite at a time for this many of its threads, and leaves the others to new epochs. */
     public final int threadsPerRewrite = 2;
