@@ -1,5 +1,7 @@
 package dev.tercet.backup;
 
+import java.util.function.LongBinaryOperator;
+
 /**
  * How a backup says when an edge was last seen: by one more byte in the second number of its pair. The byte is the time
  * in grains, rounded up, modulo 256. So it stays the same from one backup to the next unless the edge is seen again.
@@ -29,11 +31,12 @@ record AgeCode(long watermark, long retentionS) {
     }
 
     /**
-     * Joins two ascending lists. An edge that has no age counts as seen at the watermark, so it never leaves early.
+     * Joins two ascending lists.
      *
      * @param ages packed
+     * @param withoutAge says when an edge that has no age was last seen
      */
-    Pairs join(Pairs edges, Pairs ages) {
+    Pairs join(Pairs edges, Pairs ages, LongBinaryOperator withoutAge) {
         return new Pairs() {
             private boolean hasAge = ages.next();
 
@@ -49,7 +52,8 @@ record AgeCode(long watermark, long retentionS) {
                     }
                 }
                 first = edges.first;
-                second = pack(edges.second, latest == Long.MIN_VALUE ? watermark : latest);
+                second = pack(
+                        edges.second, latest == Long.MIN_VALUE ? withoutAge.applyAsLong(first, edges.second) : latest);
                 return true;
             }
         };

@@ -2,6 +2,7 @@ package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Numbers;
@@ -33,11 +34,13 @@ public final class BackupWriter implements AutoCloseable {
     private final Sorter edges;
     private final Sorter counts;
     private final Sorter ages;
+    private final Sorter laterEdges;
     private final List<byte[]> alerts = new ArrayList<>();
     /** False if the alerts were left out, which is not the same as there being none. */
     private boolean hasAlerts;
 
     private AgeCode ageCode = new AgeCode(0, 0);
+    private @Nullable Expiries expiries;
     private long subscribers;
     private long corners;
     private long ends;
@@ -60,6 +63,7 @@ public final class BackupWriter implements AutoCloseable {
         this.edges = new Sorter(scratch);
         this.counts = new Sorter(scratch);
         this.ages = new Sorter(scratch);
+        this.laterEdges = new Sorter(scratch);
     }
 
     /** Adds the edge, or removes it if it has been added. */
@@ -74,6 +78,30 @@ public final class BackupWriter implements AutoCloseable {
 
     void addAge(long smaller, long larger, long lastSeen) {
         ages.add(smaller, ageCode.pack(larger, lastSeen));
+    }
+
+    /** Whether retention is on, and some edge had left or moved before its age was read. */
+    public boolean lacksAges() {
+        if (ageCode.retentionS() == 0) {
+            return false;
+        }
+        boolean[] lacks = {false};
+        Pairs joined = ageCode.join(edges.sorted(), ages.sorted(), (_, _) -> {
+            lacks[0] = true;
+            return 0;
+        });
+        joined.forEach((_, _) -> {});
+        return lacks[0];
+    }
+
+    /** Like {@link #toggleEdge}, for a second reading that comes after the ages. */
+    void toggleLaterEdge(long smaller, long larger) {
+        laterEdges.add(smaller, larger);
+    }
+
+    /** Ends that reading. See {@link Expiries}. */
+    void dateExpiries(long goneBy, Privacy.Retention retention, Privacy.OrderPage erasures) {
+        expiries = new Expiries(ageCode, goneBy, retention, erasures);
     }
 
     void addSubscriber(long number, long triangles, long contacts) {
@@ -120,6 +148,7 @@ public final class BackupWriter implements AutoCloseable {
         edges.close();
         counts.close();
         ages.close();
+        laterEdges.close();
     }
 
     /** The graph and the tallies are kept apart, so each subscriber's edges are a check of the whole reading. */
@@ -205,9 +234,17 @@ public final class BackupWriter implements AutoCloseable {
                 watermark,
                 base.map(earlier -> earlier.manifest().watermark()).orElse(null),
                 ageCode.retentionS(),
-                store(watermark, "edges", ageCode.join(edges.sorted(), ages.sorted()), Manifest::edgeTable, base),
+                store(watermark, "edges", edgesWithAges(), Manifest::edgeTable, base),
                 store(watermark, "counts", counts.sorted(), Manifest::countTable, base),
                 storeAlerts(watermark));
+    }
+
+    /** An edge of which nothing more is known counts as seen at the watermark, so it never leaves early. */
+    private Pairs edgesWithAges() {
+        return ageCode.join(
+                edges.sorted(),
+                ages.sorted(),
+                expiries == null ? (_, _) -> ageCode.watermark() : expiries.lastSeen(laterEdges.sorted()));
     }
 
     private Manifest manifest(

@@ -3,6 +3,7 @@ package dev.tercet.backup;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Privacy;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -63,6 +65,20 @@ public final class ClusterReader {
             readAges(writer, whole, retentionS);
         }
         return whole.watermark();
+    }
+
+    /**
+     * Reads the edges once more, to learn which of those without an age have expired. It follows {@link #into}.
+     *
+     * @param start should not be before the end of that
+     */
+    public void findExpiries(
+            BackupWriter writer,
+            Moment start,
+            Supplier<Privacy.Retention> retention,
+            Supplier<Privacy.OrderPage> erasures) {
+        Answers.Count later = readEdges(clients.getFirst().count(start), false, writer::toggleLaterEdge);
+        writer.dateExpiries(later.watermark(), retention.get(), erasures.get());
     }
 
     /**

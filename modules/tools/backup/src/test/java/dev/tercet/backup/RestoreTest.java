@@ -9,6 +9,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Role;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
@@ -213,6 +214,46 @@ class RestoreTest {
         assertExactAt(seenAgain + 200_000);
         graph.rows.clear();
         assertExactAt(seenAgain + 242_000);
+    }
+
+    /** All edges are there at the watermark, and have left by the time that their ages are read. */
+    @Test
+    void edgesThatExpireDuringABackupDoNotGetAnotherWindow() {
+        topology = topology.with(topology.settings().withForgetting(200, 86_400));
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        world.runFor(watermark + 190_000 - world.nowMillis());
+        Answers cluster = (Answers) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Answers.class}, (_, method, arguments) -> {
+                    if (arguments[0] == ExportTable.AGES) {
+                        world.runFor(Math.max(0, watermark + 225_000 - world.nowMillis()));
+                    }
+                    return ask(answers -> invoke(method, answers, arguments));
+                });
+        try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, new Progress())) {
+            ClusterReader reader = new ClusterReader(List.of(cluster), Runnable::run, 3_000, () -> {}, new Progress());
+            long taken = reader.into(writer, moment, 200);
+            assertThat(writer.lacksAges()).isTrue();
+            Machine machine = world.machine("a-1");
+            Privacy privacy = engines.get("a-1").privacy();
+            reader.findExpiries(
+                    writer,
+                    Moment.LATEST,
+                    () -> machine.call(privacy::retention),
+                    () -> machine.call(() -> privacy.erasures(0, null)));
+            assertThat(writer.finish(taken, false, _ -> {}).edges())
+                    .isEqualTo(graph.edges().size());
+        }
+        long nowMillis = world.nowMillis();
+        world.close();
+        world = new World(2, topology);
+        world.runFor(nowMillis - world.nowMillis());
+        world.machines().forEach(machine -> restore(machine, 8));
+        startAll();
+
+        assertExactAt(watermark + 200_000);
+        graph.rows.clear();
+        assertExactAt(nowMillis + 22_000);
     }
 
     private Manifest backUpWithAges(long retentionS) {

@@ -171,14 +171,28 @@ final class BackupCommand implements Callable<Void> {
         }
     }
 
-    private long take(Location location) {
-        TercetClient watcher = target.client(TIMEOUT);
-
-        Moment start = BackupStart.choose(
+    private Moment now(Consumer<String> ifHeldBack) {
+        return BackupStart.choose(
                 target.client()::status,
                 () -> LockSupport.parkNanos(
                         Duration.ofMillis(BackupStart.POLL_MILLIS).toNanos()),
-                output::note);
+                ifHeldBack);
+    }
+
+    /** The backup is whole without this, and must not be lost for it. */
+    private void findExpiries(ClusterReader reader, BackupWriter writer, TercetClient cluster) {
+        try {
+            reader.findExpiries(writer, now(_ -> {}), cluster::retention, cluster::allErasures);
+        } catch (TercetException e) {
+            output.note("After a restore, the edges that expired during this backup will stay for one more window,"
+                    + " since they could not be found: " + e.getMessage());
+        }
+    }
+
+    private long take(Location location) {
+        TercetClient watcher = target.client(TIMEOUT);
+
+        Moment start = now(output::note);
         Progress progress = new Progress();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                 BackupWriter writer = new BackupWriter(location, watcher.identity(), scratch.folder(), progress);
@@ -186,9 +200,12 @@ final class BackupCommand implements Callable<Void> {
                         new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
             shown.start();
             List<Answers> clients = List.copyOf(target.clients(streams, TIMEOUT));
-            long watermark = new ClusterReader(
-                            clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress)
-                    .into(writer, start, watcher.retention().retentionS());
+            ClusterReader reader =
+                    new ClusterReader(clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress);
+            long watermark = reader.into(writer, start, watcher.retention().retentionS());
+            if (start.at() == null && writer.lacksAges()) {
+                findExpiries(reader, writer, watcher);
+            }
             if (!withoutAlerts) {
                 // Any earlier, and they could name somebody who was erased before the watermark.
                 writer.addAlerts(new AlertCopy(watcher)::into);
