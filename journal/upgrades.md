@@ -23,7 +23,7 @@ and moves six nodes to it, one at a time, while records arrive. That proves the 
 For that, `bin/upgrade-test FROM TO` runs the same test between any two commits, and belongs before each release. It passed from the last commit without versions (`14edc47`) to the first with them.
 To a commit of another format it failed as it should, with "the file answers/progress has format 1, but this release reads format 2".
 
-The upgrade from format 7 to format 8 has not been run on real processes. Unit tests read a file and two documents of format 7.
+A tester ran the upgrades from formats 5 and 7 to format 8 on real processes at `c041d34e`, also with a retired site. Every edge, look-up, alert, note, list, erasure and token was as before, the old backups restored, and mixed versions refused each other.
 
 ## The class path
 
