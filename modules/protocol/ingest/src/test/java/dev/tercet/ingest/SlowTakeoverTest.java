@@ -2,11 +2,13 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +19,17 @@ class SlowTakeoverTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4})
     void neighboursDoNotKeepFencingEachOther(int seed) {
+        // There is time for two takeovers, one after the other.
+        assertEveryLaneAcknowledges(seed, 30);
+    }
+
+    @Test
+    @KnownBug(page = "slow-neighbours-fenced-each-other", failsWith = "acknowledged a batch within 15 s")
+    void aSlowTakeoverEndsWithinThePromisedTime() {
+        assertEveryLaneAcknowledges(2, 15);
+    }
+
+    private static void assertEveryLaneAcknowledges(int seed, int seconds) {
         try (Cluster cluster = new Cluster(seed, Topologies.of(3, 2))) {
             World world = cluster.world;
             world.machines().forEach(Machine::kill);
@@ -30,9 +43,8 @@ class SlowTakeoverTest {
             }
             world.runFor(3_100);
 
-            // There is time for two takeovers, one after the other.
             Set<Integer> acknowledging = new TreeSet<>();
-            for (int round = 0; round < 60 && acknowledging.size() < LANES; round++) {
+            for (int round = 0; round < 2 * seconds && acknowledging.size() < LANES; round++) {
                 for (int lane = 0; lane < LANES; lane++) {
                     int sentTo = lane;
                     String node = world.machines(lane / 2).get(round % 2).name();
@@ -42,7 +54,7 @@ class SlowTakeoverTest {
                 world.runFor(500);
             }
             assertThat(acknowledging)
-                    .as("the lanes that have acknowledged a batch within 30 s")
+                    .as("the lanes that have acknowledged a batch within %d s", seconds)
                     .hasSize(LANES);
         }
     }
