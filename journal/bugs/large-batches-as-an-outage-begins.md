@@ -11,7 +11,7 @@ A batch that was worth 20 s of the rate thus cost only 5. The batch that a lane 
 Its rate is what the lane's share of the leaders can count, going by how busy they were. That is halved, at most twice, while T loses ground.
 A batch of over 10,000 records gets in beyond the backlog limit only if this bucket has tokens too. That holds during a failover and while T catches up as well.
 
-**What is left.** Each lane still takes [one batch of any size](slow-batch-in-every-lane.md).
+**What is left.** Each lane still takes [one batch of any size](slow-batch-in-every-lane.md). The bucket has no limit on a node that has just started, or in [a cluster that was nearly idle](idle-cluster-flooded-as-an-outage-begins.md), since no speed has been shown.
 
 **Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodOfLargeBatches`.
 

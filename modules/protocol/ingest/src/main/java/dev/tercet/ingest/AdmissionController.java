@@ -207,15 +207,19 @@ final class AdmissionController {
         return countablePerS(usualPerS, meanPerS, trustedPerS);
     }
 
-    /** A lane takes a large batch beyond its backlog limit only while it keeps to this rate, which is never a guess from the configuration. */
-    double largePerS(double usualPerS, double meanPerS, double trustedPerS) {
-        return countablePerS(usualPerS, meanPerS, trustedPerS) / Math.pow(2, Math.min(halvings, 2));
+    /** A lane takes a large batch beyond its backlog limit only while it keeps to this rate, if the leaders have shown one. */
+    double largePerS(double usualPerS, double meanPerS) {
+        return hasShownSpeed(meanPerS)
+                ? countablePerS(usualPerS, meanPerS, 0) / Math.pow(2, Math.min(halvings, 2))
+                : Double.POSITIVE_INFINITY;
+    }
+
+    private boolean hasShownSpeed(double meanPerS) {
+        return usualBusyPercent >= tuning.leastBusyPercent && meanPerS >= tuning.leastShownPerS;
     }
 
     private double countablePerS(double usualPerS, double meanPerS, double trustedPerS) {
-        double sparePerS = usualBusyPercent < tuning.leastBusyPercent || meanPerS < tuning.leastShownPerS
-                ? trustedPerS
-                : meanPerS * (100 * sitesLeft / usualBusyPercent - 1);
+        double sparePerS = hasShownSpeed(meanPerS) ? meanPerS * (100 * sitesLeft / usualBusyPercent - 1) : trustedPerS;
         return usualPerS + Math.max(sparePerS, 0.25 * Math.max(usualPerS, meanPerS));
     }
 

@@ -167,7 +167,7 @@ final class LaneGate {
                     controller.unseenPerS(usualPerS, throughput.meanPerS(), backlog.trustedPerS()));
             allowance.take(scheduler.monotonicMillis(), records, perS);
         }
-        double largePerS = controller.largePerS(usualPerS, throughput.meanPerS(), backlog.trustedPerS());
+        double largePerS = controller.largePerS(usualPerS, throughput.meanPerS());
         largeOnes.take(scheduler.monotonicMillis(), records, largePerS);
     }
 
