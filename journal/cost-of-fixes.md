@@ -42,6 +42,7 @@ An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more d
 - A batch whose node has spent its share of a quota is [refused if an election takes over 2.5 s](bugs/three-deadlines-for-one-batch.md). On a quiet lane, a batch of over 192 kB [waits for up to three more round trips](bugs/large-batch-on-a-narrow-uplink.md).
 - A [retired site](bugs/restart-after-a-retirement.md) no longer helps to make a quorum, and while too few voters are left, [each restart needs the operator](bugs/trust-that-outlasted-its-start.md).
 - Beside a joining voter that cannot reach the most advanced one, a third [waits for that link](bugs/joiner-elected-an-old-disk.md) if its machine has restarted.
+- A live site [cannot be retired while the quorum needs its voter](bugs/retired-site-took-a-needed-vote.md), and that voter exits only once the others can do without it.
 - With three voters left, [a write is on two disks](bugs/retired-sites-keep-their-seats.md), so a start needs two of them intact.
 - A lane whose new leader dies in the middle of a slow, contested takeover [waits up to 15 s longer](bugs/slow-neighbours-fenced-each-other.md).
 - Reading or editing alerts takes [one more round trip to the quorum](bugs/t-went-back-in-alerts.md), and a default watch cannot begin at a site that is cut off.

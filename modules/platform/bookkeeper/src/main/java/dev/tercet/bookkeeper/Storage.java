@@ -2,6 +2,7 @@ package dev.tercet.bookkeeper;
 
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counters;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** A node's share of ZooKeeper and BookKeeper: a bookie, perhaps a voter, and the clients of both. */
 public final class Storage implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+    private static final long RETIREMENT_POLL_MILLIS = 250;
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
@@ -193,6 +195,38 @@ public final class Storage implements AutoCloseable {
             throw e;
         } catch (IOException e) {
             throw new TercetException(ErrorCode.NOT_READY, e.toString());
+        }
+    }
+
+    /**
+     * For a node whose site has been retired. Blocks until the registry counts its voter no more, or the site is restored.
+     * If too few of the other voters run, they have no quorum without this one.
+     */
+    public void awaitEndOfVote() throws InterruptedException {
+        for (int round = 1; voter.isPresent() && voters.includes(nodeName) && !canSpareVote(); round++) {
+            if (round % 100 == 20) {
+                LOG.warn(
+                        "{} is retired, but keeps voting until the others can do without it. Start or remove the"
+                                + " voters that are down",
+                        nodeName);
+            }
+            Thread.sleep(RETIREMENT_POLL_MILLIS);
+        }
+    }
+
+    private boolean canSpareVote() throws InterruptedException {
+        record Head(@Nullable Topology topology) {}
+        try {
+            Registry.Document record = registry.read(Registry.CLUSTER_RECORD).get();
+            // Nothing else tells this node any more that a voter has been replaced.
+            Optional.ofNullable(Json.read(record.bytes(), Head.class).topology).ifPresent(this::learn);
+            long id = voters.id(nodeName);
+            return !voters.idsAt(RetiredVoters.retiredSitesIn(record)).contains(id)
+                    || RetiredVoters.of(registry.read(RetiredVoters.KEY).get())
+                            .ignored()
+                            .contains(id);
+        } catch (ExecutionException noQuorum) {
+            return false;
         }
     }
 

@@ -10,6 +10,8 @@ import dev.tercet.platform.Registry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -111,6 +113,31 @@ class RetiredVoterTest {
         assertThat(failure(cluster.node(0).registry().read("key")))
                 .as("the failure of a read with two of the three remaining voters")
                 .isNull();
+    }
+
+    @Test
+    void itStaysUntilTheOthersHaveAQuorumWithoutIt(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(4, root, null);
+        cluster.start(0, 1, 2, 3);
+        for (int node = 0; node < 4; node++) {
+            awaitCopy(node);
+        }
+        cluster.stop(2);
+        put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of(3), "topology", cluster.topology)));
+        Storage retired = cluster.node(3);
+        FutureTask<Boolean> leaving = new FutureTask<>(() -> {
+            retired.awaitEndOfVote();
+            return true;
+        });
+        Thread.ofPlatform().daemon().start(leaving);
+        Thread.sleep(2000);
+        assertThat(leaving).isNotDone();
+        put("key", new byte[] {7});
+
+        cluster.start(2);
+        leaving.get(60, TimeUnit.SECONDS);
+        cluster.stop(3);
+        assertThat(read(2, "key").bytes()).containsExactly(7);
     }
 
     @Test

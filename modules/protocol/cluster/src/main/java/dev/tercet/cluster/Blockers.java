@@ -109,7 +109,8 @@ final class Blockers {
         List<String> down =
                 seated.stream().filter(voter -> !peers.isAlive(voter)).toList();
         boolean isOfSitesOnly = down.stream().noneMatch(voter -> peers.isReachable(topology.siteOf(voter)));
-        if (!peers.isSettled() || isOfSitesOnly || 2 * down.size() < seated.size()) {
+        int seats = seated.size() + (isRetirementUnderWay() ? 1 : 0);
+        if (!peers.isSettled() || isOfSitesOnly || 2 * (seated.size() - down.size()) > seats) {
             return List.of();
         }
         return List.of(new Cause(
@@ -117,6 +118,15 @@ final class Blockers {
                 "registry",
                 "too few voters are up, without " + String.join(", ", down),
                 "start them; the log of one that has started and still waits says for whom"));
+    }
+
+    /** While a lane is still at a retired site, that site's voter may have its seat too. */
+    private boolean isRetirementUnderWay() {
+        return record.retired().stream()
+                .anyMatch(site -> IntStream.range(0, record.settings().lanesPerSite())
+                        .anyMatch(index -> peers.lane(site, index)
+                                .filter(lane -> record.isGone(lane.node()))
+                                .isPresent()));
     }
 
     private List<Cause> sites() {

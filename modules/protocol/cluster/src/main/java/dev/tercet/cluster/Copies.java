@@ -83,7 +83,25 @@ public record Copies(ClusterState state, Peers peers) {
                         .filter(part ->
                                 record.replicas(part).stream().anyMatch(lost::contains) && !runsWithout(part, lost))
                         .findFirst()
-                        .map(part -> "no other site is running a complete copy of part " + record.nameOf(part)));
+                        .map(part -> "no other site is running a complete copy of part " + record.nameOf(part)))
+                .or(() -> needForItsVote(site));
+    }
+
+    /** A site's seat goes only once the other voters are a majority of the seats with it. */
+    private Optional<String> needForItsVote(int site) {
+        ClusterRecord record = state.record();
+        List<String> seated = record.topology().voters().stream()
+                .filter(voter -> !record.isGone(voter))
+                .toList();
+        List<String> others = seated.stream()
+                .filter(voter -> record.topology().siteOf(voter) != site)
+                .toList();
+        List<String> down =
+                others.stream().filter(voter -> !peers.isAlive(voter)).toList();
+        return others.size() == seated.size() || 2 * (others.size() - down.size()) > seated.size()
+                ? Optional.empty()
+                : Optional.of("too few voters are up to do without its own; first start or remove "
+                        + String.join(", ", down));
     }
 
     private boolean runsWithout(Part part, List<String> nodes) {

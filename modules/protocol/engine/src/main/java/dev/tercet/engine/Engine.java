@@ -41,6 +41,7 @@ public final class Engine {
     private final Topology configured;
     private final String name;
     private final CompletableFuture<String> retired = new CompletableFuture<>();
+    private boolean isRemoved;
     private @Nullable Scrubber scrubber;
     private @Nullable Lanes lanes;
     private @Nullable Answerer answerer;
@@ -164,10 +165,16 @@ public final class Engine {
         return retired;
     }
 
+    /** Once {@link #retired} is done: whether that is because the node has been removed. */
+    public boolean isRemoved() {
+        return isRemoved;
+    }
+
     private void awaitRetirement(ClusterState state) {
         int life = state.record().lives().get(state.site());
         state.changed().await(() -> state.isRemoved() || state.record().lives().get(state.site()) != life);
-        String reason = state.isRemoved()
+        isRemoved = state.isRemoved();
+        String reason = isRemoved
                 ? name + " has handed everything over, and has been removed"
                 : "the site of " + name + " has been retired";
         LOG.warn("Stopping: {}", reason);

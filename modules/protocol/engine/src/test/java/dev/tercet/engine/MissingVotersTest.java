@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Settings;
@@ -23,6 +24,40 @@ class MissingVotersTest {
             });
 
             cluster.start(cluster.world.machine("b-1"));
+            cluster.start(cluster.world.machine("c-1"));
+            cluster.awaitWhole();
+        }
+    }
+
+    @Test
+    void aLiveSiteIsNotRetiredWhileItsVoteIsNeeded() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_PART)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machine("c-1").kill();
+            cluster.world.runFor(15_000);
+            assertThatThrownBy(() -> cluster.operate(operations -> operations.retire("d")))
+                    .hasMessageContaining("start or remove c-1");
+
+            cluster.start(cluster.world.machine("c-1"));
+            cluster.awaitWhole();
+            cluster.operate(operations -> operations.retire("d"));
+            cluster.awaitWhole();
+        }
+    }
+
+    @Test
+    void statusNamesAVoterThatDiesBeforeARetirementIsThrough() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_PART)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machine("c-1").kill();
+            cluster.operate(operations -> operations.retire("d"));
+            cluster.world.machines(3).forEach(machine -> machine.kill());
+            cluster.world.runFor(20_000);
+            assertThat(cluster.status().heldBackBy()).anySatisfy(cause -> {
+                assertThat(cause.kind()).isEqualTo("quorum");
+                assertThat(cause.detail()).endsWith("c-1");
+            });
+
             cluster.start(cluster.world.machine("c-1"));
             cluster.awaitWhole();
         }

@@ -40,6 +40,10 @@ final class Bridge {
         engine = new Engine(scheduler, scope, backend);
     }
 
+    void close() {
+        engine = null;
+    }
+
     /** What the HTTP server calls. */
     Backend outside() {
         return new Backend(

@@ -194,6 +194,11 @@ public final class Node {
                         return scheduler.await(engine.retired());
                     })
                     .get();
+            if (!engine.isRemoved()) {
+                bridge.close();
+                platform.scope().close();
+                storage.awaitEndOfVote();
+            }
             throw new TercetException(ErrorCode.CONFLICT, reason);
         } catch (ExecutionException e) {
             throw e.getCause() instanceof TercetException known
