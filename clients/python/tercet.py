@@ -34,6 +34,7 @@ _PROBE_EVERY_S = 1
 _PROBE_TIMEOUT_S = 3
 _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 2.0
+_TOO_NARROW = "is too narrow for this batch"
 
 
 class TercetError(Exception):
@@ -54,6 +55,10 @@ class TercetError(Exception):
     @property
     def temporary(self):
         return self.status >= 500 or self.status == 429 and self.code != "quota_exceeded"
+
+
+class _TooLarge(Exception):
+    """The batch is not saved, and its halves may be accepted."""
 
 
 class Client:
@@ -101,10 +106,17 @@ class Client:
         if not international and not _are_plain_pairs(records):
             if not all(str(number).startswith("+") for side in (0, 1) for number in frame.iloc[:, side]):
                 raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
+        if batch < 1:
+            raise ValueError("a batch holds at least one record")
         stamps = []
-        for start in range(0, len(pairs), batch):
+        start = 0
+        while start < len(pairs):
+            some = pairs[start : start + batch]
             try:
-                stamps.append(self._save(pairs[start : start + batch]))
+                stamps.append(self._save(some))
+                start += len(some)
+            except _TooLarge:
+                batch = (len(some) + 1) // 2
             except TercetError as error:
                 if not stamps:
                     raise
@@ -117,7 +129,8 @@ class Client:
         return self._ask("/v1/count", at=at)
 
     def subscribers(self, numbers, at=None):
-        """A row for each number, in the order given, and all at one T."""
+        """A row for each number, in the order given, and all at one T. A lone number counts as a list of one."""
+        numbers = numbers if pd.api.types.is_list_like(numbers) else [numbers]
         numbers = _numbers(pd.Series(list(numbers), dtype=object))
         at = self.count()["watermark"] if at is None else at
         rows = []
@@ -161,6 +174,10 @@ class Client:
                 return self._request(url + "/v1/edges", query, pairs.tobytes())
             except TercetError as error:
                 in_doubt |= error.may_be_saved
+                is_for_its_size = error.code == "too_large" or error.code == "buffers_full" and _TOO_NARROW in error.detail
+                # Only the same batch can settle an attempt that is in doubt.
+                if is_for_its_size and not in_doubt and len(pairs) > 1:
+                    raise _TooLarge from error
                 raise
 
         try:

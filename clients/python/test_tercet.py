@@ -80,6 +80,30 @@ class StandInTest(unittest.TestCase):
             self.assertEqual((error.code, error.saved_rows, error.may_be_saved), (failure[1]["code"], 4, failure is unknown))
             self.assertEqual(client.watermark, 800)
 
+    def test_a_lone_number_is_not_taken_for_a_list_of_its_digits(self):
+        def echo(path):
+            numbers = urllib.parse.parse_qs(urllib.parse.urlsplit(path).query)["numbers"][0]
+            return 200, {"watermark": 500, "subscribers": [{"subscriber": int(one)} for one in numbers.split(",")]}
+
+        client = tercet.Client(self.serve(echo))
+        for number in ["4791234567", "+4791234567", 4791234567]:
+            self.assertEqual(client.subscribers(number, at=500)["subscriber"].tolist(), [4791234567])
+        with self.assertRaisesRegex(ValueError, "not an international number"):
+            client.subscribers(b"4791234567", at=500)
+
+    def test_a_batch_that_is_refused_for_its_size_is_halved_unless_it_may_have_been_saved(self):
+        saved = (200, {"stamp": 700})
+        narrow = (429, {"code": "buffers_full", "detail": "the links are is too narrow for this batch", "outcome": "refused"})
+        too_large = (413, {"code": "too_large", "detail": "it costs too much", "outcome": "refused"})
+        forbidden = (403, {"code": "forbidden", "detail": "no", "outcome": "refused"})
+        replies = [narrow, too_large, saved, saved, saved, forbidden]
+        client = tercet.Client(self.serve(lambda _: replies.pop(0)))
+        with self.assertRaisesRegex(tercet.TercetError, "the first 6 of 8 rows are saved"):
+            client.ingest([(1, 2)] * 8)
+
+        replies = [(503, {"code": "in_doubt", "detail": "it is late", "outcome": "unknown"}), narrow, saved]
+        self.assertEqual(client.ingest([(1, 2)] * 8), 700)
+
     def test_a_frame_of_bare_digits_is_refused_unless_they_are_said_to_be_international(self):
         client = tercet.Client(self.healthy())
         text = "caller,callee\n07911123456,07911123457\n"

@@ -2,7 +2,7 @@
 
 An analyst marked an alert as benign, and took a number off the watch-list, at a node that was paused. Both were sent again elsewhere. Later the alert was marked as fraud, and the number was put back. When the node went on, it carried out the old requests, and so undid both.
 
-**Found by** a tester, who wrote a script for real processes. It was shown on the simulated runtime.
+**Found by** a tester, on real processes.
 
 **Cause.** A node that had been paused [looked only for erasures](paused-node-listed-an-erased-number.md) that it might undo, and not for other analysts' work.
 
