@@ -141,6 +141,19 @@ class UnpacedWorkTest {
     }
 
     @Test
+    @KnownBug(page = "expiry-after-a-restart", failsWith = "the age of T during expiry")
+    void expiryLeavesTFreshAfterARestart() {
+        startWithSlowCounting();
+        assertThat(offer(1, 120)).as("the age of T while loading").isLessThan(5_000);
+        world.runFor(40_000);
+        world.machines().forEach(Machine::kill);
+        startWithSlowCounting();
+
+        cluster.call("a-1", engine -> engine.privacy().setRetention(10, true));
+        assertThat(offer(0, 70)).as("the age of T during expiry").isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
     void expiryLeavesTFreshIfTheEdgesFallDueLater() {
         startWithSlowCounting();
         assertThat(offer(1, 120)).as("the age of T while loading").isLessThan(5_000);
