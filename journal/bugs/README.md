@@ -96,7 +96,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Four seconds without a file descriptor deleted the graph](io-error-taken-for-damage.md)
 - [The command never tried its later URLs](later-urls-were-never-tried.md)
 - [With retention on, a site that stayed away filled the other sites' heaps](leavers-filled-the-heap.md)
-- [A long rewind takes a node past its memory budget](long-rewind-passes-the-budget.md) (**open**)
+- [A long rewind took a node past its memory budget](long-rewind-passes-the-budget.md)
 - [An erasure that was lost with its lane stayed listed as done](lost-erasure-stays-listed.md)
 - [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
 - [One refusal just before a site's loss was noticed shut a lane for 15 s](one-refusal-hid-an-outage.md)

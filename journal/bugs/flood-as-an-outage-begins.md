@@ -17,3 +17,5 @@ The first form of this fix could refuse ordinary traffic. When the site was foun
 **Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodAsTheOutageBegins` and `AdmissionControllerTest`. `UnpacedWorkTest.anOutageRefusesNothingThatCanBeCounted` guards the other side, and fails if that step is counted.
 
 **Cost.** Traffic that rises sharply in an outage's first 25 s or so can be refused. The estimate is low when the load is light, since an epoch's fixed work counts as busy time.
+
+Two tests in `EpochLimitTest` had used this bug to get many large batches into a lane at once. They now use nodes with a larger initial allowance, assert the same, and still fail without the limit on an epoch.

@@ -22,15 +22,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EpochLimitTest {
     private static final AdmissionTuning TUNING = Tuning.from(Draw.SHIPPED).admission();
 
-    /** A lane admits at any rate in the first seconds of an outage. Even batches go to the same lane. */
+    /** An idle lane takes its initial allowance at once, which is 2 million records. Even batches go to the same lane. */
     @Test
     void largeBatchesThatComeTogetherAreSpreadOverEpochs() {
-        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+        try (Cluster cluster = withManyThreads()) {
             cluster.world.runFor(12_000);
             cluster.world.cutSite(2);
             cluster.world.runFor(8_000);
             List<CompletableFuture<Ingest.Receipt>> sent = LongStream.rangeClosed(1, 6)
-                    .mapToObj(number -> cluster.send("a-1", batch(2 * number, 400_000)))
+                    .mapToObj(number -> cluster.send("a-1", batch(2 * number, 350_000)))
                     .toList();
             assertThat(sent.stream()
                             .collect(Collectors.groupingBy(
@@ -43,7 +43,7 @@ class EpochLimitTest {
     /** Stamps are coarse here, so a lane whose place on the rota is in the middle of a step has to seal early. */
     @Test
     void oneSmallHeapMakesTheLanesTakeTheLargestBatchesOneAfterAnother() {
-        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+        try (Cluster cluster = withManyThreads()) {
             Machine small = cluster.world.machine("c-2");
             small.kill();
             small.setHeapBytes(512 << 20);
@@ -88,6 +88,16 @@ class EpochLimitTest {
         assertThat(limit.hasRoom(8, Ingest.MAX_RECORDS)).isTrue();
         limit.add(8, 1);
         assertThat(limit.hasRoom(8, records - 1)).isTrue();
+    }
+
+    /** Such nodes have the greatest initial allowance, so that only the epochs hold their batches back. */
+    private static Cluster withManyThreads() {
+        Cluster cluster = new Cluster(1, Topologies.of(3, 2));
+        cluster.world.machines().forEach(Machine::kill);
+        cluster.world.machines().forEach(machine -> machine.setThreads(16));
+        cluster.world.machines().forEach(cluster::boot);
+        cluster.awaitFresh();
+        return cluster;
     }
 
     private static Ingest.Batch batch(long number, int records) {
