@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * <p>Once {@link RetiredVoters} has settled that some voters count for nothing, every write is on a majority of the others.
  * Those that start are a majority of all the seats, so they share two voters with it, and one of those has a good disk.
  * The most advanced report says who is retired: had a site been restored since, a good disk among them would know.
+ * That disk may have been set aside by a voter that is joining, so a running, empty voter must know of the retirements too.
  */
 public final class ColdStart {
     public enum State {
@@ -39,7 +40,8 @@ public final class ColdStart {
      * @param zxid 0 if the voter has no state that it can use
      * @param cluster the id of the cluster whose folder the voter has, 0 if the folder has never been in one, and
      *     negative if that is not known
-     * @param retired the voters of which its state has settled that they count for nothing
+     * @param retired the voters of which its state has settled that they count for nothing. A voter that runs
+     *     on an empty state gives those that it was told of as it started.
      */
     public record Report(
             long voter,
@@ -138,6 +140,9 @@ public final class ColdStart {
         List<Report> remaining = all.stream()
                 .filter(report -> !newest.retired().contains(report.voter()))
                 .filter(report -> !ClusterId.differ(report.cluster(), newest.cluster()))
+                .filter(report -> report.state() != State.LEADERLESS
+                        || report.zxid() > 0
+                        || report.retired().containsAll(newest.retired()))
                 .toList();
         if (newest.retired().contains(self.voter())
                 || remaining.stream().anyMatch(report -> report.state() == State.LED)) {

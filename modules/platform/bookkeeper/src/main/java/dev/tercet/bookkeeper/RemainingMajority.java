@@ -64,6 +64,17 @@ final class RemainingMajority extends QuorumMaj {
         whenItJoined = committed;
     }
 
+    /** See {@link Report#retired}. */
+    List<Long> retired() {
+        if (database.getDataTreeLastProcessedZxid() > 0) {
+            return RetiredVoters.in(database.getDataTree()).settled();
+        }
+        RetiredVoters joined = whenItJoined;
+        return ignoredUntilCaughtUp.stream()
+                .filter(voter -> joined == null || joined.settled().contains(voter))
+                .toList();
+    }
+
     /** For a voter that is known to have forgotten nothing. */
     void trustDisk() {
         isTrusted = true;

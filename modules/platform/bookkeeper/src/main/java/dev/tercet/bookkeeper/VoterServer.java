@@ -208,7 +208,7 @@ final class VoterServer implements AutoCloseable {
                     cluster == cluster() ? zxid : 0,
                     peer.getAcceptedEpoch(),
                     cluster,
-                    RetiredVoters.in(database.getDataTree()).settled(),
+                    majority.retired(),
                     Lineage.in(database.getDataTree()));
         } catch (IOException e) {
             throw new TercetException(ErrorCode.CORRUPT, "cannot read the voter's epoch: " + e.getMessage());

@@ -200,6 +200,20 @@ class ColdStartTest {
                 .isFalse();
     }
 
+    /** Voters 3 and 4 may have been restored by a write that only the old disk and the joining voter had. */
+    @Test
+    void aJoiningVoterIsAWitnessOnlyOfTheRetirementsThatItKnows() {
+        List<Long> retired = List.of(3L, 4L);
+        Report old = knowing(report(0, false, 3), retired);
+        Report lagging = knowing(report(1, true, 4), retired);
+        Report joining = report(2, true, 0);
+        assertThat(ColdStart.mayStart(5, old, List.of(lagging, joining))).isFalse();
+        assertThat(ColdStart.mayStart(5, old, List.of(lagging, knowing(joining, List.of(4L)))))
+                .isFalse();
+        assertThat(ColdStart.mayStart(5, old, List.of(lagging, knowing(joining, retired))))
+                .isTrue();
+    }
+
     private static Report knowing(Report voter, List<Long> retired) {
         return new Report(
                 voter.voter(), voter.state(), voter.epoch(), voter.zxid(), voter.acceptedEpoch(), CLUSTER, retired);

@@ -2,6 +2,7 @@ package dev.tercet.bookkeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +56,25 @@ class RemainingMajorityTest {
         majority.join(new RetiredVoters(List.of(1L, 2L), List.of(1L), List.of(1L)));
         assertThat(List.of(Set.of(3L, 4L), Set.of(1L, 3L, 4L), Set.of(2L, 3L, 4L)))
                 .noneMatch(majority::containsQuorum);
+    }
+
+    /** Voter 2 is being restored. */
+    @Test
+    void aJoiningVoterReportsWhoWasRetiredAsItJoined() {
+        majority.join(new RetiredVoters(List.of(1L), List.of(1L, 2L), List.of(1L)));
+        assertThat(majority.retired()).containsExactly(1L);
+    }
+
+    @Test
+    @KnownBug(page = "joiner-missed-a-restore", failsWith = "three of five voters, one of them restored")
+    void aJoiningVoterCountsOneThatHasBeenRestoredSince() {
+        majority.join(RetiredVoters.gone(List.of(1L)));
+        majority.catchUpWith(List.of(
+                new ColdStart.Report(4, ColdStart.State.LEADERLESS, 9, 9L << 32, 9, 7),
+                new ColdStart.Report(1, ColdStart.State.LEADERLESS, 9, 9L << 32, 9, 7)));
+        assertThat(majority.containsQuorum(Set.of(1L, 3L, 4L)))
+                .as("three of five voters, one of them restored")
+                .isTrue();
     }
 
     /** Its disk may be old. */
