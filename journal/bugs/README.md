@@ -4,12 +4,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Lanes, their logs and receipts
 
+- [After a loss of power, a lane waits for a machine that held only its spare](absent-spare-stops-a-lane.md) (**open**)
 - [Accepting a lane's loss halted the nodes, or did nothing](accepted-loss-halted-nodes.md)
 - [Batches hung at a stuck lane and at a paused node](batches-that-hung.md)
 - [A bookie took passing I/O errors for damage](bookie-took-io-errors-for-damage.md)
 - [A busy node replied to batches after 6 s](busy-node-replied-late.md)
 - [A dead link, and later a dead leader, stopped a site's named batches](copy-behind-a-dead-link.md)
 - [One node's death beside another's restart stopped a lane](death-beside-a-restart.md)
+- [An erasure could be stamped long after it had ended in doubt](erasure-delayed-on-its-way.md)
 - [A lane's last batches vanish unnoticed if every copy of its log is put back](every-copy-of-a-lane-is-old.md) (**open**)
 - [A bookie went on confirming entries into a folder that had been deleted](folder-replaced-under-a-bookie.md)
 - [A look-up said 404 for a batch that its site had forgotten](forgotten-batch-is-denied.md)
@@ -26,14 +28,17 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [No test noticed when the fsync was removed](missing-fsync-unnoticed.md)
 - [A new site's lane seemed to have lost the end of its log](new-site-seems-to-have-lost-its-log.md)
 - [A log kept going back to the partner that had just failed](partner-that-just-failed.md)
+- [A batch with another request behind it was saved after its denial](pipelined-batch-saved-after-its-denial.md)
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
 - [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
 - [After one restart, two nodes' deaths stopped a site's named batches](receipts-kept-two-copies.md)
 - [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md)
+- [A dead node could not be removed while a lane waited for it](removal-waited-for-a-dead-leader.md)
 - [A repair made a reader believe that receipts were lost](repair-under-a-reader.md)
 - [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
 - [A site that returned took the lanes of a healthy one](returning-site-took-a-lane.md)
 - [A batch was saved after a look-up had denied it](saved-after-its-denial.md)
+- [Slow neighbours kept taking a lane from each other](slow-neighbours-fenced-each-other.md) (**open**)
 - [Without a quorum, the death of a spare's node stops its lane](spare-dies-without-a-quorum.md) (**open**)
 - [A takeover stopped reading the spare that it had waited for, and acknowledged batches vanished](takeover-left-the-returning-spare.md)
 - [At a site that was cut off, a batch's reply took 10 s](three-deadlines-for-one-batch.md)
@@ -48,16 +53,20 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
 - [With a site retired and two more faults, sites went up to 48 s without an answer](gaps-with-a-site-retired.md) (**open**)
+- [After a retirement, a joining voter and one other made no quorum](joiner-counted-vacant-seats.md)
+- [A joining voter and one old disk rolled the registry back](joiner-elected-an-old-disk.md)
 - [Lanes filled while a retired site's replicas were made again](lanes-filled-after-a-retirement.md)
 - [A node went on running after a rollback had been proved](last-node-missed-the-rollback-alarm.md)
 - [A node that was left over from an old cluster froze the new one](leftover-node.md)
 - [Status did not name the voters that a quorum lacked](missing-voters-were-not-named.md)
 - [An old copy of a voter that had run beat the newest disks](old-copy-that-has-run.md)
 - [A node that refused its heap had already made T wait for its site](refused-node-froze-t.md)
+- [A node that had been removed was the last to hear of it](removed-voter-had-not-heard-yet.md)
 - [After a retirement, one voter's restart stopped the cluster](restart-after-a-retirement.md)
 - [A voter that restarted beside an absent one formed no quorum](restart-beside-an-absent-voter.md)
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
 - [An abandoned retirement was carried out after a restore had succeeded](restore-did-not-call-off-a-retirement.md)
+- [Retiring a live site beside a dead voter stopped the cluster](retired-site-took-a-needed-vote.md)
 - [With retired sites, one voter's death stopped the cluster](retired-sites-keep-their-seats.md)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
 - [Bookies trusted a registry that had been rolled back](rolled-back-registry.md)
@@ -69,6 +78,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [T would have stopped for good after some years](version-wraps.md)
 - [Under TLS, a voter with a new IP address stayed outside the quorum](voter-at-a-new-address.md)
 - [One flipped bit on one voter lost an acknowledged edge](voter-fell-back-to-an-old-snapshot.md)
+- [A former voter could vote at once on a disk that was out of date](voter-resumed-after-its-successor.md)
 - [Status said redundant before a new voter knew that it was one](voter-that-did-not-know.md)
 - [A voter that had missed a site's restore kept a bare majority without a quorum](voter-that-missed-a-restore.md)
 
@@ -130,14 +140,17 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A paused node's old erasure took later records](abandoned-erasure-took-later-records.md)
 - [A new cluster on few cores let in more than it could count](cold-lanes-let-in-too-much.md)
 - [Large batches that came together ran a duty out of heap](epoch-without-a-limit.md)
+- [After a restart, expiry can make T stale](expiry-after-a-restart.md) (**open**)
 - [Turning retention on made T stale, and crowded out ingest](expiry-held-t-back.md)
 - [Expiry was paced too late if the edges fell due after the first slack](expiry-paced-too-late.md)
 - [The overload test failed on a machine that was too fast to be overloaded](flood-that-was-absorbed.md)
 - [After a loss of power everywhere, T is fresh and then stale again](fresh-and-stale-again-after-a-stop.md) (**open**)
 - [One retention command could stop T, and run nodes out of heap](hub-expires-in-one-epoch.md)
+- [An idle cluster that is flooded as it loses a site stays stale after a prompt retirement](idle-cluster-flooded-as-an-outage-begins.md) (**open**)
 - [On small machines, `tercet ingest` stopped at a batch that it had cut itself](ingest-stopped-at-its-own-batch.md)
 - [Ingest stopped while T was catching up](ingest-stopped-while-catching-up.md)
 - [One large batch on a narrow uplink stalled T at every site](large-batch-on-a-narrow-uplink.md)
+- [Large batches passed the limit on what an outage lets in](large-batches-as-an-outage-begins.md)
 - [A paused node's old request undid a later setting](late-setting-undid-a-later-one.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
 - [The least backlog is too much for machines that count very slowly](least-backlog-on-slow-machines.md) (**open**)
@@ -147,7 +160,10 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An overload after an outage kept T stale](overload-kept-t-stale.md)
 - [A node that restarted while a stuck lane held T refused most batches for a minute](restarted-node-starves-its-lanes.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
+- [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md) (**open**)
 - [Twenty batches of 1,000 records made T 27 to 46 s old](small-batches-among-hubs.md)
+- [Many small batches queued on an uplink that had narrowed](small-batches-on-a-narrowing-uplink.md)
+- [T is stale for a while if a busy site's links all but close](uplink-that-all-but-closes.md) (**open**)
 - [One large batch stalled T if its site's links had only just narrowed](uplink-that-has-just-narrowed.md)
 
 ## Moves, plans and shadows
@@ -159,6 +175,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A move took away a site's ability to count](duty-left-part-by-part.md)
 - [A change of plan ran out of heap on one quiet hub](hub-copied-in-one-step.md)
 - [A node halted when another site lost a node](index-into-a-shrunk-site.md)
+- [The least pace of a copy is too much for very slow machines](least-pace-of-a-copy-on-slow-machines.md) (**open**)
 - [A node removed itself and told nobody](leaver-told-nobody.md)
 - [After a retirement under load, moves showed nothing left and did not end](moves-with-nothing-left.md)
 - [A node deleted every folder that the registry did not name](old-generation-deleted-on-sight.md)
@@ -216,11 +233,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A change of `history_s` made subscribers read as zero](history-changed-answers.md)
 - [The console said "No triangle closed" while 2,021 did](hubs-hid-all-surges.md)
 - [One listing of the past filled a disk, and T froze](index-filled-the-disk.md)
+- [An edit that had waited in a paused node undid a later verdict](late-edit-undid-a-verdict.md)
 - [An erasure that was finished late took notes that came after it](late-erasure-took-later-notes.md)
 - [A listing could show a triangle that closed after its watermark](listing-across-twins.md)
 - [A hub's listing crawled while T was frozen](listing-at-a-frozen-t.md)
 - [One node that had lost the other sites stopped all alerts](lonely-node-stopped-alerts.md)
 - [Fifty look-ups of the past froze T](look-ups-froze-t.md)
+- [The remedy for a lost page of alerts gave up edges](lost-page-had-a-harmful-remedy.md)
 - [A closed alert stayed closed when its ring merged with another](merged-ring-stayed-closed.md)
 - [Replacing disks by the runbook lost every alert](new-disks-lost-the-alerts.md)
 - [An added site gave no local answers while it was cut off](new-site-without-answers.md)
@@ -259,7 +278,11 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The Python client took national numbers in an array](national-number-in-an-array.md)
 - [A national number was saved as somebody else's](national-number-saved-as-another.md)
 - [A new cluster's alerts were skipped in an old Kafka topic](new-clusters-alerts-were-skipped.md)
+- [Some Parquet files crashed the ingest](parquet-crashed-the-ingest.md)
 - [The Java client's flush succeeded although a batch was never sent](producer-dropped-a-batch.md)
+- [The Python client answered about a number's digits](python-asked-about-single-digits.md)
+- [The Python client did not say that part of a table was saved](python-ingest-hid-what-was-saved.md)
+- [The Python client could not ingest over a narrow link](python-never-split-a-batch.md)
 - [An impatient Python client never left a paused node](python-stayed-at-a-paused-node.md)
 - [Success that was reported, and not done](success-reported-too-early.md)
 - [A site that took over a region saved national numbers as other people's](taken-region-hid-national-numbers.md)
@@ -274,11 +297,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A restore took a drill's backup for the newest](drill-backup-is-newest-for-a-while.md)
 - [A drill's backups could hide the real cluster's](drill-backup-passed-for-the-newest.md)
 - [Applying the erasures after a restore took later records too](erase-again-took-later-records.md)
+- [Edges that expired during a backup got another whole window](expired-edges-got-another-window.md)
 - [A loss of power could leave a short export under its final name](export-renamed-without-a-sync.md)
 - [While T was frozen, a backup kept a list entry that had been removed](frozen-backup-kept-old-alerts.md)
 - [A large graph could be neither backed up nor exported](jobs-had-to-end-within-the-history.md)
 - [No backup could be taken once a lane's loss could not be accepted](no-backup-after-a-refused-loss.md)
 - [Reading the edges of more than 100 parts in one stream never ended](reading-of-many-parts-never-ended.md)
+- [After a restore, a lost erasure was passed over in silence](restore-passed-over-a-lost-erasure.md)
 - [A restore could undo erasures in two ways](restore-undid-erasures.md)
 - [A restore with two configurations gave wrong counts](restored-with-two-configurations.md)
 - [A slow clock made every restore pass over the newest backup](slow-clock-hid-the-newest-backup.md)
@@ -303,6 +328,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A stranger ended a node with unfinished heads of requests](heads-of-many-pieces.md)
 - [A relay overwrote a saved ledger entry in spite of TLS](plain-bytes-under-tls.md)
 - [One token could block a lane's named batches for two hours](receipts-under-many-names.md)
+- [A full list of revocations stayed full for good](revocations-stayed-full.md)
 - [Revocations made the cluster's record grow without a bound](revocations-without-a-bound.md)
 - [A revoked token still saved the batches that it had begun](revoked-in-mid-request.md)
 - [A stranger used up a bookie's memory, and T froze](stranger-at-the-bookie.md)
@@ -326,5 +352,6 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Status said redundant just after a heal](redundant-just-after-a-heal.md)
 - [The nodes of a local cluster ran out of a small heap for no good reason](small-heap-without-old-generation.md)
 - [Local clusters that started together could choose the same ports](two-clusters-one-block.md)
+- [Two quotas shared one gauge](two-quotas-shared-a-gauge.md)
 - [Settings that passed validation stopped every node](valid-settings-could-not-be-founded.md)
 - [Status did not say what it was waiting for](waits-without-a-name.md)

@@ -1,6 +1,6 @@
 # After a loss of power everywhere, T is fresh and then stale again
 
-T had caught up after a loss of power, and was then up to 15.9 s old for 3 s. Nothing was lost or wrong.
+T had caught up after a loss of power, and was then up to 15.9 s old for 3 s. A later check saw it again, with 15.4 s. Nothing was lost or wrong.
 
 **Found by** the check of the promises, on real processes whose cores were saturated. That run's logs were not kept. The simulated runtime shows the same course when counting is slow: T is 34 s old, then 13, then 18, and only then stays fresh.
 
