@@ -14,7 +14,8 @@ Of four sites, one had a dead voter. Another, which was alive, was retired, and 
 
 Taking the seat away without the third voter would be unsafe. That voter would not know of it, and could form a quorum with the retired one and an old disk.
 
-**What is left.** A voter that falls silent within about two seconds of a retirement may already have been counted on. There is then no quorum until it is back, just as if it had died beside a lost site.
+**Still open.** A voter that falls silent within about two seconds of a retirement may already have been counted on. There is then no quorum until it is back, just as if it had died beside a lost site.
+`RetiredVotersTest.aVoterThatFallsSilentAsAnotherIsRetiredLeavesAQuorum` shows this in the leader's rule, without real voters, and is expected to fail.
 
 **Test.** `MissingVotersTest.aLiveSiteIsNotRetiredWhileItsVoteIsNeeded` and `statusNamesAVoterThatDiesBeforeARetirementIsThrough`, and `RetiredVoterTest.itStaysUntilTheOthersHaveAQuorumWithoutIt` with real voters.
 

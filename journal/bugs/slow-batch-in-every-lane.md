@@ -1,6 +1,7 @@
 # Batches that each take seconds to count can make T stale
 
 In a flood of batches that each took 6 s to count, T was just over 15 s old now and then. If every lane gets such a batch at once, it is older.
+That can also happen after a retirement: T was fresh, the flood went on, and T was stale again 35 s after the command.
 
 **Found by** a developer, on the simulated runtime, while mending [large batches in an outage](large-batches-as-an-outage-begins.md). It was not tried on real processes.
 
@@ -11,4 +12,4 @@ Lanes could take turns from the start, but that would slow every burst on machin
 
 Until then, send batches that the cluster counts within a second or so.
 
-**Test.** `UnweighedBatchesTest.batchesThatEachTakeSecondsLeaveTFresh` is expected to fail.
+**Test.** `UnweighedBatchesTest.batchesThatEachTakeSecondsLeaveTFresh` and `UnpacedWorkTest.itStaysFreshIfTheFloodOfLargeBatchesGoesOn` are expected to fail.

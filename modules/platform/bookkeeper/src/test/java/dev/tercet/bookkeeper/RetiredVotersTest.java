@@ -3,6 +3,7 @@ package dev.tercet.bookkeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.platform.Registry;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,18 @@ class RetiredVotersTest {
                     });
             assertThat(settle(voters, before, all)).isEqualTo(RetiredVoters.NONE);
         }
+    }
+
+    /** Voter 3 is retired. Voter 2 has just fallen silent, and the leader still takes it to be in step. */
+    @Test
+    @KnownBug(page = "retired-site-took-a-needed-vote", failsWith = "a quorum without the silent voter")
+    void aVoterThatFallsSilentAsAnotherIsRetiredLeavesAQuorum() {
+        RetiredVoters next = RetiredVoters.NONE
+                .towards(4, List.of(3L), Set.of(0L, 1L, 2L, 3L))
+                .orElseThrow();
+        assertThat(next.isQuorum(4, Set.of(0L, 1L, 3L)))
+                .as("a quorum without the silent voter")
+                .isTrue();
     }
 
     @Test

@@ -33,6 +33,7 @@ class UnpacedWorkTest {
     private final World world = cluster.world;
     private final Random random = new Random(1);
     private int refusals;
+    private int acknowledgements;
 
     @AfterEach
     void stop() {
@@ -194,14 +195,40 @@ class UnpacedWorkTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void aRetirementMakesTFreshAfterAFloodOfLargeBatches(int laterPerS) {
-        startWithSlowCounting();
-        assertThat(offerBesideATrickle(0, 20)).as("the age of T while loading").isLessThan(5_000);
-        world.machines(2).forEach(Machine::wipe);
-        offerBesideATrickle(2, 25);
+        retireInAFloodAndAwaitFreshT(laterPerS);
+    }
 
-        cluster.operate(operations -> operations.retire("c"));
-        for (int second = 1; offerBesideATrickle(laterPerS, 1) >= FRESH_MILLIS; second++) {
-            assertThat(second).as("the seconds until T is fresh").isLessThan(30);
+    @Test
+    void itStaysFreshIfTheFloodOfLargeBatchesHasEnded() {
+        int seconds = retireInAFloodAndAwaitFreshT(0);
+        assertThat(offerBesideATrickle(0, 35 - seconds))
+                .as("the age of T after the retirement")
+                .isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
+    @KnownBug(page = "slow-batch-in-every-lane", failsWith = "the age of T after the retirement")
+    void itStaysFreshIfTheFloodOfLargeBatchesGoesOn() {
+        int seconds = retireInAFloodAndAwaitFreshT(2);
+        assertThat(offerBesideATrickle(2, 35 - seconds))
+                .as("the age of T after the retirement")
+                .isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
+    @KnownBug(page = "large-batches-as-an-outage-begins", failsWith = "the seconds without an acknowledgement")
+    void aSiteThatGetsOnlyLargeBatchesGoesOnAcknowledgingInAnOutage() {
+        startWithSlowCounting();
+        assertThat(offer(1, 20)).as("the age of T while loading").isLessThan(5_000);
+        Ingest ingest = cluster.call("a-1", Engine::ingest);
+        world.machines(2).forEach(Machine::wipe);
+
+        for (int second = 0, silent = 0; second < 60; second++) {
+            int before = acknowledgements;
+            send(ingest, 16 * BATCH_RECORDS);
+            world.runFor(1_000);
+            silent = acknowledgements > before ? 0 : silent + 1;
+            assertThat(silent).as("the seconds without an acknowledgement").isLessThanOrEqualTo(15);
         }
     }
 
@@ -227,6 +254,21 @@ class UnpacedWorkTest {
         world.machines(2).forEach(cluster::start);
         offer(1, 30);
         assertThat(refusals).isZero();
+    }
+
+    /** Returns the seconds from the retirement until T was fresh. */
+    private int retireInAFloodAndAwaitFreshT(int laterPerS) {
+        startWithSlowCounting();
+        assertThat(offerBesideATrickle(0, 20)).as("the age of T while loading").isLessThan(5_000);
+        world.machines(2).forEach(Machine::wipe);
+        offerBesideATrickle(2, 25);
+
+        cluster.operate(operations -> operations.retire("c"));
+        int second = 1;
+        for (; offerBesideATrickle(laterPerS, 1) >= FRESH_MILLIS; second++) {
+            assertThat(second).as("the seconds until T is fresh").isLessThan(30);
+        }
+        return second;
     }
 
     private long saveStar(long after, int contacts) {
@@ -286,6 +328,9 @@ class UnpacedWorkTest {
         }
         world.machine("a-1")
                 .start(() -> ingest.save(new Ingest.Batch(null, 0, records)))
-                .whenComplete((_, failure) -> refusals += failure == null ? 0 : 1);
+                .whenComplete((_, failure) -> {
+                    acknowledgements += failure == null ? 1 : 0;
+                    refusals += failure == null ? 0 : 1;
+                });
     }
 }

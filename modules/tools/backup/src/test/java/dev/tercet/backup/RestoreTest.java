@@ -14,6 +14,7 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.engine.Engine;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -216,9 +218,26 @@ class RestoreTest {
         assertExactAt(seenAgain + 242_000);
     }
 
-    /** All edges are there at the watermark, and have left by the time that their ages are read. */
     @Test
     void edgesThatExpireDuringABackupDoNotGetAnotherWindow() {
+        assertExactAt(restoreEdgesThatExpiredDuringTheBackup(_ -> {}) + 22_000);
+    }
+
+    @Test
+    @KnownBug(page = "expired-edges-got-another-window", failsWith = "the edges that have outstayed their window")
+    void norIfTheWindowIsChangedDuringTheBackup() {
+        long stamp = restoreEdgesThatExpiredDuringTheBackup(privacy -> privacy.setRetention(199, true)) + 22_000;
+        world.runFor(Math.max(0, stamp + 2_000 - world.nowMillis()));
+        assertThat(ask(answers -> answers.count(Moment.asOf(stamp))).edges())
+                .as("the edges that have outstayed their window")
+                .isZero();
+    }
+
+    /**
+     * All edges are there at the watermark, and have left by the time that their ages are read. Returns the time at which
+     * the backup ended.
+     */
+    private long restoreEdgesThatExpiredDuringTheBackup(Consumer<Privacy> afterTheAges) {
         topology = topology.with(topology.settings().withForgetting(200, 86_400));
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
@@ -236,6 +255,7 @@ class RestoreTest {
             assertThat(writer.lacksAges()).isTrue();
             Machine machine = world.machine("a-1");
             Privacy privacy = engines.get("a-1").privacy();
+            machine.run(() -> afterTheAges.accept(privacy));
             reader.findExpiries(
                     writer,
                     Moment.LATEST,
@@ -253,7 +273,7 @@ class RestoreTest {
 
         assertExactAt(watermark + 200_000);
         graph.rows.clear();
-        assertExactAt(nowMillis + 22_000);
+        return nowMillis;
     }
 
     private Manifest backUpWithAges(long retentionS) {
