@@ -28,7 +28,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [No test noticed when the fsync was removed](missing-fsync-unnoticed.md)
 - [A new site's lane seemed to have lost the end of its log](new-site-seems-to-have-lost-its-log.md)
 - [A log kept going back to the partner that had just failed](partner-that-just-failed.md)
-- [A batch with another request behind it was saved after its denial](pipelined-batch-saved-after-its-denial.md)
+- [A batch with another request behind it was saved after its denial](pipelined-batch-saved-after-its-denial.md) (**open**)
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
 - [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
 - [After one restart, two nodes' deaths stopped a site's named batches](receipts-kept-two-copies.md)
@@ -55,6 +55,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [With a site retired and two more faults, sites went up to 48 s without an answer](gaps-with-a-site-retired.md) (**open**)
 - [After a retirement, a joining voter and one other made no quorum](joiner-counted-vacant-seats.md)
 - [A joining voter and one old disk rolled the registry back](joiner-elected-an-old-disk.md)
+- [A joining voter hid a restore, and one old disk rolled the registry back](joiner-hid-a-restore.md)
+- [A joining voter that misses a restore ignores the restored voter](joiner-missed-a-restore.md) (**open**)
 - [Lanes filled while a retired site's replicas were made again](lanes-filled-after-a-retirement.md)
 - [A node went on running after a rollback had been proved](last-node-missed-the-rollback-alarm.md)
 - [A node that was left over from an old cluster froze the new one](leftover-node.md)
@@ -66,7 +68,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A voter that restarted beside an absent one formed no quorum](restart-beside-an-absent-voter.md)
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
 - [An abandoned retirement was carried out after a restore had succeeded](restore-did-not-call-off-a-retirement.md)
-- [Retiring a live site beside a dead voter stopped the cluster](retired-site-took-a-needed-vote.md)
+- [A site that was restored before its nodes had started cost the quorum its slack](restored-seat-without-its-voter.md) (**open**)
+- [Retiring a live site beside a dead voter stopped the cluster](retired-site-took-a-needed-vote.md) (**open**)
 - [With retired sites, one voter's death stopped the cluster](retired-sites-keep-their-seats.md)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
 - [Bookies trusted a registry that had been rolled back](rolled-back-registry.md)
@@ -150,7 +153,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [On small machines, `tercet ingest` stopped at a batch that it had cut itself](ingest-stopped-at-its-own-batch.md)
 - [Ingest stopped while T was catching up](ingest-stopped-while-catching-up.md)
 - [One large batch on a narrow uplink stalled T at every site](large-batch-on-a-narrow-uplink.md)
-- [Large batches passed the limit on what an outage lets in](large-batches-as-an-outage-begins.md)
+- [Large batches passed the limit on what an outage lets in](large-batches-as-an-outage-begins.md) (**open**)
 - [A paused node's old request undid a later setting](late-setting-undid-a-later-one.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
 - [The least backlog is too much for machines that count very slowly](least-backlog-on-slow-machines.md) (**open**)
@@ -297,7 +300,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A restore took a drill's backup for the newest](drill-backup-is-newest-for-a-while.md)
 - [A drill's backups could hide the real cluster's](drill-backup-passed-for-the-newest.md)
 - [Applying the erasures after a restore took later records too](erase-again-took-later-records.md)
-- [Edges that expired during a backup got another whole window](expired-edges-got-another-window.md)
+- [Edges that expired during a backup got another whole window](expired-edges-got-another-window.md) (**open**)
 - [A loss of power could leave a short export under its final name](export-renamed-without-a-sync.md)
 - [While T was frozen, a backup kept a list entry that had been removed](frozen-backup-kept-old-alerts.md)
 - [A large graph could be neither backed up nor exported](jobs-had-to-end-within-the-history.md)

@@ -15,4 +15,4 @@ A node cannot see a close that has not reached it. A request that a proxy or a b
 
 **Test.** `IngestTest.norIfItWasSentAheadAmongOtherRequests` and `DeniedBatchTest.aPauseOnTheWayToTheLaneGivesABatchNoMoreTime`.
 
-**Cost.** A producer that sends a request behind a named batch, before that batch's reply, may get a 400 for the batch. HTTP advises against this after a POST, and our clients never do it.
+**Cost.** A producer that sends a request behind a named batch, before that batch's reply, may get a 400 for the batch. HTTP advises against this after a POST, and our clients never do it. A stray empty line after the body, which HTTP forbids, can get the same 400.

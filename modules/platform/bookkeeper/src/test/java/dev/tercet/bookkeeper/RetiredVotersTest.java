@@ -58,6 +58,17 @@ class RetiredVotersTest {
                 .isTrue();
     }
 
+    /** Voter 3 has been restored, but is still down. */
+    @Test
+    @KnownBug(page = "restored-seat-without-its-voter", failsWith = "a quorum after one more death")
+    void aSeatReturnsOnlyWithItsVoter() {
+        RetiredVoters before = RetiredVoters.gone(List.of(3L));
+        RetiredVoters after = before.towards(4, List.of(), Set.of(0L, 1L, 2L)).orElse(before);
+        assertThat(after.isQuorum(4, Set.of(0L, 1L)))
+                .as("a quorum after one more death")
+                .isTrue();
+    }
+
     @Test
     void theDocumentOfFormat7HasAllItsSeats() {
         byte[] stored = "{\"ignored\":[1],\"settled\":[1]}".getBytes(UTF_8);
