@@ -1,37 +1,39 @@
 # What the fixes of January 2027 cost
 
-These fixes put right answers before speed and availability. In short runs on one machine they cost **about a sixth of the peak rate, and about a third more disk and memory for the graph**. A steady 2 million records a second are still taken without a refusal. Some faults now cause a longer wait, and the upgrade takes a stop.
+These fixes put right answers before speed and availability. In short runs on one machine they cost **an eighth to a sixth of the peak rate, 35 to 40% more disk, and about a third more memory for the graph**. A steady 2 million records a second are still taken without a refusal, with about 18% more processor time. Some faults now cause a longer wait, and the upgrade takes a stop.
 
 ## Speed
 
-We compared `789b7753`, from before the fixes, with `65afd28b`, which has most of them, including [a fourth replica](bugs/death-at-a-lone-shadow.md) of each part of the graph. They took turns for three rounds on an otherwise idle virtual machine of 32 cores, with ten nodes and the `carrier` workload. All twelve runs were recounted in full, and were right. Each cell has the three rounds in order, with the median in bold.
+We compared `789b7753`, from before the fixes, with `3c947669`, which has them, including [a fourth replica](bugs/death-at-a-lone-shadow.md) of each part of the graph and the fixes of format 8. They took turns for three rounds on an otherwise idle virtual machine of 32 cores, with ten nodes and the `carrier` workload. All twelve runs were recounted in full, and were right. Each cell has the three rounds in order, with the median in bold.
 
 | `bin/benchmark --rate max --records 120M` | Before | After |
 |---|---|---|
-| Million records a second | 2.91, **3.86**, 3.99 | 2.97, **3.20**, 3.27 |
-| Thousand records for each second of the nodes' processor time | 110, **139**, 140 | 109, **113**, 119 |
-| Refusals | 2,745, **0**, 0 | 2,005, 541, **793** |
-| Bytes of disk for each edge, with the logs | 131.7, 147.1, **145.3** | 196.9, 202.6, **198.1** |
-| Bytes of memory for each edge, in graphs and tallies | **165.2**, 164.7, 165.7 | 219.4, 222.3, **221.6** |
-| Bytes between sites for each record | 15.1, 10.9, **11.4** | **15.0**, 16.5, 14.9 |
+| Million records a second | 2.97, 4.35, **3.89** | 3.29, **3.41**, 3.52 |
+| Thousand records for each second of the nodes' processor time | 109, 154, **143** | 116, **119**, 125 |
+| Refusals | 2,453, **1**, 0 | 1,492, **612**, 424 |
+| Bytes of disk for each edge, with the logs | **141.4**, 140.8, 146.4 | 195.4, 199.6, **198.2** |
+| Bytes of memory for each edge, in graphs and tallies | 165.5, **165.3**, 163.7 | 219.4, **218.0**, 217.7 |
+| Bytes between sites for each record | 15.4, 11.1, **12.2** | 16.6, **15.1**, 14.2 |
 
 | `bin/benchmark --rate 2M --seconds 30` | Before | After |
 |---|---|---|
 | Refusals | 0, 0, 0 | 0, 0, 0 |
-| Time until a record is in an answer, median in ms | 3,270, **1,008**, 928 | 1,572, **1,060**, 987 |
-| The same, p99 in ms | 5,778, **1,677**, 1,349 | 2,632, **1,915**, 1,792 |
-| Time to answer a question, median in ms | 294, **213**, 205 | 269, **233**, 226 |
-| Busy cores | 20.9, **18.5**, 16.8 | 20.3, **20.1**, 20.0 |
-| Bytes of disk for each edge, with the logs | 156.4, 163.6, **163.2** | 212.4, 221.0, **220.5** |
-| Bytes between sites for each record | 12.4, **9.9**, 9.6 | 10.9, **10.5**, 10.3 |
+| Time until a record is in an answer, median in ms | 884, **876**, 866 | 945, 956, **950** |
+| The same, p99 in ms | 1,304, **1,438**, 1,457 | **1,713**, 1,715, 1,387 |
+| Time to answer a question, median in ms | **200**, 203, 199 | 219, 222, **221** |
+| Busy cores | 15.8, **15.5**, 14.5 | 17.0, **18.3**, 18.5 |
+| Bytes of disk for each edge, with the logs | 163.0, **162.7**, 162.5 | **219.3**, 219.2, 220.4 |
+| Bytes between sites for each record | 11.1, **10.2**, 9.9 | 10.8, **10.4**, 9.6 |
 
-The median peak rate fell by 17%. That figure is rough, since the first run of the old commit was the slowest of all six. The machine's host was busy during that run, and much more so during the first two rounds of the second table. In that table's quietest round, the third, the fixes kept 19% more cores busy and answered questions 21 ms later.
+The median peak rate fell by 13%. That figure is rough, since the old commit's own runs differ by more than that, and its first run was the slowest of all six. The machine's host was busy during the old commit's first round. In the other two rounds the peak rate fell by 22% and by 9%, and the new commit had hundreds of refusals where the old one had one or none.
 
-Disk grew by 35 to 36% and the memory of graphs and tallies by 34%, which is clearly more than noise. The median traffic between sites grew by 6% at the steady rate and by about 30% at the peak, where it was high in every run that had refusals. We did not trace why.
+At the steady rate, the fixes kept 18% more cores busy, put a record into an answer 74 ms later, and answered questions 21 ms later. In these three figures, every run of the new commit was worse than every run of the old one. The p99 was higher in two rounds and lower in the third.
 
-An earlier measurement at `eaa5dd99`, before the fourth replica, found 8% more disk and a peak rate of 3.74 against 3.81 million records a second, which was within the noise.
+Disk grew by 35% at the steady rate and by 40% at the peak, and the memory of graphs and tallies by 32%, which is clearly more than noise. The median traffic between sites stayed within the noise at the steady rate. It grew by about 25% at the peak, where it was high in every run that had hundreds of refusals or more, on either commit. We did not trace why.
 
-**We did not measure** later commits, each fix by itself, separate machines, TLS, a graph beyond memory, long runs, or speed during faults, exports and backups. So the fixes of format 8 were not measured. The figures below come from each fix's own page.
+An earlier measurement at `65afd28b`, with the fourth replica but before the fixes of format 8, found 35 to 36% more disk and a peak rate of 3.20 against 3.86 million records a second, and the runs are too noisy to show that the peak rate has changed since. One at `eaa5dd99`, before the fourth replica, found 8% more disk and a peak rate of 3.74 against 3.81 million records a second, which was within the noise.
+
+**We did not measure** later commits, each fix by itself, separate machines, TLS, a graph beyond memory, long runs, or speed during faults, exports and backups. The figures below come from each fix's own page.
 
 ## Availability
 
