@@ -35,12 +35,11 @@ public final class Peers {
     private final Deadlines deadlines;
     private final long settleMillis;
     private final ClusterState state;
+    private final Pauses pauses;
     private final Map<String, Heard> heard = new TreeMap<>();
     private final Map<Integer, HeardSummary> summaries = new TreeMap<>();
     private long listeningSinceMillis;
     private long lastTickMillis;
-    private long pausedAtMillis;
-    private long backlogUntilMillis = Long.MIN_VALUE;
     private long abandonedUntilMillis = Long.MIN_VALUE;
 
     Peers(Platform platform, ClusterState state) {
@@ -48,6 +47,7 @@ public final class Peers {
         this.deadlines = platform.tuning().deadlines();
         this.settleMillis = platform.tuning().cluster().settleMillis;
         this.state = state;
+        this.pauses = new Pauses(platform.tuning());
         this.listeningSinceMillis = scheduler.monotonicMillis();
         this.lastTickMillis = listeningSinceMillis;
         state.onNewTopology(
@@ -61,13 +61,11 @@ public final class Peers {
 
     /**
      * When this process was paused, by its monotonic clock, if a request that it took up at the given moment may have
-     * waited through that. Pauses that follow each other closely count as one.
+     * waited through that. Of several such pauses, it is the first.
      */
     public OptionalLong pauseBefore(long takenUpMillis) {
-        if (takenUpMillis <= backlogUntilMillis) {
-            return OptionalLong.of(pausedAtMillis);
-        }
-        return wasPaused() ? OptionalLong.of(lastTickMillis) : OptionalLong.empty();
+        OptionalLong noted = pauses.firstBefore(takenUpMillis);
+        return noted.isEmpty() && wasPaused() ? OptionalLong.of(lastTickMillis) : noted;
     }
 
     /**
@@ -232,8 +230,7 @@ public final class Peers {
     void tick() {
         if (wasPaused()) {
             listeningSinceMillis = scheduler.monotonicMillis();
-            pausedAtMillis = lastTickMillis <= backlogUntilMillis ? pausedAtMillis : lastTickMillis;
-            backlogUntilMillis = listeningSinceMillis + deadlines.freshMillis;
+            pauses.add(lastTickMillis, listeningSinceMillis);
         }
         if (wasPausedLong()) {
             abandonedUntilMillis = scheduler.monotonicMillis() + deadlines.refusalMillis;

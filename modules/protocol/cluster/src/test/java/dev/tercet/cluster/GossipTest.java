@@ -3,10 +3,12 @@ package dev.tercet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Part;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +108,30 @@ class GossipTest {
         world.runFor(2_000);
         assertThat(cluster.at("a-3").peers().isSettled()).isTrue();
         assertThat(cluster.at("a-3").peers().liveNodes(0)).hasSize(3);
+    }
+
+    @Test
+    void aPauseIsRememberedUntilTheNodeHasRunForLongEnough() {
+        Machine machine = world.machine("a-3");
+        Peers peers = cluster.at("a-3").peers();
+        LongSupplier now = () -> machine.platform().scheduler().monotonicMillis();
+        long first = now.getAsLong();
+        pauseAndRun(machine, 2_000, 5_000);
+        long second = now.getAsLong();
+        pauseAndRun(machine, 30_000, 8_000);
+        assertThat(peers.pauseBefore(now.getAsLong()).orElseThrow()).isBetween(first - 500, first);
+
+        world.runFor(4_000);
+        assertThat(peers.pauseBefore(now.getAsLong()).orElseThrow()).isBetween(second - 500, second);
+        world.runFor(4_000);
+        assertThat(peers.pauseBefore(now.getAsLong())).isEmpty();
+    }
+
+    private void pauseAndRun(Machine machine, long pauseMillis, long runMillis) {
+        machine.pause();
+        world.runFor(pauseMillis);
+        machine.resume();
+        world.runFor(runMillis);
     }
 
     @Test

@@ -658,6 +658,27 @@ class AlertsTest {
         paused.run(() -> stale.erase(List.of(number)));
     }
 
+    /** A node that is short of CPU stalls again and again, and each stall looks like a pause. */
+    @Test
+    void shortPausesThatKeepComingDoNotRefuseNotesForEver() {
+        start(31);
+        raise(0);
+        Machine starved = world.machine("c-2");
+        for (int round = 0; round < 5; round++) {
+            starved.pause();
+            world.runFor(1_000);
+            starved.resume();
+            if (round == 0) {
+                world.machine("b-2").run(() -> engines.get("b-2").privacy().erase(List.of(4_791_234_567L)));
+            }
+            world.runFor(7_000);
+        }
+
+        assertThat(ask("c-2", alerts -> alerts.edit(1, note("Rang them."), "nils"))
+                        .notes())
+                .hasSize(1);
+    }
+
     @Test
     void aForgottenNumberLeavesAllThatAnalystsHaveTyped() {
         start(15);
