@@ -8,7 +8,7 @@ A third site was cut off, so no epoch was being counted, and a lane acknowledged
 
 **Fix.** The registry now has [a bookmark](two-old-disks-beside-an-absent-spare.md) that is at most a second old. Copies that fall short of it freeze T, and status names the lane. Putting any newest disk back ends that with nothing lost.
 
-**Still open** for batches that were acknowledged after the last bookmark. No fix can cover every cluster:
+**Still open** for batches that were acknowledged after the last bookmark. A copy whose disk is empty, or whose dead node [is removed](removal-waited-for-a-dead-leader.md), lacks them too, so one old disk is enough if it is the only one left. No fix can cover every cluster:
 
 1. Take three sites of one node each, with the third cut off. The other two must go on acknowledging batches.
 2. Only their two disks can know of such a batch. They hold all its copies, and they are the registry's quorum too.

@@ -23,6 +23,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks with records of a lane are lost. If no copy is left, that must be told, and cost nothing but those records. */
@@ -122,6 +123,46 @@ class LostLaneRecordsTest {
             cluster.awaitWhole();
             assertThat(cluster.record().topology().nodeNames()).doesNotContain(dead.name());
             assertThat(edges(cluster) == cluster.edges()).isEqualTo(!isDiskLost);
+        }
+    }
+
+    /** Two of the lane's three nodes are removed, so one disk alone would settle where its log ends. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1, true", "2, false", "2, true"})
+    void norIsOneOldDiskBelievedWhenBothOthersAreRemoved(int survivor, boolean areDisksLost) {
+        try (Cluster cluster = started(List.of(3, 2, 2, 1, 1))) {
+            cluster.world.cutSite(4);
+            cluster.world.runFor(2_000);
+            List<Machine> holders = holders(cluster);
+            Machine spare = cluster.world.machine(holders.getFirst().name().equals("a-2") ? "a-3" : "a-2");
+            List<Machine> dead = new ArrayList<>(List.of(holders.getFirst(), spare, holders.getLast()));
+            Machine left = dead.remove(survivor);
+            Machine.Backup old = left.backUp();
+            cluster.saveOneBatch();
+            cluster.world.runFor(1_500);
+            cluster.world.machines().forEach(Machine::kill);
+            left.rollBack(old);
+            cluster.world.heal();
+            cluster.world.machines().stream()
+                    .filter(machine -> !dead.contains(machine))
+                    .forEach(cluster::start);
+            cluster.world.runFor(10_000);
+            cluster.remove(dead.getFirst());
+            cluster.remove(dead.getLast());
+            cluster.world.runFor(20_000);
+            assertThat(cluster.status().heldBackBy())
+                    .filteredOn(cause -> String.valueOf(cause.remedy()).startsWith("start it"))
+                    .extracting(Status.Cause::name)
+                    .contains(dead.getFirst().name(), dead.getLast().name());
+
+            if (areDisksLost) {
+                startEmpty(cluster, dead);
+                awaitAndAcceptLoss(cluster);
+            } else {
+                dead.forEach(cluster::start);
+            }
+            cluster.awaitWhole();
+            assertThat(edges(cluster) == cluster.edges()).isEqualTo(!areDisksLost);
         }
     }
 
