@@ -48,8 +48,11 @@ final class Assignment {
         this.startedMillis = scheduler.monotonicMillis();
     }
 
-    /** @param mayRebalance whether T is fresh enough for a lane's short pause to do no harm */
-    List<LaneId> wanted(boolean mayRebalance) {
+    /**
+     * @param mayTakeOver whether a takeover can start. Until then, the better candidates cannot have begun theirs either.
+     * @param mayRebalance whether T is fresh enough for a lane's short pause to do no harm
+     */
+    List<LaneId> wanted(boolean mayTakeOver, boolean mayRebalance) {
         long now = scheduler.monotonicMillis();
         // A site that was cut off hears from the others one by one. Its own absence must not count as theirs.
         boolean canJudge = peers.isSettled() && reachesMajority();
@@ -80,6 +83,9 @@ final class Assignment {
             steadySinceMillis = now;
         }
         leaderlessSinceMillis.keySet().retainAll(leaderless);
+        if (!mayTakeOver) {
+            return List.of();
+        }
         if (leaderless.isEmpty()) {
             return mayRebalance && now - steadySinceMillis >= tuning.rebalanceMillis ? surplus(loads) : List.of();
         }

@@ -95,8 +95,8 @@ final class Leadership {
     /** To be called several times a second, even while no takeover may start. */
     void review(boolean mayTakeOver, boolean mayRebalance) {
         lostEnds.keySet().removeIf(id -> id.leader(peers).isPresent());
-        for (LaneId id : assignment.wanted(mayRebalance)) {
-            if (mayTakeOver && !isRetired() && !standsBack(id) && attempted.add(id)) {
+        for (LaneId id : assignment.wanted(mayTakeOver, mayRebalance)) {
+            if (!isRetired() && !standsBack(id) && attempted.add(id)) {
                 platform.scope().spawn("lane " + id, () -> attempt(id));
             }
         }
