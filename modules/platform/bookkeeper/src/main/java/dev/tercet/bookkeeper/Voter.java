@@ -39,16 +39,23 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It starts once the other voters have committed a write without it, for then a quorum of them holds everything and
  * its own disk is not needed. If they cannot, {@link ColdStart} decides. An operator's {@link Vouching}
- * lets it start when too few voters are left for either. So does its {@link VoterMemory}, beside a voter that has kept
- * running.
+ * lets it start when too few voters are left for either. So does its {@link VoterMemory}, beside enough voters that have
+ * kept running.
  *
  * <p>Every node has one, which is idle until the node is one of the {@link Voters}. Either way of starting needs a reply
  * from another voter, and they reply only to the node that they know by that id. So a voter that was replaced while it
  * was down cannot vote beside its successor.
  */
 final class Voter implements AutoCloseable {
-    /** @param incarnation a random number that the asking voter draws at each start, so that others notice a restart */
-    record Question(String node, long voter, long incarnation) {}
+    /**
+     * @param incarnation a random number that the asking voter draws at each start, so that others notice a restart
+     * @param memory the token of its {@link VoterMemory}. Earlier builds send none.
+     */
+    record Question(String node, long voter, long incarnation, @Nullable Long memory) {
+        Question(String node, long voter, long incarnation) {
+            this(node, voter, incarnation, null);
+        }
+    }
 
     /**
      * @param usedWords see {@link VoterServer#usedWords}
@@ -98,6 +105,9 @@ final class Voter implements AutoCloseable {
     private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
 
     private final Map<Long, Long> incarnations = new HashMap<>();
+    /** By voter, a token that may be out of date, because that voter has since asked with another. */
+    private final Map<Long, Long> outdatedTokens = new HashMap<>();
+
     private long restartsHeardOf;
     private @Nullable Supplier<Report> report;
     private volatile @Nullable VoterServer running;
@@ -152,7 +162,16 @@ final class Voter implements AutoCloseable {
         VoterServer server = running;
         return server == null
                 ? new Reply(report.get(), storedWords, VoterMemory.NO_TOKEN, forgottenZxid)
-                : new Reply(report.get(), server.usedWords(), server.memoryOf(question.voter()), 0);
+                : new Reply(report.get(), server.usedWords(), confirmedToken(question, server), 0);
+    }
+
+    /** A voter may start cold on this reply, and have writes committed that never reach this one. */
+    private long confirmedToken(Question question, VoterServer server) {
+        long known = server.memoryOf(question.voter());
+        if (question.memory() != null && question.memory() != known && known != VoterMemory.NO_TOKEN) {
+            outdatedTokens.put(question.voter(), known);
+        }
+        return Objects.equals(outdatedTokens.get(question.voter()), known) ? VoterMemory.NO_TOKEN : known;
     }
 
     private void run() throws IOException, InterruptedException, Supervisor.Fatal {
@@ -171,7 +190,7 @@ final class Voter implements AutoCloseable {
     private boolean runOnce(VoterMemory memory) throws IOException, InterruptedException, Supervisor.Fatal {
         VoterServer server = null;
         try {
-            Question question = new Question(self.name(), voters.id(self.name()), new Random().nextLong());
+            Question question = new Question(self.name(), voters.id(self.name()), new Random().nextLong(), memory.token());
             VoterServer loaded = loadWhenSafe(question, memory);
             server = loaded;
             loaded.start();
@@ -251,7 +270,7 @@ final class Voter implements AutoCloseable {
         } else {
             beginWaiting(own, memory);
         }
-        CompletableFuture<Written> write = write();
+        CompletableFuture<Written> write = write(memory);
         CompletableFuture<Void> recognised = new CompletableFuture<>();
         for (int round = 1; ; round++) {
             if (!voters.includes(self.name())) {
@@ -273,7 +292,7 @@ final class Voter implements AutoCloseable {
                 LOG.info("Voter {} joins a running quorum", self.name());
                 return new Permission(Way.JOIN, others, write.resultNow().retired);
             }
-            boolean isRemembered = isRemembered(memory, replies);
+            boolean isRemembered = isRemembered(memory, replies, ColdStart.retired(own, others));
             if (mayResume && isRemembered && !forks.holdBack(own) && !ColdStart.haveALeader(others)) {
                 LOG.info("Voter {} finds its disk as it left it, and votes again", self.name());
                 return new Permission(Way.RESUME, others);
@@ -311,7 +330,7 @@ final class Voter implements AutoCloseable {
                                 .collect(Collectors.joining("; ")),
                         vouching.advice());
             }
-            write = write.isDone() ? write() : write;
+            write = write.isDone() ? write(memory) : write;
             Thread.sleep(POLL_MILLIS);
         }
     }
@@ -334,13 +353,19 @@ final class Voter implements AutoCloseable {
         return witnesses >= 2;
     }
 
-    /** Whether the voters that have kept running agree that this one last ran with this memory. */
-    private static boolean isRemembered(VoterMemory memory, List<Reply> replies) {
-        return replies.stream()
-                .map(Reply::memory)
-                .filter(token -> token != VoterMemory.NO_TOKEN)
-                .collect(Collectors.toSet())
-                .equals(Set.of(memory.token()));
+    /**
+     * Whether the voters that have kept running agree that this one last ran with this memory. Any of them may lag, so they
+     * must be too many to all be outside a quorum of the others, which would have heard of a run elsewhere.
+     */
+    private boolean isRemembered(VoterMemory memory, List<Reply> replies, List<Long> retired) {
+        List<Reply> witnesses = replies.stream()
+                .filter(reply -> reply.memory() != VoterMemory.NO_TOKEN)
+                .toList();
+        long seated = witnesses.stream()
+                .filter(reply -> !retired.contains(reply.report().voter()))
+                .count();
+        return witnesses.stream().allMatch(reply -> reply.memory() == memory.token())
+                && seated >= Math.max(1, (voters.all().size() - retired.size() - 1) / 2);
     }
 
     private String describe(Report heard) {
@@ -368,9 +393,11 @@ final class Voter implements AutoCloseable {
     }
 
     /** Succeeds once a quorum of this node's own cluster has committed a write. */
-    private CompletableFuture<Written> write() {
+    private CompletableFuture<Written> write(VoterMemory memory) {
         long before = restartsHeardOf();
+        long id = voters.id(self.name());
         return identity.recognise(registry)
+                .thenCompose(_ -> memory.revokeOthers(id, registry))
                 .thenCompose(_ -> registry.read(RetiredVoters.KEY))
                 .thenApply(found -> new Written(before, RetiredVoters.of(found)));
     }

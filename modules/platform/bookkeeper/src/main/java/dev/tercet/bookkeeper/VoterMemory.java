@@ -7,7 +7,9 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.tercet.bookkeeper.ColdStart.Report;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Registry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -102,7 +104,7 @@ final class VoterMemory implements AutoCloseable {
         return bytes.length == Long.BYTES ? Longs.fromByteArray(bytes) : NO_TOKEN;
     }
 
-    private static String key(long voter) {
+    static String key(long voter) {
         return "memory-" + voter;
     }
 
@@ -116,6 +118,23 @@ final class VoterMemory implements AutoCloseable {
         if (publishing.isDone() && tokenIn(tree, voter) != token) {
             publishing = registry.write(key(voter), Longs.toByteArray(token), version);
         }
+    }
+
+    /**
+     * For a voter that is about to join. Once this has succeeded, a quorum of the others knows that any other memory of it
+     * is out of date. This one's token must not be stored yet, since its disk may be out of date as well.
+     */
+    CompletableFuture<?> revokeOthers(long voter, Registry registry) {
+        return registry.read(key(voter))
+                .thenCompose(last -> last.version() == Registry.ABSENT
+                                || Arrays.equals(last.bytes(), Longs.toByteArray(token))
+                        ? CompletableFuture.completedFuture(true)
+                        : registry.write(key(voter), Longs.toByteArray(new SecureRandom().nextLong()), last.version()))
+                .thenAccept(isWritten -> {
+                    if (!isWritten) {
+                        throw new TercetException(ErrorCode.CONFLICT, "the token has changed meanwhile");
+                    }
+                });
     }
 
     synchronized boolean holds(VoterManifest manifest) throws IOException {

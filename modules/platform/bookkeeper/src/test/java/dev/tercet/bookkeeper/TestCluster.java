@@ -177,11 +177,19 @@ final class TestCluster implements AutoCloseable {
     }
 
     long memoryKnownTo(int node, int voter) {
+        return replyOf(node, voter).memory();
+    }
+
+    Voter.Reply replyOf(int node, int voter) {
         Voter.Question question = new Voter.Question(name(voter), new Voters(topology).id(name(voter)), 0);
         return new Calls("test")
                 .call(name(node), Voter.REPORT, question, 0)
-                .join()
-                .memory();
+                .join();
+    }
+
+    /** For a node that is stopped. It answers the other voters as if it had kept running, cut off from the leader. */
+    void standIn(int node, Voter.Reply reply) {
+        handlers.put(name(node), _ -> reply);
     }
 
     boolean hasStarted(int node) {

@@ -1,0 +1,128 @@
+package dev.tercet.bookkeeper;
+
+import static dev.tercet.bookkeeper.Outcomes.answer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import dev.tercet.bookkeeper.ColdStart.State;
+import dev.tercet.platform.Registry;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Node 1 moves to another machine. Its first machine keeps its disk and its memory, which agree with each other. */
+@Tag("slow")
+class MovedVoterTest {
+    private TestCluster cluster;
+    private byte[] firstMachine;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    /** Nodes 0 and 2 miss the move, and would be a quorum with the old disk. */
+    @Test
+    void oneLaggingVoterOfFiveDoesNotLetItVoteOnItsOldDisk(@TempDir Path root) throws Exception {
+        found(5, root);
+        Voter.Reply beforeTheMove = cluster.replyOf(0, 1);
+        cluster.stop(0);
+        leaveTheFirstMachine();
+        cluster.start(1);
+        awaitRemembered(3);
+        cluster.stop(1, 2, 3, 4);
+
+        cluster.reboot(2);
+        cluster.launch(2);
+        cluster.awaitVoter(2);
+        cluster.standIn(
+                0,
+                new Voter.Reply(
+                        beforeTheMove.report().in(State.LEADERLESS),
+                        beforeTheMove.usedWords(),
+                        beforeTheMove.memory(),
+                        0));
+        assertItWaitsOnTheFirstMachine();
+    }
+
+    /** Otherwise the voters that let it join could fall behind without having heard of the move. */
+    @Test
+    void theOthersCommitTheMoveBeforeItJoins(@TempDir Path root) throws Exception {
+        found(3, root);
+        leaveTheFirstMachine();
+        int port = cluster.topology.node(TestCluster.name(1)).orElseThrow().registryPort();
+        // With its port taken, the voter gets as far as its permission to join.
+        try (ServerSocket _ = new ServerSocket(port)) {
+            cluster.start(1);
+            Outcomes.await("it has set its state aside", () -> Files.exists(cluster.data(1).resolve("voter.old")));
+            Registry registry = cluster.node(0).registry();
+            assertThat(Longs.fromByteArray(answer(() -> registry.read(VoterMemory.key(2))).bytes()))
+                    .isNotEqualTo(Longs.fromByteArray(firstMachine));
+        }
+    }
+
+    /** On its word, the voter may have started cold on the second machine. */
+    @Test
+    void aVoterThatTheSecondMachineHasAskedDoesNotSpeakForTheFirst(@TempDir Path root) throws Exception {
+        found(3, root);
+        cluster.stop(2);
+        leaveTheFirstMachine();
+        assertItWaits();
+        cluster.stop(1);
+        assertItWaitsOnTheFirstMachine();
+    }
+
+    @Test
+    void twoOfFiveThatHaveKeptRunningLetItVoteIfItHasNotMoved(@TempDir Path root) throws Exception {
+        found(5, root);
+        cluster.stop(1, 3, 4);
+        cluster.start(1);
+    }
+
+    private void found(int voters, Path root) throws Exception {
+        cluster = new TestCluster(voters, root, null);
+        cluster.start(IntStream.range(0, voters).toArray());
+        for (int node = 0; node < voters; node++) {
+            awaitRemembered(node);
+        }
+    }
+
+    private void leaveTheFirstMachine() throws Exception {
+        cluster.stop(1);
+        Folders.delete(cluster.data(1).resolve("voter.old"));
+        cluster.backUp(1);
+        firstMachine = Files.readAllBytes(cluster.memory(1));
+        cluster.reboot(1);
+    }
+
+    private void assertItWaitsOnTheFirstMachine() throws Exception {
+        cluster.rollBack(1);
+        Files.write(cluster.memory(1), firstMachine);
+        assertItWaits();
+    }
+
+    private void assertItWaits() throws InterruptedException {
+        Outcomes.await("node 0 has no leader", () -> cluster.stateOf(0) == State.LEADERLESS);
+        cluster.launch(1);
+        cluster.awaitVoter(1);
+        Outcomes.await("it waits", () -> cluster.stateOf(1) == State.WAITING);
+        Thread.sleep(1000);
+        assertThat(cluster.stateOf(1)).isEqualTo(State.WAITING);
+    }
+
+    private void awaitRemembered(int witness) throws Exception {
+        Outcomes.await("the witness knows the memory of node 1", () -> {
+            if (!cluster.hasCopy(witness) || !cluster.hasCopy(1)) {
+                return false;
+            }
+            try (VoterMemory memory = VoterMemory.open(cluster.data(1).resolve("voter"))) {
+                return cluster.memoryKnownTo(witness, 1) == memory.token();
+            }
+        });
+    }
+}
