@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The registry's document that says which voters count for nothing, because their sites are retired. The leader
@@ -41,11 +42,17 @@ record RetiredVoters(List<Long> ignored, List<Long> settled, List<Long> vacant) 
         return document.version() == Registry.ABSENT ? NONE : Json.read(document.bytes(), RetiredVoters.class);
     }
 
+    /** A site that has been restored is among them until one of its nodes has joined. */
     static List<Integer> retiredSitesIn(Registry.Document clusterRecord) {
-        record Head(List<Integer> retired) {}
-        return clusterRecord.version() == Registry.ABSENT
-                ? List.of()
-                : Json.read(clusterRecord.bytes(), Head.class).retired;
+        record Pending(@Nullable List<Integer> invited) {}
+        record Head(List<Integer> retired, @Nullable Pending pending) {}
+        if (clusterRecord.version() == Registry.ABSENT) {
+            return List.of();
+        }
+        Head head = Json.read(clusterRecord.bytes(), Head.class);
+        return head.pending == null || head.pending.invited == null
+                ? head.retired
+                : Stream.concat(head.retired.stream(), head.pending.invited.stream()).toList();
     }
 
     /** Whether these voters are a quorum of the given number. */
@@ -60,7 +67,12 @@ record RetiredVoters(List<Long> ignored, List<Long> settled, List<Long> vacant) 
      * @param present the voters that are in step with the leader
      */
     Optional<RetiredVoters> towards(int voters, List<Long> retired, Set<Long> present) {
-        return Optional.of(stepTowards(voters, retired))
+        // A seat that returned without its voter would only make the quorum harder to reach.
+        List<Long> without = Stream.concat(retired.stream(), vacant.stream().filter(voter -> !present.contains(voter)))
+                .distinct()
+                .sorted()
+                .toList();
+        return Optional.of(stepTowards(voters, without))
                 .filter(next -> !next.equals(this) && next.isQuorum(voters, present))
                 // A start needs as many voters as ever.
                 .filter(next -> voters - next.ignored.size() > voters / 2);

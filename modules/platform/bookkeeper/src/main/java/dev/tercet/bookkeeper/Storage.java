@@ -199,7 +199,7 @@ public final class Storage implements AutoCloseable {
     }
 
     /**
-     * For a node whose site has been retired. Blocks until the registry counts its voter no more, or the site is restored.
+     * For a node whose site has been retired. Blocks until the registry counts its voter no more, or the site has joined again.
      * If too few of the other voters run, they have no quorum without this one.
      */
     public void awaitEndOfVote() throws InterruptedException {

@@ -141,6 +141,52 @@ class RetiredVoterTest {
     }
 
     @Test
+    void aRestoreDoesNotMakeItLeaveWhileItIsNeeded(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(4, root, null);
+        cluster.start(0, 1, 2, 3);
+        for (int node = 0; node < 4; node++) {
+            awaitCopy(node);
+        }
+        cluster.stop(2);
+        put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of(3))));
+        Storage retired = cluster.node(3);
+        FutureTask<Boolean> leaving = new FutureTask<>(() -> {
+            retired.awaitEndOfVote();
+            return true;
+        });
+        Thread.ofPlatform().daemon().start(leaving);
+        put(
+                Registry.CLUSTER_RECORD,
+                Json.write(Map.of("retired", List.of(), "pending", Map.of("invited", List.of(3)))));
+        Thread.sleep(2000);
+        assertThat(leaving).isNotDone();
+
+        cluster.start(2);
+        leaving.get(60, TimeUnit.SECONDS);
+    }
+
+    @Test
+    void itsSeatReturnsOnlyWhenItDoes(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(4, root, null);
+        cluster.start(0, 1, 2, 3);
+        for (int node = 0; node < 4; node++) {
+            awaitCopy(node);
+        }
+        cluster.stop(3);
+        retire(List.of(3));
+        put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of())));
+        Thread.sleep(1000);
+        cluster.stop(2);
+        put("key", new byte[] {7});
+
+        Folders.delete(cluster.data(3));
+        cluster.start(3);
+        retire(List.of());
+        assertThat(RetiredVoters.of(read(3, RetiredVoters.KEY))).isEqualTo(RetiredVoters.NONE);
+        assertThat(read(3, "key").bytes()).containsExactly(7);
+    }
+
+    @Test
     void twoOfThreeRemainingVotersStartOnTheOperatorsWordThoughOneIsEmpty(@TempDir Path root) throws Exception {
         cluster = new TestCluster(4, root, null);
         cluster.start(0, 1, 2, 3);

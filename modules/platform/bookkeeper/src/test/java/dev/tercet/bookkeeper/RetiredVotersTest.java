@@ -60,13 +60,22 @@ class RetiredVotersTest {
 
     /** Voter 3 has been restored, but is still down. */
     @Test
-    @KnownBug(page = "restored-seat-without-its-voter", failsWith = "a quorum after one more death")
     void aSeatReturnsOnlyWithItsVoter() {
         RetiredVoters before = RetiredVoters.gone(List.of(3L));
         RetiredVoters after = before.towards(4, List.of(), Set.of(0L, 1L, 2L)).orElse(before);
         assertThat(after.isQuorum(4, Set.of(0L, 1L)))
                 .as("a quorum after one more death")
                 .isTrue();
+    }
+
+    /** Voter 0 has been restored, but is still down. */
+    @Test
+    void aSeatThatWaitsForItsVoterHoldsUpNoOther() {
+        Set<Long> present = Set.of(1L, 2L, 3L, 4L);
+        assertThat(RetiredVoters.gone(List.of(0L, 1L)).towards(5, List.of(), present))
+                .hasValueSatisfying(next -> assertThat(next.vacant()).containsExactly(0L));
+        assertThat(RetiredVoters.gone(List.of(0L)).towards(5, List.of(1L), present))
+                .hasValueSatisfying(next -> assertThat(next.ignored()).containsExactly(0L, 1L));
     }
 
     @Test

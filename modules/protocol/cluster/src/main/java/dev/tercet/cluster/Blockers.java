@@ -104,7 +104,7 @@ final class Blockers {
     /** A node that is waiting for the other voters seems to be down too. */
     private List<Cause> voters() {
         List<String> seated = topology.voters().stream()
-                .filter(voter -> !record.isRetired(topology.siteOf(voter)))
+                .filter(voter -> record.isAwaited(topology.siteOf(voter)))
                 .toList();
         List<String> down =
                 seated.stream().filter(voter -> !peers.isAlive(voter)).toList();
@@ -122,10 +122,11 @@ final class Blockers {
 
     /** While a lane is still at a retired site, that site's voter may have its seat too. */
     private boolean isRetirementUnderWay() {
-        return record.retired().stream()
+        return IntStream.range(0, record.sites())
+                .filter(site -> !record.isAwaited(site))
                 .anyMatch(site -> IntStream.range(0, record.settings().lanesPerSite())
                         .anyMatch(index -> peers.lane(site, index)
-                                .filter(lane -> record.isGone(lane.node()))
+                                .filter(lane -> record.isGone(lane.node()) || topology.siteOf(lane.node()) == site)
                                 .isPresent()));
     }
 

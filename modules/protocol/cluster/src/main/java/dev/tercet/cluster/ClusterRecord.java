@@ -193,10 +193,10 @@ public record ClusterRecord(
         return with(topology, retired, layout, pending.withInvited(others));
     }
 
-    /** Whether these sites are enough for the registry: most of those that have a voter and are not retired. */
+    /** Whether these sites are enough for the registry: most of those that have a voter and are awaited. */
     public boolean isMajority(IntPredicate sites) {
         int[] voting = IntStream.range(0, topology.regions())
-                .filter(site -> !isRetired(site))
+                .filter(this::isAwaited)
                 .toArray();
         return 2 * IntStream.of(voting).filter(sites).count() > voting.length;
     }

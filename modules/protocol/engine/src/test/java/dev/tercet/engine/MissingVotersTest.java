@@ -64,6 +64,23 @@ class MissingVotersTest {
     }
 
     @Test
+    void aRestoredSiteHasNoSeatUntilItHasJoined() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_PART)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machines(3).forEach(machine -> machine.kill());
+            cluster.world.runFor(5_000);
+            cluster.operate(operations -> operations.retire("d"));
+            cluster.awaitWhole();
+            cluster.operate(operations -> operations.restore("d"));
+            cluster.world.runFor(2_000);
+            assertThat(cluster.record().isMajority(site -> site < 2)).isTrue();
+
+            cluster.start(cluster.world.machine("d-1"));
+            cluster.await(_ -> !cluster.record().isMajority(site -> site < 2), 60_000);
+        }
+    }
+
+    @Test
     void oneOfThreeRemainingVotersCanBeRemoved() {
         try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_PART)).startAll()) {
             cluster.awaitWhole();
