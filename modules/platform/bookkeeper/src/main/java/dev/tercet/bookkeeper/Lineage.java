@@ -84,6 +84,11 @@ record Lineage(List<Term> terms, List<Gap> gaps) {
         return lacks(other, other.lastBeat());
     }
 
+    /** Whether it has all of the other's beats, and a later one. */
+    boolean continues(Lineage other) {
+        return lastBeat() > other.lastBeat() && !lacksTheLastBeatOf(other);
+    }
+
     private boolean lacks(Lineage other, long beat) {
         boolean isTooOldToTell = !terms.isEmpty() && beat < terms.getFirst().firstBeat;
         return beat > 0 && !isTooOldToTell && !tokenOf(beat).equals(other.tokenOf(beat));

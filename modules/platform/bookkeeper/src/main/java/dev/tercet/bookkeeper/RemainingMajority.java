@@ -32,6 +32,8 @@ final class RemainingMajority extends QuorumMaj {
     private volatile List<Long> ignoredUntilCaughtUp = List.of();
     private volatile List<Long> restoredElsewhere = List.of();
     private volatile List<Long> retiredElsewhere = List.of();
+    private volatile List<Long> restoredSinceItJoined = List.of();
+    private volatile Lineage pastAsItJoined = Lineage.NONE;
     private volatile boolean isTrusted;
     private volatile @Nullable RetiredVoters whenItJoined;
 
@@ -57,8 +59,10 @@ final class RemainingMajority extends QuorumMaj {
      * beside the smaller quorum that is running.
      *
      * @param committed as that quorum has just read it
+     * @param past as it was read after that
      */
-    void join(RetiredVoters committed) {
+    void join(RetiredVoters committed, Lineage past) {
+        pastAsItJoined = past;
         ignoredUntilCaughtUp = committed.ignored();
         retiredElsewhere = committed.settled();
         whenItJoined = committed;
@@ -99,6 +103,25 @@ final class RemainingMajority extends QuorumMaj {
                 .orElse(ignored);
         restoredElsewhere =
                 ignored.stream().filter(voter -> !retired.contains(voter)).toList();
+        restoredSinceItJoined = restoredSinceItJoined(others);
+    }
+
+    /**
+     * Each one's own state must be from after the join. One that had not heard of its retirement would win against an empty
+     * voter, and lead by its old list.
+     */
+    private List<Long> restoredSinceItJoined(List<Report> others) {
+        List<Report> newer = others.stream()
+                .filter(other -> other.zxid() > 0 && other.lineage().continues(pastAsItJoined))
+                .toList();
+        List<Long> retired = newer.stream()
+                .max(Comparator.comparingLong(Report::zxid))
+                .map(Report::retired)
+                .orElse(List.of());
+        return newer.stream()
+                .map(Report::voter)
+                .filter(voter -> !retired.contains(voter))
+                .toList();
     }
 
     @Override
@@ -113,7 +136,9 @@ final class RemainingMajority extends QuorumMaj {
             if (peer.leader != null) {
                 return false; // It would replace the registry with nothing.
             }
-            own = joined;
+            List<Long> restored = restoredSinceItJoined;
+            own = joined.without(restored);
+            restored.stream().filter(acknowledged::contains).forEach(counted::add);
         }
         if (peer.leader != null) {
             return own.isQuorum(voters, counted);

@@ -70,15 +70,15 @@ final class Voter implements AutoCloseable {
         RESUME
     }
 
-    /** @param retired only for JOIN, as the running quorum has it */
-    private record Permission(Way way, List<Report> others, RetiredVoters retired) {
+    /** The last two are only for JOIN, as the running quorum has them. */
+    private record Permission(Way way, List<Report> others, RetiredVoters retired, Lineage past) {
         Permission(Way way, List<Report> others) {
-            this(way, others, RetiredVoters.NONE);
+            this(way, others, RetiredVoters.NONE, Lineage.NONE);
         }
     }
 
     /** @param restartsBefore those that had been heard of when the write began */
-    private record Written(long restartsBefore, RetiredVoters retired) {}
+    private record Written(long restartsBefore, RetiredVoters retired, Lineage past) {}
 
     static final Rpc<Question, Reply> REPORT = new Rpc<>("storage.voter", Question.class, Reply.class);
 
@@ -229,7 +229,7 @@ final class Voter implements AutoCloseable {
             memory.forget();
         }
         if (joins) {
-            server.join(permission.retired);
+            server.join(permission.retired, permission.past);
         } else {
             server.promise(ColdStart.highestPromise(own, permission.others));
             server.ignoreUntilCaughtUp(ColdStart.retired(own, permission.others));
@@ -290,7 +290,7 @@ final class Voter implements AutoCloseable {
                     && recognised.isDone()
                     && stopWaiting(own, write.resultNow().restartsBefore)) {
                 LOG.info("Voter {} joins a running quorum", self.name());
-                return new Permission(Way.JOIN, others, write.resultNow().retired);
+                return new Permission(Way.JOIN, others, write.resultNow().retired, write.resultNow().past);
             }
             boolean isRemembered = isRemembered(memory, replies, ColdStart.retired(own, others));
             if (mayResume && isRemembered && !forks.holdBack(own) && !ColdStart.haveALeader(others)) {
@@ -399,7 +399,8 @@ final class Voter implements AutoCloseable {
         return identity.recognise(registry)
                 .thenCompose(_ -> memory.revokeOthers(id, registry))
                 .thenCompose(_ -> registry.read(RetiredVoters.KEY))
-                .thenApply(found -> new Written(before, RetiredVoters.of(found)));
+                .thenCompose(retired -> registry.read(Lineage.KEY)
+                        .thenApply(past -> new Written(before, RetiredVoters.of(retired), Lineage.of(past))));
     }
 
     private List<Report> reportsOfOthers(Question question) {

@@ -130,8 +130,8 @@ final class VoterServer implements AutoCloseable {
         majority.trustDisk();
     }
 
-    void join(RetiredVoters committed) {
-        majority.join(committed);
+    void join(RetiredVoters committed, Lineage past) {
+        majority.join(committed, past);
     }
 
     void promise(long epoch) throws IOException {
