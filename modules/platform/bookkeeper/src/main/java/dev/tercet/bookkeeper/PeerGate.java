@@ -2,6 +2,7 @@ package dev.tercet.bookkeeper;
 
 import com.google.common.primitives.Longs;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.net.Socket;
@@ -54,10 +55,10 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
     @Override
     public void authenticate(Socket socket, DataInputStream in) throws IOException {
         admit(socket);
-        if (password.isPresent() && !password.get().matches(in.readNBytes(Password.TOKEN_BYTES))) {
+        if (password.isPresent() && !password.get().matches(read(socket, in, Password.TOKEN_BYTES))) {
             throw new IOException("wrong password from " + socket.getRemoteSocketAddress());
         }
-        if (!ClusterId.accepts(cluster.getAsLong(), in.readNBytes(ClusterId.BADGE_BYTES))) {
+        if (!ClusterId.accepts(cluster.getAsLong(), read(socket, in, ClusterId.BADGE_BYTES))) {
             throw new IOException(socket.getRemoteSocketAddress() + " has another format or another cluster");
         }
         if (usesTls && peer.getElectionAddress().getAllPorts().contains(socket.getLocalPort())) {
@@ -66,6 +67,14 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
                 throw new IOException(socket.getRemoteSocketAddress() + " wanted to reach voter " + dialled);
             }
         }
+    }
+
+    private static byte[] read(Socket socket, DataInputStream in, int length) throws IOException {
+        byte[] bytes = in.readNBytes(length);
+        if (bytes.length < length) {
+            throw new EOFException(socket.getRemoteSocketAddress() + " hung up before it had said who it is");
+        }
+        return bytes;
     }
 
     private synchronized void admit(Socket socket) throws IOException {

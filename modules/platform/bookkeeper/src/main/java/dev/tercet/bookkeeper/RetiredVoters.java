@@ -52,7 +52,8 @@ record RetiredVoters(List<Long> ignored, List<Long> settled, List<Long> vacant) 
         Head head = Json.read(clusterRecord.bytes(), Head.class);
         return head.pending == null || head.pending.invited == null
                 ? head.retired
-                : Stream.concat(head.retired.stream(), head.pending.invited.stream()).toList();
+                : Stream.concat(head.retired.stream(), head.pending.invited.stream())
+                        .toList();
     }
 
     /** Whether these voters are a quorum of the given number. */

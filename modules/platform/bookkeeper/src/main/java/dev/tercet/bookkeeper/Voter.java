@@ -51,7 +51,11 @@ final class Voter implements AutoCloseable {
      * @param incarnation a random number that the asking voter draws at each start, so that others notice a restart
      * @param memory the token of its {@link VoterMemory}. Earlier builds send none.
      */
-    record Question(String node, long voter, long incarnation, @Nullable Long memory) {
+    record Question(
+            String node,
+            long voter,
+            long incarnation,
+            @Nullable Long memory) {
         Question(String node, long voter, long incarnation) {
             this(node, voter, incarnation, null);
         }
@@ -190,7 +194,8 @@ final class Voter implements AutoCloseable {
     private boolean runOnce(VoterMemory memory) throws IOException, InterruptedException, Supervisor.Fatal {
         VoterServer server = null;
         try {
-            Question question = new Question(self.name(), voters.id(self.name()), new Random().nextLong(), memory.token());
+            Question question =
+                    new Question(self.name(), voters.id(self.name()), new Random().nextLong(), memory.token());
             VoterServer loaded = loadWhenSafe(question, memory);
             server = loaded;
             loaded.start();

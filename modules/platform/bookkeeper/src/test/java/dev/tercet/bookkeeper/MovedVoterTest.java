@@ -59,9 +59,12 @@ class MovedVoterTest {
         // With its port taken, the voter gets as far as its permission to join.
         try (ServerSocket _ = new ServerSocket(port)) {
             cluster.start(1);
-            Outcomes.await("it has set its state aside", () -> Files.exists(cluster.data(1).resolve("voter.old")));
+            Outcomes.await(
+                    "it has set its state aside",
+                    () -> Files.exists(cluster.data(1).resolve("voter.old")));
             Registry registry = cluster.node(0).registry();
-            assertThat(Longs.fromByteArray(answer(() -> registry.read(VoterMemory.key(2))).bytes()))
+            assertThat(Longs.fromByteArray(
+                            answer(() -> registry.read(VoterMemory.key(2))).bytes()))
                     .isNotEqualTo(Longs.fromByteArray(firstMachine));
         }
     }

@@ -182,9 +182,7 @@ final class TestCluster implements AutoCloseable {
 
     Voter.Reply replyOf(int node, int voter) {
         Voter.Question question = new Voter.Question(name(voter), new Voters(topology).id(name(voter)), 0);
-        return new Calls("test")
-                .call(name(node), Voter.REPORT, question, 0)
-                .join();
+        return new Calls("test").call(name(node), Voter.REPORT, question, 0).join();
     }
 
     /** For a node that is stopped. It answers the other voters as if it had kept running, cut off from the leader. */

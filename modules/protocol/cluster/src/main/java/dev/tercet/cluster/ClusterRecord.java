@@ -195,9 +195,8 @@ public record ClusterRecord(
 
     /** Whether these sites are enough for the registry: most of those that have a voter and are awaited. */
     public boolean isMajority(IntPredicate sites) {
-        int[] voting = IntStream.range(0, topology.regions())
-                .filter(this::isAwaited)
-                .toArray();
+        int[] voting =
+                IntStream.range(0, topology.regions()).filter(this::isAwaited).toArray();
         return 2 * IntStream.of(voting).filter(sites).count() > voting.length;
     }
 
