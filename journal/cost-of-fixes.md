@@ -45,6 +45,8 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - A [retired site](bugs/restart-after-a-retirement.md) no longer helps to make a quorum, and while too few voters are left, [each restart needs the operator](bugs/trust-that-outlasted-its-start.md).
 - Beside a joining voter that cannot reach the most advanced one, a third [waits for that link](bugs/joiner-elected-an-old-disk.md) if its machine has restarted.
 - A live site [cannot be retired while the quorum needs its voter](bugs/retired-site-took-a-needed-vote.md), and that voter exits only once the others can do without it.
+- If only one of five voters has kept running, those that have restarted [wait until four are up](bugs/lagging-voter-spoke-for-an-old-disk.md). A voter takes two or three more rounds of the registry to join it.
+- A restored site's voter [helps to make a quorum](bugs/restored-seat-without-its-voter.md) only once it has caught up.
 - With three voters left, [a write is on two disks](bugs/retired-sites-keep-their-seats.md), so a start needs two of them intact.
 - A lane whose new leader dies in the middle of a slow, contested takeover [waits up to 15 s longer](bugs/slow-neighbours-fenced-each-other.md). One whose first candidate is stuck waits 2 s longer after a start, and up to 10 s longer if its site started while it was cut off.
 - Reading or editing alerts takes [one more round trip to the quorum](bugs/t-went-back-in-alerts.md), and a default watch cannot begin at a site that is cut off.
@@ -115,6 +117,7 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - Such a command [writes to the registry once](bugs/restore-did-not-call-off-a-retirement.md) even if it changes nothing.
 - A batch that is passed to its lane's leader [says when it was sent](bugs/erasure-delayed-on-its-way.md).
 - Nodes have one more kind of call, with which they [tell each other to halt](bugs/last-node-missed-the-rollback-alarm.md) after a rollback.
+- A voter's question to the others [says on which machine it runs](bugs/lagging-voter-spoke-for-an-old-disk.md). Earlier builds of the same format ignore that.
 - Another call [tells a node that it has been removed](bugs/removed-voter-had-not-heard-yet.md).
 
 ## What users must do
