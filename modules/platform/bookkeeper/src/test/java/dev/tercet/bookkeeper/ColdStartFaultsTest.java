@@ -106,6 +106,10 @@ class ColdStartFaultsTest {
             answer(() -> theirs.create(new Ledgers.Author("log", 1), "host-1", "host-2"))
                     .append(new byte[1])
                     .join();
+            // A voter that is stopped while it joins takes its earlier state back at its next start, wherever that is.
+            Outcomes.await(
+                    "their voter has caught up",
+                    () -> other.hasCopy(2) && Files.notExists(other.data(2).resolve("voter.old/not-yet-replaced")));
         }
         cluster.start(0, 1, 2);
         save();
