@@ -9,6 +9,9 @@ import java.util.function.LongBinaryOperator;
  * @param retentionS 0 for a backup without ages, whose pairs have no such byte
  */
 record AgeCode(long watermark, long retentionS) {
+    /** Stands for the stamp of an edge of which nothing is known. */
+    static final long UNKNOWN = Long.MIN_VALUE;
+
     private static final int GRAINS = 1 << Byte.SIZE;
     private static final long LEAST_GRAIN_MS = 1_000;
 
@@ -37,24 +40,39 @@ record AgeCode(long watermark, long retentionS) {
      * @param withoutAge says when an edge that has no age was last seen
      */
     Pairs join(Pairs edges, Pairs ages, LongBinaryOperator withoutAge) {
+        LongBinaryOperator known = lookUp(ages);
         return new Pairs() {
-            private boolean hasAge = ages.next();
-
             @Override
             boolean next() {
                 if (!edges.next()) {
                     return false;
                 }
-                long latest = Long.MIN_VALUE;
-                for (; hasAge && edges.compareTo(ages.first, number(ages.second)) >= 0; hasAge = ages.next()) {
-                    if (edges.compareTo(ages.first, number(ages.second)) == 0) {
+                first = edges.first;
+                long stamp = known.applyAsLong(first, edges.second);
+                second = pack(edges.second, stamp == UNKNOWN ? withoutAge.applyAsLong(first, edges.second) : stamp);
+                return true;
+            }
+        };
+    }
+
+    /** Gives an edge's latest stamp in a packed, ascending list, or {@link #UNKNOWN}. It must be asked in ascending order. */
+    LongBinaryOperator lookUp(Pairs ages) {
+        return new LongBinaryOperator() {
+            private boolean hasAge = ages.next();
+
+            @Override
+            public long applyAsLong(long smaller, long larger) {
+                long latest = UNKNOWN;
+                for (; hasAge && !isPast(smaller, larger); hasAge = ages.next()) {
+                    if (ages.first == smaller && number(ages.second) == larger) {
                         latest = Math.max(latest, lastSeen(ages.second));
                     }
                 }
-                first = edges.first;
-                second = pack(
-                        edges.second, latest == Long.MIN_VALUE ? withoutAge.applyAsLong(first, edges.second) : latest);
-                return true;
+                return latest;
+            }
+
+            private boolean isPast(long smaller, long larger) {
+                return ages.first == smaller ? number(ages.second) > larger : ages.first > smaller;
             }
         };
     }

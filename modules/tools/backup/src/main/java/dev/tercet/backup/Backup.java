@@ -4,6 +4,7 @@ import dev.tercet.api.AlertArchive;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * and the name of the first that is damaged or missing.
  */
 public final class Backup {
+    /** A file that is written before the manifest. Only its presence matters. */
+    private static final String LACKS_AGES = "/lacks-ages";
+
     private final Location location;
     /** Oldest first. The first is a full backup. */
     private final List<Manifest> chain;
@@ -45,13 +49,30 @@ public final class Backup {
         return new Backup(location, chain);
     }
 
-    /** As {@link #open}, but it chooses the newest only if that cannot be a drill's. */
+    /** As {@link #open}, but it chooses the newest only if that cannot be a drill's, and has all its ages. */
     public static Backup toRestore(Location location, @Nullable Long watermark) {
         Backup backup = open(location, watermark);
         if (watermark == null) {
             backup.requireNoRival();
+            if (backup.lacksAges()) {
+                throw new TercetException(
+                        ErrorCode.CONFLICT,
+                        "the newest backup has every edge, but not the ages of all. With retention on, those without one"
+                                + " would stay for a whole window after its watermark. To accept that, give --watermark "
+                                + backup.manifest().watermark() + ". Otherwise name an earlier backup");
+            }
         }
         return backup;
+    }
+
+    static void markAsLackingAges(Location location, long watermark) {
+        location.write(
+                watermark + LACKS_AGES, "Some edges of this backup have no age.\n".getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Whether some edges count as seen at the watermark only because their ages could not be found. */
+    public boolean lacksAges() {
+        return location.read(manifest().watermark() + LACKS_AGES).isPresent();
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Operations;
-import dev.tercet.api.Privacy;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Numbers;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,17 +30,16 @@ public final class BackupWriter implements AutoCloseable {
 
     private final Location location;
     private final Catalogue catalogue;
+    private final Path scratch;
     private final Progress progress;
     private final Sorter edges;
     private final Sorter counts;
     private final Sorter ages;
-    private final Sorter laterEdges;
     private final List<byte[]> alerts = new ArrayList<>();
     /** False if the alerts were left out, which is not the same as there being none. */
     private boolean hasAlerts;
 
     private AgeCode ageCode = new AgeCode(0, 0);
-    private @Nullable Expiries expiries;
     private long subscribers;
     private long corners;
     private long ends;
@@ -59,11 +58,11 @@ public final class BackupWriter implements AutoCloseable {
         this.location = location;
         this.catalogue = new Catalogue(location, cluster);
         catalogue.requireNoStranger();
+        this.scratch = scratch;
         this.progress = progress;
         this.edges = new Sorter(scratch);
         this.counts = new Sorter(scratch);
         this.ages = new Sorter(scratch);
-        this.laterEdges = new Sorter(scratch);
     }
 
     /** Adds the edge, or removes it if it has been added. */
@@ -80,28 +79,39 @@ public final class BackupWriter implements AutoCloseable {
         ages.add(smaller, ageCode.pack(larger, lastSeen));
     }
 
-    /** Whether retention is on, and some edge had left or moved before its age was read. */
+    AgeCode ageCode() {
+        return ageCode;
+    }
+
+    /** For a later reading. The caller closes it. */
+    Sorter newSorter() {
+        return new Sorter(scratch);
+    }
+
+    /** Whether retention is on, and some edge had left or moved before its age was read, and has not been dated since. */
     public boolean lacksAges() {
-        if (ageCode.retentionS() == 0) {
-            return false;
+        return ageCode.retentionS() > 0 && dateMissing((_, _) -> AgeCode.UNKNOWN);
+    }
+
+    /**
+     * Returns whether some edge still has no age.
+     *
+     * @param lastSeen is asked about each edge without one, in ascending order, and may say {@link AgeCode#UNKNOWN}
+     */
+    boolean dateMissing(LongBinaryOperator lastSeen) {
+        boolean lacks = false;
+        LongBinaryOperator known = ageCode.lookUp(ages.sorted());
+        for (Pairs edge = edges.sorted(); edge.next(); ) {
+            if (known.applyAsLong(edge.first, edge.second) == AgeCode.UNKNOWN) {
+                long stamp = lastSeen.applyAsLong(edge.first, edge.second);
+                if (stamp == AgeCode.UNKNOWN) {
+                    lacks = true;
+                } else {
+                    addAge(edge.first, edge.second, stamp);
+                }
+            }
         }
-        boolean[] lacks = {false};
-        Pairs joined = ageCode.join(edges.sorted(), ages.sorted(), (_, _) -> {
-            lacks[0] = true;
-            return 0;
-        });
-        joined.forEach((_, _) -> {});
-        return lacks[0];
-    }
-
-    /** Like {@link #toggleEdge}, for a second reading that comes after the ages. */
-    void toggleLaterEdge(long smaller, long larger) {
-        laterEdges.add(smaller, larger);
-    }
-
-    /** Ends that reading. See {@link Expiries}. */
-    void dateExpiries(long goneBy, Privacy.Retention retention, Privacy.OrderPage erasures) {
-        expiries = new Expiries(ageCode, goneBy, retention, erasures);
+        return lacks;
     }
 
     void addSubscriber(long number, long triangles, long contacts) {
@@ -148,7 +158,6 @@ public final class BackupWriter implements AutoCloseable {
         edges.close();
         counts.close();
         ages.close();
-        laterEdges.close();
     }
 
     /** The graph and the tallies are kept apart, so each subscriber's edges are a check of the whole reading. */
@@ -229,6 +238,9 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     private Manifest store(long watermark, Optional<Backup> base) {
+        if (lacksAges()) {
+            Backup.markAsLackingAges(location, watermark);
+        }
         progress.begin("storing the backup", ends / 2 + 2 * subscribers);
         return manifest(
                 watermark,
@@ -241,10 +253,7 @@ public final class BackupWriter implements AutoCloseable {
 
     /** An edge of which nothing more is known counts as seen at the watermark, so it never leaves early. */
     private Pairs edgesWithAges() {
-        return ageCode.join(
-                edges.sorted(),
-                ages.sorted(),
-                expiries == null ? (_, _) -> ageCode.watermark() : expiries.lastSeen(laterEdges.sorted()));
+        return ageCode.join(edges.sorted(), ages.sorted(), (_, _) -> ageCode.watermark());
     }
 
     private Manifest manifest(

@@ -26,6 +26,9 @@ import java.util.stream.IntStream;
 public final class ClusterReader {
     private static final int PAGES_A_ROUND = 100;
 
+    /** An edge that has moved during the first attempt to date it may expire before the second. */
+    private static final int DATING_ATTEMPTS = 2;
+
     private final List<Answers> clients;
     private final Executor executor;
     private final int pageRows;
@@ -62,23 +65,51 @@ public final class ClusterReader {
         subscribers.forEach(Share::finish);
         writer.requireTotals(whole.triangles(), whole.edges());
         if (retentionS > 0) {
-            readAges(writer, whole, retentionS);
+            writer.keepAges(whole.watermark(), retentionS);
+            readAges(whole.watermark(), whole.edges(), row -> writer.addAge(row[0], row[1], row[2]));
         }
         return whole.watermark();
     }
 
     /**
-     * Reads the edges once more, to learn which of those without an age have expired. It follows {@link #into}.
+     * Dates the edges whose ages {@link #into} has missed. One that is gone from a later reading of the edges has expired.
+     * Any other has moved or come back, and is in another reading of the ages.
      *
-     * @param start should not be before the end of that
+     * @param now should not be before the moment at which it is asked, unless T is held back
+     * @param warnings is told if a reading fails. The backup has every edge without it, and must not be lost for it.
      */
-    public void findExpiries(
+    public void findMissingAges(
             BackupWriter writer,
-            Moment start,
+            Supplier<Moment> now,
             Supplier<Privacy.Retention> retention,
-            Supplier<Privacy.OrderPage> erasures) {
-        Answers.Count later = readEdges(clients.getFirst().count(start), false, writer::toggleLaterEdge);
-        writer.dateExpiries(later.watermark(), retention.get(), erasures.get());
+            Supplier<Privacy.OrderPage> erasures,
+            Consumer<String> warnings) {
+        AgeCode code = writer.ageCode();
+        boolean mayFindMore = writer.lacksAges();
+        for (int attempt = 0; attempt < DATING_ATTEMPTS && mayFindMore; attempt++) {
+            hasFailed = false;
+            try {
+                Answers.Count later = clients.getFirst().count(now.get());
+                boolean hasMoved = later.watermark() > code.watermark();
+                try (Sorter left = writer.newSorter()) {
+                    long goneBy = (hasMoved ? readEdges(later, false, left) : later).watermark();
+                    Expiries expiries = new Expiries(code, goneBy, retention.get(), erasures.get());
+                    mayFindMore = writer.dateMissing(expiries.lastSeen(left.sorted()));
+                }
+                mayFindMore = mayFindMore && lacksAgesAfterAnotherReading(writer, later.edges()) && hasMoved;
+            } catch (TercetException e) {
+                warnings.accept(
+                        "An attempt to find the edges that expired during this backup failed: " + e.getMessage());
+            }
+        }
+    }
+
+    private boolean lacksAgesAfterAnotherReading(BackupWriter writer, long edges) {
+        AgeCode code = writer.ageCode();
+        try (Sorter ages = writer.newSorter()) {
+            readAges(code.watermark(), edges, row -> ages.add(row[0], code.pack(row[1], row[2])));
+            return writer.dateMissing(code.lookUp(ages.sorted()));
+        }
     }
 
     /**
@@ -117,14 +148,13 @@ public final class ClusterReader {
         return whole;
     }
 
-    private void readAges(BackupWriter writer, Answers.Count whole, long retentionS) {
-        progress.begin("reading ages", whole.edges());
-        writer.keepAges(whole.watermark(), retentionS);
+    private void readAges(long watermark, long edges, Consumer<long[]> sink) {
+        progress.begin("reading ages", edges);
         List<Share> ages = shares(ExportTable.AGES, row -> {
-            writer.addAge(row[0], row[1], row[2]);
+            sink.accept(row);
             progress.advance(1);
         });
-        round(ages, whole.watermark(), Integer.MAX_VALUE);
+        round(ages, watermark, Integer.MAX_VALUE);
         ages.forEach(Share::finish);
     }
 

@@ -28,7 +28,7 @@ final class Sorter implements PairSink, AutoCloseable {
         pairs[2 * count++ + 1] = second;
     }
 
-    /** May be called more than once. */
+    /** May be called more than once. Pairs that are added afterwards are only in the next result. */
     Pairs sorted() {
         spill();
         return Difference.of(spool.runs());

@@ -1,5 +1,6 @@
 package dev.tercet.backup;
 
+import static dev.tercet.backup.AgeCode.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Privacy;
@@ -21,13 +22,28 @@ class ExpiriesTest {
     @Test
     void onlyAnEdgeThatIsGoneAndWasNotErasedCountsAsOlder() {
         assertThat(lastSeen(new Era(30, 1, 0, null), new Era(200, 500, 1, null), new Era(200, 1_005, 2, null)))
-                .containsExactly(810_000L, WATERMARK, WATERMARK, 810_000L);
+                .containsExactly(810_000L, UNKNOWN, WATERMARK, 810_000L);
     }
 
     @Test
-    void noEdgeCountsAsOlderIfTheWindowWasDifferentMeanwhile() {
+    void noEdgeCountsAsOlderIfTheWindowWasShorterMeanwhile() {
         assertThat(lastSeen(new Era(200, 1, 0, null), new Era(30, 1_003, 1, null), new Era(200, 1_008, 2, null)))
-                .containsOnly(WATERMARK);
+                .containsExactly(UNKNOWN, UNKNOWN, WATERMARK, UNKNOWN);
+    }
+
+    @Test
+    void norIfTheErasDoNotReachBackToTheWatermark() {
+        assertThat(lastSeen(new Era(200, 1_003, 0, null))).first().isEqualTo(UNKNOWN);
+    }
+
+    @Test
+    void anEdgeHasExpiredByTheEndOfItsWindowsEra() {
+        Era first = new Era(200, 1, 0, null);
+        assertThat(lastSeen(first, new Era(400, 1_006, 1, null))).first().isEqualTo(806_000L);
+        assertThat(lastSeen(first, new Era(201, 1_006, 1, null))).first().isEqualTo(809_000L);
+        assertThat(lastSeen(first, new Era(0, 1_006, 1, null))).first().isEqualTo(806_000L);
+        assertThat(lastSeen(first, new Era(30, 1_011, 1, null))).first().isEqualTo(810_000L);
+        assertThat(lastSeen(first, new Era(30, 1_010, 1, null))).first().isEqualTo(UNKNOWN);
     }
 
     private List<Long> lastSeen(Era... eras) {

@@ -14,7 +14,6 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.engine.Engine;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -22,6 +21,7 @@ import dev.tercet.jvm.FileDisk;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
@@ -62,6 +62,7 @@ class RestoreTest {
     private Location location;
     private long watermark;
     private Moment moment = Moment.LATEST;
+    private int pagesToFail;
 
     @BeforeEach
     void backUp() {
@@ -224,7 +225,6 @@ class RestoreTest {
     }
 
     @Test
-    @KnownBug(page = "expired-edges-got-another-window", failsWith = "the edges that have outstayed their window")
     void norIfTheWindowIsChangedDuringTheBackup() {
         long stamp = restoreEdgesThatExpiredDuringTheBackup(privacy -> privacy.setRetention(199, true)) + 22_000;
         world.runFor(Math.max(0, stamp + 2_000 - world.nowMillis()));
@@ -233,22 +233,96 @@ class RestoreTest {
                 .isZero();
     }
 
-    /**
-     * All edges are there at the watermark, and have left by the time that their ages are read. Returns the time at which
-     * the backup ended.
-     */
-    private long restoreEdgesThatExpiredDuringTheBackup(Consumer<Privacy> afterTheAges) {
+    @Test
+    void norIfAReadingFailsOnce() {
+        assertExactAt(restoreEdgesThatExpiredDuringTheBackup(_ -> pagesToFail = 1) + 22_000);
+    }
+
+    @Test
+    void aBackupWhoseLaterReadingsAllFailIsRestoredOnlyByName() {
+        startJustBeforeAllEdgesExpire();
+        assertRestoredOnlyByName(backUpWhileAllEdgesExpire(_ -> pagesToFail = Integer.MAX_VALUE));
+    }
+
+    @Test
+    void soIsOneDuringWhichAShorterWindowHasTakenEffect() {
+        startJustBeforeAllEdgesExpire();
+        assertRestoredOnlyByName(backUpWhileAllEdgesExpire(privacy -> {
+            privacy.setRetention(20, true);
+            world.machine("a-1").platform().scheduler().sleep(15_000);
+        }));
+    }
+
+    /** The graphs run ahead of a frozen T, and have dropped the ages of edges that are still there at T. */
+    @Test
+    void soIsOneAtAFrozenTButNotTheNext() {
+        startJustBeforeAllEdgesExpire();
+        List<Machine> site = List.of(world.machine("c-1"), world.machine("c-2"));
+        site.forEach(Machine::kill);
+        world.runFor(50_000);
+        long frozen = backUpWhileAllEdgesExpire(_ -> {});
+        assertThat(backUpWhileAllEdgesExpire(_ -> {})).isEqualTo(frozen);
+        assertRestoredOnlyByName(frozen);
+
+        site.forEach(this::start);
+        awaitWhole();
+        long fresh = backUpWithAges(200).watermark();
+        assertThat(Backup.toRestore(location, null).manifest().watermark()).isEqualTo(fresh);
+    }
+
+    private void assertRestoredOnlyByName(long taken) {
+        assertThatThrownBy(() -> Backup.toRestore(location, null)).hasMessageContaining("--watermark " + taken);
+        Backup named = Backup.toRestore(location, taken);
+        AgeCode code = named.manifest().ageCode();
+        List<Long> lastSeen = new ArrayList<>();
+        named.read(new Progress(), (_, packed) -> lastSeen.add(code.lastSeen(packed)), (_, _) -> {});
+        assertThat(lastSeen).hasSameSizeAs(graph.edges()).containsOnly(taken);
+    }
+
+    /** As when they move to another part during the first reading. */
+    @Test
+    void agesThatOneReadingMissesAreTakenFromTheNext() {
+        startJustBeforeAllEdgesExpire();
+        boolean[] misses = {true};
+        Answers cluster = (Answers) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Answers.class}, (_, method, arguments) -> {
+                    Object reply = ask(answers -> invoke(method, answers, arguments));
+                    return misses[0] && arguments[0] == ExportTable.AGES && reply instanceof Answers.ExportPage page
+                            ? new Answers.ExportPage(page.watermark(), page.columns(), new long[0][], page.next())
+                            : reply;
+                });
+        backUp(cluster, _ -> misses[0] = false);
+
+        Backup backup = Backup.toRestore(location, null);
+        AgeCode code = backup.manifest().ageCode();
+        backup.read(
+                new Progress(),
+                (_, packed) -> assertThat(code.lastSeen(packed)).isBetween(watermark, watermark + 22_000),
+                (_, _) -> {});
+    }
+
+    private void startJustBeforeAllEdgesExpire() {
         topology = topology.with(topology.settings().withForgetting(200, 86_400));
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
         world.runFor(watermark + 190_000 - world.nowMillis());
+    }
+
+    /** All edges are there at the watermark, which it returns, and have left by the time that their ages are read. */
+    private long backUpWhileAllEdgesExpire(Consumer<Privacy> afterTheAges) {
         Answers cluster = (Answers) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Answers.class}, (_, method, arguments) -> {
                     if (arguments[0] == ExportTable.AGES) {
                         world.runFor(Math.max(0, watermark + 225_000 - world.nowMillis()));
+                    } else if (arguments[0] == ExportTable.EDGES && pagesToFail-- > 0) {
+                        throw new TercetException(ErrorCode.NO_REPLY, "no node replies");
                     }
                     return ask(answers -> invoke(method, answers, arguments));
                 });
+        return backUp(cluster, afterTheAges);
+    }
+
+    private long backUp(Answers cluster, Consumer<Privacy> afterTheAges) {
         try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, new Progress())) {
             ClusterReader reader = new ClusterReader(List.of(cluster), Runnable::run, 3_000, () -> {}, new Progress());
             long taken = reader.into(writer, moment, 200);
@@ -256,14 +330,23 @@ class RestoreTest {
             Machine machine = world.machine("a-1");
             Privacy privacy = engines.get("a-1").privacy();
             machine.run(() -> afterTheAges.accept(privacy));
-            reader.findExpiries(
+            reader.findMissingAges(
                     writer,
-                    Moment.LATEST,
+                    () -> Moment.LATEST,
                     () -> machine.call(privacy::retention),
-                    () -> machine.call(() -> privacy.erasures(0, null)));
+                    () -> machine.call(() -> privacy.erasures(0, null)),
+                    _ -> {});
             assertThat(writer.finish(taken, false, _ -> {}).edges())
                     .isEqualTo(graph.edges().size());
+            return taken;
         }
+    }
+
+    /** Returns the time at which the backup ended. */
+    private long restoreEdgesThatExpiredDuringTheBackup(Consumer<Privacy> afterTheAges) {
+        startJustBeforeAllEdgesExpire();
+        backUpWhileAllEdgesExpire(afterTheAges);
+        assertThat(Backup.open(location, null).lacksAges()).isFalse();
         long nowMillis = world.nowMillis();
         world.close();
         world = new World(2, topology);

@@ -98,6 +98,7 @@ final class BackupCommand implements Callable<Void> {
         try (Location location = Location.of(to)) {
             Backup backup = Backup.open(location, take(location));
             requireClocksToAgree(backup.manifest());
+            requireAges(backup);
             Result result = Result.of(backup);
             output.print(result, () -> "The " + result.text());
         }
@@ -128,12 +129,26 @@ final class BackupCommand implements Callable<Void> {
         }
     }
 
+    private static void requireAges(Backup stored) {
+        if (stored.lacksAges()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the ages of the edges that expired during this backup could not be found, because T was held back,"
+                            + " the window was shortened or a reading failed. It is stored with every edge, but those"
+                            + " would stay for another window, so a restore refuses it unless it is given --watermark "
+                            + stored.manifest().watermark() + ". Take another once T is fresh");
+        }
+    }
+
     static Backup toRestore(Location location, @Nullable Long watermark, Output output) {
         return explained(Backup.toRestore(location, watermark), location, watermark, output);
     }
 
-    /** Says so if the newest backup is not the one with the highest watermark. */
+    /** Says so if the newest backup is not the one with the highest watermark, or if it lacks ages. */
     private static Backup explained(Backup backup, Location location, @Nullable Long watermark, Output output) {
+        if (backup.lacksAges()) {
+            output.note("This backup lacks the ages of some edges, which count as last seen at its watermark.");
+        }
         List<Long> later = Backup.watermarks(location).stream()
                 .filter(other -> other > backup.manifest().watermark())
                 .toList();
@@ -179,16 +194,6 @@ final class BackupCommand implements Callable<Void> {
                 ifHeldBack);
     }
 
-    /** The backup is whole without this, and must not be lost for it. */
-    private void findExpiries(ClusterReader reader, BackupWriter writer, TercetClient cluster) {
-        try {
-            reader.findExpiries(writer, now(_ -> {}), cluster::retention, cluster::allErasures);
-        } catch (TercetException e) {
-            output.note("After a restore, the edges that expired during this backup will stay for one more window,"
-                    + " since they could not be found: " + e.getMessage());
-        }
-    }
-
     private long take(Location location) {
         TercetClient watcher = target.client(TIMEOUT);
 
@@ -203,9 +208,12 @@ final class BackupCommand implements Callable<Void> {
             ClusterReader reader =
                     new ClusterReader(clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress);
             long watermark = reader.into(writer, start, watcher.retention().retentionS());
-            if (start.at() == null && writer.lacksAges()) {
-                findExpiries(reader, writer, watcher);
-            }
+            reader.findMissingAges(
+                    writer,
+                    () -> start.at() == null ? now(_ -> {}) : start,
+                    watcher::retention,
+                    watcher::allErasures,
+                    output::note);
             if (!withoutAlerts) {
                 // Any earlier, and they could name somebody who was erased before the watermark.
                 writer.addAlerts(new AlertCopy(watcher)::into);
