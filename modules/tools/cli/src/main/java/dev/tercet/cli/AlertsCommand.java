@@ -78,9 +78,10 @@ final class AlertsCommand implements Callable<Void> {
                 throw new TercetException(ErrorCode.BAD_REQUEST, "--to-kafka needs --bootstrap-server");
             }
             Map<String, String> settings = KafkaCommand.settings(config, Map.of("bootstrap.servers", brokers));
-            Operations.Identity cluster = target.client(FOR_EVER).identity();
+            TercetClient client = target.client(FOR_EVER);
+            Operations.Identity cluster = client.identity();
             try (AlertTopic sink = new AlertTopic(settings, topic, cluster)) {
-                follow(Math.max(after, sink.lastId(cluster.firstStamp() == 0 ? Set.of() : allIds())), sink);
+                follow(Math.max(after, sink.lastId(cluster.firstStamp() == 0 ? Set.of() : allIds(client))), sink);
             }
         } else if (follow) {
             follow(after, null);
@@ -95,8 +96,7 @@ final class AlertsCommand implements Callable<Void> {
         return null;
     }
 
-    private Set<Long> allIds() {
-        TercetClient client = target.client(FOR_EVER);
+    static Set<Long> allIds(TercetClient client) {
         Set<Long> ids = new HashSet<>();
         for (Alerts.Feed feed = client.alertFeed("0", Answers.MAX_LIMIT);
                 !feed.alerts().isEmpty();

@@ -1,0 +1,25 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.client.TercetClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class AlertsCommandTest {
+    /** A page may be short without being the last, and a restore leaves a gap in the ids. */
+    @Test
+    void theAlertsThatARestoredClusterMayHaveInheritedAreReadToTheEndOfItsFeed() throws IOException {
+        Map<String, String> pages = Map.of(
+                "0", "{'alerts': [{'id': '1'}, {'id': '3'}], 'after': '3'}",
+                "3", "{'alerts': [{'id': '4'}], 'after': '9'}",
+                "9", "{'alerts': [{'id': '1800000000000'}], 'after': '1800000000000'}",
+                "1800000000000", "{'alerts': [], 'after': '1800000000000'}");
+        try (StandIn node = new StandIn(target -> pages.getOrDefault(target.replaceAll(".*after=|&.*", ""), "{}"))) {
+            assertThat(AlertsCommand.allIds(TercetClient.of(List.of(node.url()), "t", null)))
+                    .containsExactlyInAnyOrder(1L, 3L, 4L, 1_800_000_000_000L);
+        }
+    }
+}
