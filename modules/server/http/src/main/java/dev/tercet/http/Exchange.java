@@ -31,6 +31,9 @@ final class Exchange {
     /** The objects that a reply was made of are held beside its text. */
     private static final int HEAP_PER_REPLY_BYTE = 2;
 
+    /** HTTP asks servers to ignore an empty line before a request, which some clients send after a body. */
+    private static final int STRAY_LINE_END_BYTES = 16;
+
     private final Request request;
     private final Response response;
     private final Body body;
@@ -129,20 +132,25 @@ final class Exchange {
     }
 
     /**
-     * Returns -1 at the end of the connection, 0 if nothing has come, and 1 if it has taken a byte of a request that was
-     * sent ahead. The connection then ends after this reply, which tells the client to send that one again. The body
-     * must have ended, or the byte would be missing from it.
+     * Returns -1 at the end of the connection, 0 if nothing but line ends has come, and 1 if it has taken a byte of a
+     * request that was sent ahead. Once it has taken any byte, the connection ends after this reply, which tells the
+     * client to send such a request again. The body must have ended, or the byte would be missing from it.
      */
     private int readAhead() {
+        EndPoint connection = request.getConnectionMetaData().getConnection().getEndPoint();
         try {
-            int bytes = request.getConnectionMetaData()
-                    .getConnection()
-                    .getEndPoint()
-                    .fill(BufferUtil.allocate(1));
-            if (bytes > 0) {
+            for (int skipped = 0; ; skipped++) {
+                ByteBuffer next = BufferUtil.allocate(1);
+                int bytes = connection.fill(next);
+                if (bytes <= 0) {
+                    return bytes;
+                }
+                // Even a line end may belong to a request whose start has been read already.
                 response.getHeaders().put(HttpHeader.CONNECTION, "close");
+                if (skipped == STRAY_LINE_END_BYTES || (next.get(0) != '\r' && next.get(0) != '\n')) {
+                    return 1;
+                }
             }
-            return bytes;
         } catch (IOException reset) {
             return -1;
         }

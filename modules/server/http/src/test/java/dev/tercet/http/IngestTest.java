@@ -84,6 +84,49 @@ class IngestTest extends Served {
     }
 
     @Test
+    void anEmptyLineAfterANamedBatchIsIgnored() throws IOException {
+        Wiretap.Reply reply = replyToANamedBatch(wire -> wire.send("\r\n"));
+        assertThat(reply.status()).isEqualTo(200);
+        assertThat(reply.headers()).containsEntry("Connection", "close");
+        assertThat(cluster.saved).hasSize(1);
+    }
+
+    @Test
+    void emptyLinesHideNeitherTheEndOfAConnectionNorARequest() throws IOException {
+        for (Sequel sequel : List.<Sequel>of(
+                wire -> wire.send("\r\n").stopSending(),
+                wire -> wire.send("\r\n".repeat(1_000)).stopSending(),
+                wire -> wire.send("\r\n" + Wiretap.head("GET /v1/count", operator)))) {
+            assertThat(replyToANamedBatch(sequel).verdict()).isEqualTo("400 bad_request refused");
+        }
+        assertThat(cluster.saved).isEmpty();
+    }
+
+    private interface Sequel {
+        void send(Wiretap wire) throws IOException;
+    }
+
+    /** A question holds the batch up, so that what follows the batch arrives after it has been read into a buffer. */
+    private Wiretap.Reply replyToANamedBatch(Sequel sequel) throws IOException {
+        CompletableFuture<Void> asked = new CompletableFuture<Void>().orTimeout(60, TimeUnit.SECONDS);
+        CompletableFuture<Void> sent = new CompletableFuture<Void>().orTimeout(60, TimeUnit.SECONDS);
+        cluster.onQuestion = _ -> {
+            asked.complete(null);
+            sent.join();
+        };
+        String head = Wiretap.head(
+                "POST /v1/edges?producer=p&sequence=1", operator, "Content-Type: text/csv", "Content-Length: 3");
+        try (Wiretap wire = connect()) {
+            wire.send(Wiretap.head("GET /v1/count", operator) + head + "1,2");
+            asked.join();
+            sequel.send(wire);
+            sent.complete(null);
+            assertThat(wire.reply().status()).isEqualTo(200);
+            return wire.reply();
+        }
+    }
+
+    @Test
     void lookUpsOfBatchesHaveAGaugeOfTheirOwn() throws IOException {
         assertThat(get("/metrics").text()).contains("{of=\"batch look-ups\"}", "{of=\"look-ups\"}");
     }
