@@ -268,6 +268,9 @@ class Client:
                 answer = json.load(reply)
         except urllib.error.HTTPError as reply:
             raise _problem(reply) from None
+        except urllib.error.URLError as error:
+            # Only connecting and sending fail in this way, so the node cannot have the whole request.
+            raise TercetError("no_reply", f"{url}: {error}") from None
         except (OSError, http.client.HTTPException, ValueError) as error:
             raise TercetError("no_reply", f"{url}: {error}", may_be_saved=True) from None
         proof = "watermark" if body is None else "stamp"

@@ -104,6 +104,18 @@ class StandInTest(unittest.TestCase):
         replies = [(503, {"code": "in_doubt", "detail": "it is late", "outcome": "unknown"}), narrow, saved]
         self.assertEqual(client.ingest([(1, 2)] * 8), 700)
 
+    def test_a_node_that_takes_no_connection_leaves_no_doubt(self):
+        narrow = (429, {"code": "buffers_full", "detail": "the link is too narrow for this batch", "outcome": "refused"})
+        with socket.socket() as dead:
+            dead.bind(("127.0.0.1", 0))
+            url = f"http://127.0.0.1:{dead.getsockname()[1]}"
+            replies = [narrow, (200, {"stamp": 600}), (200, {"stamp": 700})]
+            self.assertEqual(tercet.Client([url, self.serve(lambda _: replies.pop(0))]).ingest([(1, 2)] * 8), 700)
+
+            with self.assertRaises(tercet.TercetError) as failure:
+                tercet.Client(url, patience_s=0).ingest([(1, 2)])
+            self.assertEqual((failure.exception.code, failure.exception.may_be_saved), ("no_reply", False))
+
     def test_a_frame_of_bare_digits_is_refused_unless_they_are_said_to_be_international(self):
         client = tercet.Client(self.healthy())
         text = "caller,callee\n07911123456,07911123457\n"
@@ -172,10 +184,18 @@ class ClientTest(unittest.TestCase):
             proxy.shutdown()
 
     def test_failures_say_what_became_of_the_batch(self):
-        for urls, code in [([self.url], "unauthenticated"), ([NOBODY, self.url], "in_doubt")]:
-            with self.assertRaises(tercet.TercetError) as caught:
-                tercet.Client(urls, "forged").ingest([(1, 2)])
-            self.assertEqual(caught.exception.code, code)
+        class NeverReplies(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                self.rfile.read(int(self.headers["Content-Length"]))
+
+        with http.server.ThreadingHTTPServer(("127.0.0.1", 0), NeverReplies) as node:
+            threading.Thread(target=node.serve_forever, daemon=True).start()
+            mute = f"http://127.0.0.1:{node.server_port}"
+            for first, code in [([], "unauthenticated"), ([NOBODY], "unauthenticated"), ([mute], "in_doubt")]:
+                with self.assertRaises(tercet.TercetError) as caught:
+                    tercet.Client([*first, self.url], "forged").ingest([(1, 2)])
+                self.assertEqual(caught.exception.code, code)
+            node.shutdown()
 
     def test_what_may_be_somebody_elses_number_is_refused(self):
         missing = pd.array([5, None], dtype="Int64")
