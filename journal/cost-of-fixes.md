@@ -64,6 +64,7 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - Such a backlog of expired edges [stays about three times as long](bugs/expiry-held-t-back.md) as it took to count.
 - While counting is far behind, the erasure of an ordinary number [may finish later](bugs/hub-grew-behind-a-frozen-t.md).
 - The Kafka source [waits for a commit before each batch](bugs/kafka-replay-undoes-an-erasure.md), so it sends nothing while its group's coordinator is down, and with 100 quiet partitions a message may wait for 2 s.
+- The Kafka source [asks for its topics' ids](bugs/kafka-skipped-a-recreated-topic.md) before each commit.
 - A backup can [begin up to 15 s later](bugs/backup-at-a-late-t.md), because it waits for T.
 - If no node answers, a command can [outlast its time limit](bugs/later-urls-were-never-tried.md) by about 5 s for each URL or site.
 - While callers without a token flood a node with requests whose replies they do not read, a slow download of the console's files [can be cut off](bugs/strangers-block-scrapes-together.md).

@@ -38,6 +38,7 @@ final class GroupOffsets {
     record Position(OffsetAndMetadata next, List<Slice> slices) {}
 
     private final Consumer<?, ?> consumer;
+    private final TopicIds topics;
     private final String mark;
     private final boolean mayBeginLate;
     private boolean isCommitting;
@@ -45,9 +46,10 @@ final class GroupOffsets {
     private long nextCheckNanos = System.nanoTime();
 
     /** @param mayBeginLate whether a group without offsets may begin on a topic that has dropped messages */
-    GroupOffsets(Consumer<?, ?> consumer, String cluster, boolean mayBeginLate) {
+    GroupOffsets(Consumer<?, ?> consumer, TopicIds topics, String cluster, boolean mayBeginLate) {
         this.mayBeginLate = mayBeginLate;
         this.consumer = consumer;
+        this.topics = topics;
         this.mark = MARK + cluster;
     }
 
@@ -61,6 +63,9 @@ final class GroupOffsets {
     boolean areOurs() {
         if (System.nanoTime() - nextCheckNanos < 0) {
             return true;
+        }
+        if (!topics.areUnchanged(consumer.assignment())) {
+            return false;
         }
         try {
             consumer.committed(allPartitions(), TIMEOUT).forEach(this::requireOurs);
@@ -122,6 +127,11 @@ final class GroupOffsets {
 
     /** @param onSuccess runs in a later call to the consumer, or at once */
     void commit(Map<TopicPartition, Position> positions, Runnable onSuccess) {
+        // An old position would make the group skip the start of a new topic, also after a restart.
+        if (!topics.areUnchanged(positions.keySet())) {
+            tryAgainLater("the brokers do not describe the topic");
+            return;
+        }
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>();
         positions.forEach((partition, position) -> {
             String sending = position.slices.isEmpty() ? "" : "sending " + Slice.encode(position.slices) + "; ";
@@ -135,10 +145,14 @@ final class GroupOffsets {
             if (failure == null) {
                 onSuccess.run();
             } else {
-                nextCommitNanos = System.nanoTime() + RETRY_AFTER.toNanos();
-                LOG.warn("Nothing more is sent until offsets can be committed: {}", failure.toString());
+                tryAgainLater(failure.toString());
             }
         });
+    }
+
+    private void tryAgainLater(String problem) {
+        nextCommitNanos = System.nanoTime() + RETRY_AFTER.toNanos();
+        LOG.warn("Nothing more is sent until offsets can be committed: {}", problem);
     }
 
     private Set<TopicPartition> allPartitions() {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -69,11 +70,12 @@ public final class KafkaSource {
         String cluster = clusterName();
         Destination destination = new ClusterDestination(client);
         try (DeadLetters deadLetters = DeadLetters.connect(options.kafka, options.deadLetterTopic);
+                Admin admin = Admin.create(new HashMap<String, Object>(options.kafka));
                 KafkaConsumer<byte[], byte[]> consumer =
                         new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
                 PollLoop loop = new PollLoop(
                         consumer,
-                        new GroupOffsets(consumer, cluster, mayBeginLate),
+                        new GroupOffsets(consumer, TopicIds.askedOf(admin), cluster, mayBeginLate),
                         options.format,
                         destination,
                         deadLetters)) {

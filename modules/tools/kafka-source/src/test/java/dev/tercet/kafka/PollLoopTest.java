@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.CsvRecords;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,6 +32,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +60,7 @@ class PollLoopTest {
                 }
             };
     private boolean commitsFail;
+    private Optional<Uuid> topicId = Optional.of(new Uuid(1, 1));
     private final MockProducer<byte[], byte[]> dead =
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer()) {
                 @Override
@@ -223,7 +227,7 @@ class PollLoopTest {
         consumer.updateBeginningOffsets(Map.of(old, 50L));
         assertThatThrownBy(loop::step).hasMessageContaining("dropped its messages before 50");
 
-        new GroupOffsets(consumer, "production", true).begin(Set.of(old));
+        new GroupOffsets(consumer, new TopicIds(_ -> topicId), "production", true).begin(Set.of(old));
         assertThat(consumer.position(old)).isEqualTo(50);
     }
 
@@ -266,6 +270,32 @@ class PollLoopTest {
     }
 
     @Test
+    void noOldPositionIsCommittedToATopicThatWasCreatedAgain() throws InterruptedException {
+        poll(REFUSED + ",1");
+        stepUntil(KafkaSource.Progress::paused);
+        topicId = Optional.empty();
+        release.complete(null);
+        stepUntil(progress -> progress.records() == 1);
+        assertThat(committed()).isZero();
+
+        topicId = Optional.of(new Uuid(2, 2));
+        assertThatThrownBy(loop::finish)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE)
+                .hasMessageContainingAll("created again", "--to-earliest");
+        assertThat(committed()).isZero();
+    }
+
+    @Test
+    void theSourceGoesOnOnceTheBrokersDescribeTheSameTopicAgain() throws InterruptedException {
+        poll("1,2");
+        stepUntil(_ -> committed() == 1);
+        topicId = Optional.empty();
+        poll("3,4");
+        topicId = Optional.of(new Uuid(1, 1));
+        stepUntil(_ -> committed() == 2);
+    }
+
+    @Test
     void aReplayAfterACrashIsCutAndNamedAsTheFirstSendingWas() throws InterruptedException {
         poll(SLOW + ",1");
         poll("1,2", "3,4");
@@ -297,7 +327,7 @@ class PollLoopTest {
     private PollLoop loop(String cluster) {
         return new PollLoop(
                 consumer,
-                new GroupOffsets(consumer, cluster, false),
+                new GroupOffsets(consumer, new TopicIds(_ -> topicId), cluster, false),
                 CsvRecords::read,
                 this::save,
                 new DeadLetters(dead, "calls.dead"));
