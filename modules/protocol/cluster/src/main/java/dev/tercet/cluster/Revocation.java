@@ -5,7 +5,8 @@ import dev.tercet.model.TercetException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
 
     /** No name is empty. */
     private static final String EVERY_NAME = "";
+
+    private static final Pattern ID = Pattern.compile("[0-9a-f]{16}");
 
     public static Revocation ofEveryToken(long issuedUpTo) {
         return new Revocation(EVERY_NAME, issuedUpTo);
@@ -42,13 +45,22 @@ public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
     }
 
     /**
-     * Whether it covers only tokens that were issued by this moment. Only a listed token is revoked by its id alone, and
-     * it stays listed until long after it has expired.
+     * Picks the revocations that {@link #ofEveryToken} makes needless. The id of a token that is not listed is no such one,
+     * since that token may have come from a clock that is ahead. Those are given up only if they take half the room,
+     * which is safe once the token key has been replaced.
      *
-     * @param laterIds of the listed tokens that were issued after the moment
+     * @param issuedById of the listed tokens
      */
-    public boolean endsBy(long moment, Set<String> laterIds) {
-        return (issuedUpTo == null || issuedUpTo <= moment) && !laterIds.contains(idOrName);
+    public static Predicate<Revocation> needlessAfter(long moment, List<Revocation> all, Map<String, Long> issuedById) {
+        Predicate<Revocation> mayBeUnlistedId = one ->
+                one.issuedUpTo != null && ID.matcher(one.idOrName).matches() && !issuedById.containsKey(one.idOrName);
+        boolean hasRoom = all.stream().filter(mayBeUnlistedId).count() < MAX_LISTED / 2;
+        return one -> one.endsBy(moment, issuedById) && !(hasRoom && mayBeUnlistedId.test(one));
+    }
+
+    /** Only a listed token is revoked by its id alone, and it stays listed until long after it has expired. */
+    private boolean endsBy(long moment, Map<String, Long> issuedById) {
+        return (issuedUpTo == null || issuedUpTo <= moment) && issuedById.getOrDefault(idOrName, moment) <= moment;
     }
 
     private Revocation orWider(Revocation other) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.model.Json;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -29,5 +30,17 @@ class RevocationTest {
         assertThat(Revocation.merge(full, List.of(full.getFirst()))).hasSameSizeAs(full);
         assertThatThrownBy(() -> Revocation.merge(full, List.of(new Revocation("nils", 1L))))
                 .hasMessageContaining("replace the token key");
+    }
+
+    @Test
+    void theIdsOfUnlistedTokensAreKeptUnlessTheyFillTheList() {
+        List<Revocation> full = IntStream.range(0, Revocation.MAX_LISTED)
+                .mapToObj(number -> new Revocation("%016x".formatted(number), 5L))
+                .toList();
+        assertThat(full).allMatch(Revocation.needlessAfter(9, full, Map.of()));
+
+        List<Revocation> few = full.subList(0, 3);
+        Map<String, Long> listed = Map.of(few.get(0).idOrName(), 9L, few.get(1).idOrName(), 10L);
+        assertThat(few).filteredOn(Revocation.needlessAfter(9, few, listed)).containsExactly(few.get(0));
     }
 }

@@ -8,7 +8,7 @@ import dev.tercet.cluster.Revocation;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -51,14 +51,12 @@ final class Revocations {
     List<Token> revokeOlder(List<Token> listed, Token own, int seenVersion) {
         // A token from a clock that is ahead must not end those that are yet to be created.
         long moment = Math.min(own.issued() - 1, clock.nowMillis());
-        Set<String> laterIds = listed.stream()
-                .filter(token -> token.issued() > moment)
-                .map(Token::id)
-                .collect(Collectors.toSet());
+        Map<String, Long> issuedById = listed.stream().collect(Collectors.toMap(Token::id, Token::issued, Math::max));
         editor.order(
                 seenVersion,
                 record -> record.revoking(
-                        List.of(Revocation.ofEveryToken(moment)), other -> other.endsBy(moment, laterIds)));
+                        List.of(Revocation.ofEveryToken(moment)),
+                        Revocation.needlessAfter(moment, record.revocations(), issuedById)));
         current = state.record().revocations();
         return listed.stream().filter(token -> token.issued() <= moment).toList();
     }

@@ -107,6 +107,17 @@ class TokensTest {
     }
 
     @Test
+    void anUnlistedTokenFromAClockAheadStaysRevoked() {
+        Token ahead =
+                new Token("0123456789abcdef", "ops", Role.OPERATOR, cluster.world.nowMillis() + DAY_MILLIS, null, null);
+        cluster.operate(node -> node.revoke(ahead.id(), true));
+        cluster.world.runFor(5_000);
+        cluster.operate(node -> node.revokeOlder(token("2", "nils")));
+        cluster.world.runFor(5_000);
+        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead))).isTrue();
+    }
+
+    @Test
     void nodesThatReserveAtOnceShareOneQuotaWhichStartsAgainTheNextDay() {
         Token feed = new Token("1", "feed", Role.INGEST, 0, null, 1_000L);
         List<CompletableFuture<Long>> grants = cluster.world.machines().stream()
