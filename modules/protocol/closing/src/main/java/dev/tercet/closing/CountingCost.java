@@ -10,7 +10,8 @@ import java.util.TreeMap;
 
 /**
  * How long one leader takes for each entry that its shards gain or lose. Recent epochs show how fast the machine is now,
- * but old edges may have cost more than today's, so all that it has ever counted is remembered too.
+ * but old edges may have cost more than today's, so all that it has ever counted is remembered too. The
+ * {@link CostKeeper} carries both over restarts and changes of leader.
  */
 final class CountingCost {
     /** The time of a smaller epoch is mostly that of its rounds. */
@@ -24,7 +25,21 @@ final class CountingCost {
     /** Costs are remembered as powers of this, which bounds their number. */
     private static final double GRADE = 1.1;
 
-    private record Epoch(long entries, double millisPerEntry) {}
+    /** Growth by less than one in this many hardly moves a median, so it is not worth a write. */
+    private static final int NOTABLE_ONE_IN = 16;
+
+    record Epoch(long entries, double millisPerEntry) {}
+
+    /** @param graded all epochs, added up by their cost */
+    record Measured(List<Epoch> recent, List<Epoch> graded) {
+        static final Measured NOTHING = new Measured(List.of(), List.of());
+
+        /** Whether it is of notably more entries. */
+        boolean exceeds(Measured other) {
+            long others = entriesOf(other.graded);
+            return recent.size() >= LEAST_EPOCHS && entriesOf(graded) > others + others / NOTABLE_ONE_IN;
+        }
+    }
 
     private final Deque<Epoch> recent = new ArrayDeque<>();
     private final Map<Double, Long> entriesByCost = new TreeMap<>();
@@ -46,14 +61,35 @@ final class CountingCost {
         if (recent.size() < LEAST_EPOCHS) {
             return 0;
         }
-        List<Epoch> all = entriesByCost.entrySet().stream()
-                .map(graded -> new Epoch(graded.getValue(), graded.getKey()))
+        return Math.max(median(recent), median(graded()));
+    }
+
+    Measured measured() {
+        return new Measured(List.copyOf(recent), graded());
+    }
+
+    /** Two leaders may have measured the same edges, so their figures are never added up. */
+    void takeIfMore(Measured other) {
+        if (other.exceeds(measured())) {
+            recent.clear();
+            recent.addAll(other.recent);
+            entriesByCost.clear();
+            other.graded.forEach(grade -> entriesByCost.put(grade.millisPerEntry, grade.entries));
+        }
+    }
+
+    private List<Epoch> graded() {
+        return entriesByCost.entrySet().stream()
+                .map(grade -> new Epoch(grade.getValue(), grade.getKey()))
                 .toList();
-        return Math.max(median(recent), median(all));
+    }
+
+    private static long entriesOf(Collection<Epoch> epochs) {
+        return epochs.stream().mapToLong(Epoch::entries).sum();
     }
 
     private static double median(Collection<Epoch> epochs) {
-        long cheaper = epochs.stream().mapToLong(Epoch::entries).sum() / 2;
+        long cheaper = entriesOf(epochs) / 2;
         for (Epoch epoch : epochs.stream()
                 .sorted(Comparator.comparingDouble(Epoch::millisPerEntry))
                 .toList()) {

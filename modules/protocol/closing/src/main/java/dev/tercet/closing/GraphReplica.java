@@ -44,6 +44,7 @@ final class GraphReplica implements HostedParts.Replica {
     private final CreditFiles creditFiles;
     private final CreditLog credits;
     private final Leader leader;
+    private final CostKeeper costKeeper;
     private final Election election;
     private final Readiness readiness;
     private final DiskLoad diskLoad;
@@ -67,6 +68,7 @@ final class GraphReplica implements HostedParts.Replica {
         this.creditFiles = new CreditFiles(platform, scope, folder + "/credits", salt);
         this.credits = new CreditLog(platform, state, creditFiles);
         this.leader = new Leader(node, part, scope, store, credits);
+        this.costKeeper = new CostKeeper(node, part, folder, leader.cost());
         this.election = new Election(platform, state, node.peers(), part);
         this.readiness = new Readiness(scheduler, platform.tuning().closing());
         this.diskLoad = new DiskLoad(scheduler, platform.tuning().closing());
@@ -77,6 +79,7 @@ final class GraphReplica implements HostedParts.Replica {
         credits.open();
         node.feeds().offer(scope, FeedId.credits(part), credits);
         scope.spawn("role of " + folder, this::keepChoosingRole);
+        scope.spawn("cost of " + folder, costKeeper::run);
         while (!creditFiles.isDamaged()) {
             try {
                 if (!store.isWhole()) {
@@ -119,6 +122,7 @@ final class GraphReplica implements HostedParts.Replica {
     }
 
     private void leadOrFollow() {
+        costKeeper.noteNewRole();
         if (team.isEmpty()) {
             follow();
         } else {

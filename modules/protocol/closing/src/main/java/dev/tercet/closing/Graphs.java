@@ -27,7 +27,8 @@ public final class Graphs {
                 membership.peers(),
                 membership.network(),
                 feeds,
-                membership.copyThrottle());
+                membership.copyThrottle(),
+                membership.crossSite());
         this.replicas = new HostedParts<>(
                 platform,
                 membership.state(),
@@ -51,6 +52,11 @@ public final class Graphs {
         membership
                 .network()
                 .serve(AgeSurvey.COST, part -> replicas.get(part).leader().millisPerEntry());
+        membership
+                .network()
+                .serve(
+                        CostKeeper.MEASURED,
+                        part -> replicas.get(part).leader().cost().measured());
         membership
                 .reporter()
                 .graphs(() -> replicas.all().stream().map(GraphReplica::report).toList());

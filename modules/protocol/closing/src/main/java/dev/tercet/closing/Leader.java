@@ -135,6 +135,10 @@ final class Leader {
         return team.isEmpty() ? 0 : cost.millisPerEntry();
     }
 
+    CountingCost cost() {
+        return cost;
+    }
+
     Stopwatch stopwatch() {
         return stopwatch;
     }

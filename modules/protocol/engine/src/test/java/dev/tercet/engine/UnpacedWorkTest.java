@@ -142,12 +142,43 @@ class UnpacedWorkTest {
     }
 
     @Test
-    @KnownBug(page = "expiry-after-a-restart", failsWith = "the age of T during expiry")
     void expiryLeavesTFreshAfterARestart() {
         startWithSlowCounting();
         assertThat(offer(1, 120)).as("the age of T while loading").isLessThan(5_000);
         world.runFor(40_000);
         world.machines().forEach(Machine::kill);
+        startWithSlowCounting();
+
+        cluster.call("a-1", engine -> engine.privacy().setRetention(10, true));
+        assertThat(offer(0, 70)).as("the age of T during expiry").isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
+    void expiryLeavesTFreshAfterEveryDiskHasBeenReplacedInTurn() {
+        startWithSlowCounting();
+        assertThat(offer(1, 120)).as("the age of T while loading").isLessThan(5_000);
+        for (Machine machine : world.machines()) {
+            machine.wipe();
+            startWithSlowCounting(List.of(machine));
+        }
+
+        cluster.call("a-1", engine -> engine.privacy().setRetention(10, true));
+        assertThat(offer(0, 70)).as("the age of T during expiry").isLessThan(FRESH_MILLIS);
+    }
+
+    /** A backup has the edges but not their cost, and nor has a folder that an earlier build wrote. */
+    @Test
+    @KnownBug(page = "expiry-after-a-restore", failsWith = "the age of T during expiry")
+    void expiryLeavesTFreshIfNoReplicaHasMeasuredTheEdges() {
+        startWithSlowCounting();
+        assertThat(offer(1, 120)).as("the age of T while loading").isLessThan(5_000);
+        world.runFor(40_000);
+        world.machines().forEach(Machine::kill);
+        for (Machine machine : world.machines()) {
+            machine.disk().files().stream()
+                    .filter(path -> path.contains("/cost-"))
+                    .forEach(machine.disk()::delete);
+        }
         startWithSlowCounting();
 
         cluster.call("a-1", engine -> engine.privacy().setRetention(10, true));
@@ -285,7 +316,11 @@ class UnpacedWorkTest {
     }
 
     private void startWithSlowCounting() {
-        for (Machine machine : world.machines()) {
+        startWithSlowCounting(world.machines());
+    }
+
+    private void startWithSlowCounting(List<Machine> machines) {
+        for (Machine machine : machines) {
             cluster.start(machine.name(), BusyProcessor.in(machine.boot(), BYTES_PER_MILLI), cluster.topology);
         }
         world.runFor(8_000);
