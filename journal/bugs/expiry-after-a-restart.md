@@ -1,12 +1,19 @@
-# After a restart, expiry can make T stale
+# After a restart, expiry made T stale
 
 Three nodes held 3.5 million dense edges, were restarted in turn, and then took only sparse traffic. After `tercet retention 45s --yes`, T became 30 s old, and a site had no acknowledgement for 16 s.
 
-**Found by** a tester, in one run on real processes whose cores were shared. The simulated runtime shows a stale T after a restart too.
+**Found by** a tester, in one run on real processes whose cores were shared. The simulated runtime showed a stale T after a restart too.
 
-**Cause.** Expiry is [paced](expiry-held-t-back.md) by what an edge has cost each leader (`CountingCost`), and that is kept only in memory. After a restart a leader knows only the edges since then, or else a constant is assumed.
-If the old edges cost far more than that, they leave too fast. The real run was not traced, so it may have had other causes as well.
+**Cause.** Expiry is [paced](expiry-held-t-back.md) by what an edge has cost each leader (`CountingCost`), and that was kept only in memory. After a restart a leader knew only the edges since then, or else a constant was assumed.
+If the old edges cost far more than that, they left too fast. A follower that became the leader, and a replica on a new disk, knew no more.
 
-**Still open.** No fix has been tried yet. The costs would have to be kept on disk and copied with a replica, or expiry would have to begin slowly and measure itself.
+**Fix.** The measure now lasts as long as the edges (`CostKeeper`). Each replica of a graph keeps it in a small file, `cost-1`, which is written again whenever a sixteenth more has been measured.
+A replica that begins to lead or to follow asks the part's other replicas, and takes the measure of one that has seen more edges.
+The rule for the pace is the same, and the pace is published as before, so answers are recounted in the same way. An older build ignores the file and does not answer the question, so the format stays.
 
-**Test.** `UnpacedWorkTest.expiryLeavesTFreshAfterARestart` is expected to fail.
+**What is left.** Edges [that no replica has measured](expiry-after-a-restore.md) can still leave too fast.
+
+**Test.** `UnpacedWorkTest.expiryLeavesTFreshAfterARestart` and `expiryLeavesTFreshAfterEveryDiskHasBeenReplacedInTurn`, and `CountingCostTest`.
+The first case was run again on real processes. With 6.4 million edges, of which 2.8 million were dense, T was at most 2.7 s old, and nothing was refused.
+
+**Cost.** After a restart, a backlog of expired edges stays as long as it would have without one. In that run the slack was 179 s. A restart on faster machines no longer shortens it.

@@ -12,7 +12,7 @@ Also, `CountingCost` knew only the last 64 epochs, so light traffic could replac
 By reading, this concerns windows of up to about half an hour. A longer one has enough slack.
 
 **Fix.** A window is judged as a new one (`Pacing.forWindow`) until one window and one slack have passed since retention was turned on or shortened.
-The cost of an entry is now that of the recent epochs, or of all that the leader has counted if that is more. A leader that has restarted knows only the traffic since.
+The cost of an entry is now that of the recent epochs, or of all that the leader has counted if that is more. At first [a restart lost that](expiry-after-a-restart.md).
 
 **Test.** `UnpacedWorkTest.expiryLeavesTFreshIfTheEdgesFallDueLater` and `CountingCostTest`. On real processes, the edges of the first case were paced in time, and T was at most 3.6 s old.
 

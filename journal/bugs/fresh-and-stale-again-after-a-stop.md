@@ -2,12 +2,19 @@
 
 T had caught up after a loss of power, and was then up to 15.9 s old for 3 s. A later check saw it again, with 15.4 s. Nothing was lost or wrong.
 
-**Found by** the check of the promises, on real processes whose cores were saturated. That run's logs were not kept. The simulated runtime shows the same course when counting is slow: T is 34 s old, then 13, then 18, and only then stays fresh.
+**Found by** the check of the promises, on real processes whose cores were saturated. The simulated runtime shows the same course when counting is slow.
 
-**Cause.** The lanes take batches as soon as they have started, while the replicas are still counting what came before the stop. When that is done, T leaps over the stop to the moment of the start, which may be just under 15 s ago.
-There it stands while the first new batches are counted.
+**Cause.** The lanes take batches as soon as they have started, while the replicas are still counting what came before the stop. Each took 10,000 records or more, since its producers had kept many.
+When the older records are done, T leaps over the stop to the moment of the start, and cold nodes count the new ones in uneven steps. If T is just under 15 s old at one of those steps, it is stale again before the next.
 
-**Still open.** Two cures were weighed, and neither was built. If lanes took nothing until the older records were counted, a long recovery would break the promise that each lane goes on acknowledging.
-If the leap were held back until T could stay fresh, answers would only be older for longer.
+**Partly fixed.** While T is working its way over a stop and is 10 s old or more, a lane holds only 1,000 records, and takes one more batch every 5 s (`AdmissionController.wantsATrickle`). So T has little to stand on after its leap.
+That lasts for a minute at most, and does not apply while a site is missing or the others have counted on without one.
+On the simulated runtime, twelve recoveries of different lengths were flooded with small batches. T had become stale again in two, and now does in none. It is also fresh up to 9 s sooner.
 
-**Test.** `FreshAfterAStopTest`, which is expected to fail.
+**Still open.** Each lane must acknowledge a batch within every 15 s, and T stands while that batch is counted. Whatever that takes, some length of the recovery makes T just fresh at that moment.
+So the trickle makes the relapse rarer and shorter, but it can still last as long as one step of T, which is seconds with very large batches.
+Only holding T back until it can stay fresh would end it. That was not built, since answers would only be older for longer.
+
+**Test.** `LeastBacklogTest.theWatermarkStaysFreshOnceItHasPassedAStop`. `FreshAfterAStopTest`, whose one batch takes 11 s to count, is expected to fail.
+
+**Cost.** After a stop of all nodes, batches are held back and refused from 1,000 records in a lane on, instead of 10,000 or more, until T is under 10 s old.

@@ -29,6 +29,8 @@ final class BacklogLimit {
     private long admitted;
     private long limit;
 
+    private long least;
+    private boolean isTrickle;
     private long busyMillis;
     private long startingUntilMillis = Long.MIN_VALUE;
 
@@ -39,6 +41,7 @@ final class BacklogLimit {
                 (threads - BUSY_THREADS) * tuning.startRecordsPerThread,
                 Math.max(tuning.minBacklogRecords, tuning.minStartRecords / lanes),
                 tuning.maxStartRecords);
+        least = tuning.minBacklogRecords;
         pace = new Pace(tuning);
         newestCounted = new Totals(nowMillis, 0, 0);
         busyMillis = nowMillis - tuning.idleMillis;
@@ -59,13 +62,29 @@ final class BacklogLimit {
             if (wasFull) {
                 pace.noteFull(nowMillis);
             }
-            newestCounted = totalsByStamp.pollFirstEntry().getValue();
+            Totals passed = totalsByStamp.pollFirstEntry().getValue();
+            adjustLeast(passed.admitted - newestCounted.admitted, nowMillis - passed.atMillis, isWanted);
+            newestCounted = passed;
         }
         double backlogMillis = share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
         long measuredMillis = Math.max(tuning.minMeasureMillis, nowMillis - newestCounted.atMillis + overdueMillis);
         double perMilli = (double) (newestCounted.admitted - newestCounted.counted) / measuredMillis;
         limit = (long) (perMilli * backlogMillis);
         pace.observe(nowMillis, limit(nowMillis) - backlog() + (long) (perMilli * tuning.paceMillis));
+    }
+
+    /**
+     * In an overload, records that have waited too long make room for only half as many, so the lane still acknowledges
+     * while its least backlog shrinks. Those that pass in time let it grow again, but slowly if T is late, since the
+     * effect shows only a round later.
+     */
+    private void adjustLeast(long passed, long waitedMillis, boolean isWanted) {
+        if (waitedMillis < tuning.quietestBacklogMillis) {
+            long growth = waitedMillis < tuning.busiestBacklogMillis ? passed : Math.ceilDiv(passed, 4);
+            least = Math.min(tuning.minBacklogRecords, least + growth);
+        } else if (isWanted && waitedMillis > tuning.failoverMillis) {
+            least = Math.max(tuning.trickleRecords, least - passed / 2);
+        }
     }
 
     /** Whether one more batch may come in. It may overdraw the limit. */
@@ -88,7 +107,13 @@ final class BacklogLimit {
     }
 
     private long limit(long nowMillis) {
-        return Math.max(limit, nowMillis < startingUntilMillis ? startRecords : tuning.minBacklogRecords);
+        long unmeasured = nowMillis < startingUntilMillis ? startRecords : least;
+        return Math.max(limit, isTrickle ? tuning.trickleRecords : unmeasured);
+    }
+
+    /** See {@link AdmissionController#wantsATrickle}. */
+    void setTrickle(boolean value) {
+        isTrickle = value;
     }
 
     /** @param overloaded then a lane with no measured speed gets no initial allowance, since counting has none to spare */

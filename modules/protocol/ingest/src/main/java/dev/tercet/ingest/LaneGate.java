@@ -191,6 +191,7 @@ final class LaneGate {
         boolean isFull = controller.isRefusing() || backlog.isPaced(nowMillis);
         long overdueMillis = isFull ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
         boolean isWanted = controller.isRefusing() || !queue.isEmpty();
+        backlog.setTrickle(controller.wantsATrickle());
         backlog.observe(nowMillis, watermark, throughput.shareOfBusiest(id), overdueMillis, isWanted);
         if (!controller.hasAllowance() && stillMillis < tuning.stalledMillis) {
             wasOverloaded = backlog.isOverloaded(nowMillis);

@@ -26,8 +26,11 @@ public final class AdmissionTuning extends DerivedSection {
     /** Counting speed is measured over at least this long, since a few records can pass in an instant. */
     public final long minMeasureMillis = 600;
 
-    /** A lane may always hold this many records above T, or it could never show that counting has got faster. */
+    /** A lane may hold this many records above T whatever its speed, or it could never show that counting has got faster. */
     public final long minBacklogRecords = 10_000;
+
+    /** That shrinks to this while T works its way over a stop, and on machines that count too slowly for more. */
+    public final long trickleRecords = minBacklogRecords / 10;
 
     /** A lane that was idle has no measured speed. It may hold this much for each thread that is free to count. */
     public final long startRecordsPerThread = 300_000;

@@ -1,0 +1,11 @@
+# After a restore or an upgrade, expiry can make T stale
+
+A cluster holds many edges that are costly to count, and none of its replicas has measured them. If they fall due together, they leave too fast, and T is stale until they have gone. Nothing is lost or wrong.
+
+**Found by** a developer, while mending [the same after a restart](expiry-after-a-restart.md). It was shown on the simulated runtime, by deleting every replica's measure, and was not tried on real processes.
+
+**Cause.** Expiry is [paced](expiry-held-t-back.md) by what edges cost when they were counted. A restored cluster has not counted its edges, and a build from before that fix kept no measure. Only later traffic is known then, or else a constant is assumed.
+
+**Still open.** Nothing was built. A backup could carry the measure, but that changes its format, and it may be restored on other machines. Expiry would have to begin slowly and measure itself, which would make edges stay longer than the load explains.
+
+**Test.** `UnpacedWorkTest.expiryLeavesTFreshIfNoReplicaHasMeasuredTheEdges` is expected to fail.
