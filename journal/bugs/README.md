@@ -124,6 +124,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A site that had nearly caught up rewound its whole backlog](rewind-to-late-credits.md)
 - [Leaders that had rewound waited for ever, and T with them](rewound-behind-the-archive.md)
 - [A rewrite began without room to finish](rewrite-filled-the-disk.md)
+- [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
 - [One flipped bit in a scratch file gave a wrong answer](scratch-files-unchecked.md)
 - [Scrubs read new shard files from the page cache](scrub-by-the-old-name.md)
 - [The scrubber vouched for shard files that a restart would not find](scrub-through-an-open-handle.md)

@@ -13,7 +13,7 @@ If a spill fails or is damaged, the shard is loaded again. A rewind also takes s
 
 Refusing a long rewind was no cure, since it would leave a site unable to count just when copying has failed.
 
-**What is left.** If the disk has no room for a spill, the rewind stays in memory as before. Rewound shards may always take a quarter of the budget, however large the tallies are.
+**What is left.** If the disk has [no room to spare](spills-filled-the-disk.md) for a spill, the rewind stays in memory as before. Rewound shards may always take a quarter of the budget, however large the tallies are.
 
 **A smaller excess is by design.** Another seed passed the budget by 3%, with no rewind. In 30 more seeds, the only such excess was 1.7%: the deltas had passed their share, and the caches had not yet given way.
 A replica checks the memory only after each epoch, so each may pass its share by one epoch's changes. On a node of 1 MB that is a few percent.

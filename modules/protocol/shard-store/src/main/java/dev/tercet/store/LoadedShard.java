@@ -72,6 +72,11 @@ final class LoadedShard {
         spilled = next;
     }
 
+    /** The most that merging it writes. A delta takes more bytes in memory than its entries will in the file. */
+    long draftBytes() {
+        return (spilled == null ? file : spilled).bytes() + deltaBytes;
+    }
+
     boolean canFreeze() {
         return !isFrozen() && epoch > file.epoch;
     }

@@ -173,6 +173,7 @@ final class Replica {
         while (true) {
             node.memory.sleepUnlessSqueezed(node.tuning.syncMillis);
             mender.wake();
+            rewriter.giveUpSpillsIfDiskIsShort();
             files.closeUnused();
             node.memory.resizeCache(this);
             try {

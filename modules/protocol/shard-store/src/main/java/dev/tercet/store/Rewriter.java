@@ -78,8 +78,7 @@ final class Rewriter {
 
     private void rewrite(LoadedShard loaded) {
         StoredFile old = loaded.file;
-        // A delta takes more bytes in memory than its entries will in the file.
-        long draftBytes = old.bytes() + loaded.deltaBytes;
+        long draftBytes = loaded.draftBytes();
         node.draftBytes += draftBytes;
         try {
             requireRoom(draftBytes);
@@ -110,15 +109,14 @@ final class Rewriter {
      * Merges a rewound shard with its delta into a file that only this process knows. The shard's own file stays its
      * permanent record. It runs in the task that moves the shards, between epochs.
      *
-     * @return false if the shard is being rewritten, or the disk has no room
+     * @return false if the shard is being rewritten, or the disk has no room to spare
      * @throws TercetException CORRUPT if it fails, after which the shard must be loaded again
      */
     boolean spill(LoadedShard loaded) {
-        long draftBytes = loaded.file.bytes() + loaded.deltaBytes;
+        long draftBytes = loaded.draftBytes();
         node.draftBytes += draftBytes;
         try {
-            if (scheduler.offload(node.platform.disk()::freeBytes) < neededBytes(draftBytes)
-                    || !shards.locked(() -> beginSpill(loaded))) {
+            if (!node.spillRoom.allowsDrafts() || !shards.locked(() -> beginSpill(loaded))) {
                 return false;
             }
             writeSpill(loaded);
@@ -132,6 +130,21 @@ final class Rewriter {
             throw new TercetException(ErrorCode.CORRUPT, replica.folder + " could not spill shard " + loaded.number);
         }
         return true;
+    }
+
+    /** The shards are loaded again from their own files and the log, which takes no room on the disk. */
+    void giveUpSpillsIfDiskIsShort() {
+        if (!spilledShards().isEmpty() && node.spillRoom.isShort()) {
+            LOG.warn("{}: the disk is nearly full, so a rewind gives up its temporary files", replica.folder);
+            spilledShards().forEach(replica::unload);
+        }
+    }
+
+    private List<Integer> spilledShards() {
+        return shards.all().stream()
+                .filter(loaded -> loaded.spilled != null)
+                .map(loaded -> loaded.number)
+                .toList();
     }
 
     private boolean beginSpill(LoadedShard loaded) {
@@ -188,16 +201,12 @@ final class Rewriter {
 
     /** A draft that cannot be finished would only take the room of the voter, the bookie and the logs, again and again. */
     private void requireRoom(long draftBytes) {
-        long neededBytes = neededBytes(draftBytes);
+        long neededBytes = node.draftBytes + Math.min(draftBytes, node.tuning.spareDiskBytes);
         long freeBytes = scheduler.offload(node.platform.disk()::freeBytes);
         if (freeBytes < neededBytes) {
             throw new TercetException(
                     ErrorCode.DISK_FULL, "it needs " + neededBytes + " free bytes, and the disk has " + freeBytes);
         }
-    }
-
-    private long neededBytes(long draftBytes) {
-        return node.draftBytes + Math.min(draftBytes, node.tuning.spareDiskBytes);
     }
 
     /** Returns false if the shard was dropped meanwhile. */

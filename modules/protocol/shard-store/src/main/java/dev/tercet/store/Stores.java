@@ -33,9 +33,10 @@ public final class Stores {
     final Feeds feeds;
     final StoreTuning tuning;
     final MemoryShares memory;
+    final SpillRoom spillRoom;
     final Permits rewrites;
     final Permits copies;
-    /** What the rewrites that are under way may write in all. */
+    /** What the rewrites and spills that are under way may write in all. */
     long draftBytes;
 
     private final Map<Part, PartStore> stores = new LinkedHashMap<>();
@@ -46,6 +47,7 @@ public final class Stores {
         this.feeds = feeds;
         tuning = platform.tuning().store();
         memory = new MemoryShares(platform, this::tallyBytes, this::replicas);
+        spillRoom = new SpillRoom(this, platform, this::replicas);
         rewrites = new Permits(platform.scheduler(), Math.max(1, platform.threads() / tuning.threadsPerRewrite));
         copies = new Permits(platform.scheduler(), tuning.concurrentCopies);
         Network network = membership.network();

@@ -29,7 +29,7 @@ public final class EngineTuning extends DerivedSection {
     /** How many new replicas a node fills at once. Two keep its disk busy while one is being verified. */
     public final long fillingPerNode = vary(2, 1, 3);
 
-    /** Moves leave this much of a disk free. It is twice the amount at which ingest is refused. */
+    /** Moves and the spills of a rewind leave this much of a disk free. It is twice the amount at which ingest is refused. */
     public final long spareDiskBytes = 1L << 30;
 
     /**
