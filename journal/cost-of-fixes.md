@@ -97,6 +97,7 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - The voters [keep a record of their past](bugs/old-copy-that-has-run.md), which takes one more document in the registry and one more write a second.
 - A rewind that would pass the memory budget [rewrites shards to temporary files](bugs/long-rewind-passes-the-budget.md), which takes time and up to their size in disk.
 - With less than about 1 GB of disk free, [such a rewind stays in memory](bugs/spills-filled-the-disk.md), and one that has spilled begins again below about 256 MB.
+- A rename of a file [waits for a listing of the data folder](bugs/listing-raced-with-renames.md) that is under way.
 - A node with a memory budget under 64 MB [writes to disk more often](bugs/small-node-passed-its-budget.md).
 - While rewrites are behind, the caches [leave more room for new changes](bugs/epochs-outran-the-rewrites.md).
 - When the receipts of saved batches have lost a copy, they [cross to the partner site once more](bugs/receipts-kept-two-copies.md), at 32 bytes for each batch.

@@ -349,6 +349,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An empty replica hid what T was waiting for](empty-replica-hid-a-wait.md)
 - [The tests' judges excused what the promises do not](judges-excused-too-much.md)
 - [The checker held the last count against a later recount](last-count-judged-too-late.md)
+- [A healthy node counted I/O errors](listing-raced-with-renames.md)
 - [`cluster up` sometimes took its own new process for a stranger](one-byte-command-line.md)
 - [`tercet plan` promised rates that no run had given](plan-promised-too-much.md)
 - [A killed node could not start again: its port was taken](port-taken-while-down.md)

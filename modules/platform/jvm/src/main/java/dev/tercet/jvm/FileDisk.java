@@ -10,12 +10,16 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -49,6 +53,9 @@ public final class FileDisk implements Disk {
 
     /** So that each can be told its new name, by which it is dropped from the cache. */
     private final Set<OpenFile> openFiles = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+    /** Keeps renames out of {@link #paths}, which could otherwise miss a file under both of its names. */
+    private final Object naming = new Object();
 
     /** Linux reports a lost write to one sync only. So after one has failed, no other may count as a success. */
     private volatile boolean aSyncHasFailed;
@@ -93,17 +100,14 @@ public final class FileDisk implements Disk {
 
     @Override
     public List<String> paths() {
-        return attempt(root, () -> {
-            try (Stream<Path> files = Files.find(
+        Listing listing = new Listing();
+        synchronized (naming) {
+            change(
                     root,
-                    Integer.MAX_VALUE,
-                    (_, attributes) -> attributes.isRegularFile(),
-                    FileVisitOption.FOLLOW_LINKS)) {
-                return files.map(file -> root.relativize(file).toString())
-                        .sorted()
-                        .toList();
-            }
-        });
+                    () -> Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, listing));
+        }
+        requireRoot();
+        return listing.paths.stream().sorted().toList();
     }
 
     /** Both folders are opened before the move, so that running out of descriptors cannot leave it half done. */
@@ -121,7 +125,7 @@ public final class FileDisk implements Disk {
             syncFoldersOf(parent(target));
             try (Syncer oldFolder = new Syncer(parent(source));
                     Syncer newFolder = new Syncer(parent(target))) {
-                write(target, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+                write(target, () -> move(source, target));
                 openFiles.forEach(file -> file.renamed(source, target));
                 newFolder.sync();
                 if (!parent(source).equals(parent(target))) {
@@ -129,6 +133,12 @@ public final class FileDisk implements Disk {
                 }
             }
         });
+    }
+
+    private void move(Path source, Path target) throws IOException {
+        synchronized (naming) {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        }
     }
 
     @Override
@@ -264,6 +274,27 @@ public final class FileDisk implements Disk {
             throw new TercetException(ErrorCode.CORRUPT, path + " is cut short");
         } catch (IOException | UncheckedIOException e) {
             throw failed(path, e);
+        }
+    }
+
+    /** A file or folder that is deleted during the walk is left out, and is no error. */
+    private final class Listing extends SimpleFileVisitor<Path> {
+        final List<String> paths = new ArrayList<>();
+
+        @Override
+        public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            if (attributes.isRegularFile()) {
+                paths.add(root.relativize(file).toString());
+            }
+            return FileVisitResult.CONTINUE;
+        }
+
+        @Override
+        public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+            if (e instanceof NoSuchFileException) {
+                return FileVisitResult.CONTINUE;
+            }
+            throw e;
         }
     }
 
