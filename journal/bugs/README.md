@@ -32,6 +32,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
 - [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
 - [After one restart, two nodes' deaths stopped a site's named batches](receipts-kept-two-copies.md)
+- [A lane's receipts stayed at the site that had stood in for it](receipts-left-at-a-stand-in.md)
 - [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md)
 - [A dead node could not be removed while a lane waited for it](removal-waited-for-a-dead-leader.md)
 - [A repair made a reader believe that receipts were lost](repair-under-a-reader.md)

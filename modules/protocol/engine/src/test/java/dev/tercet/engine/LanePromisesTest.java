@@ -255,6 +255,37 @@ class LanePromisesTest {
         }
     }
 
+    /** The site that stands in keeps the receipts on its two nodes and at its own partner. All three die after the return. */
+    @Test
+    void receiptsComeHomeFromTheSiteThatStoodIn() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(5, 2, ONE_LANE)).startAll()) {
+            cluster.awaitWhole();
+            long stamp = save(cluster, 1);
+            cluster.world.runFor(5_000);
+            cluster.world.machines(0).forEach(Machine::kill);
+            cluster.world.runFor(45_000);
+            Status.Buffer away = cluster.call(
+                            "c-1", engine -> engine.operations().status())
+                    .buffers()
+                    .getFirst();
+            cluster.world.machines(0).forEach(cluster::start);
+            cluster.world.runFor(8_000);
+            cluster.awaitWhole();
+
+            cluster.world.machines(cluster.world.machine(away.node()).site()).forEach(Machine::kill);
+            cluster.world.machine(away.partner()).kill();
+            cluster.world.runFor(5_000);
+            cluster.world.machine("a-2").kill();
+            cluster.world.runFor(10_000);
+            assertThat(save(cluster, 1)).as("the stamp of a resend").isEqualTo(stamp);
+            assertThat(cluster.<Long>call("a-1", engine -> engine.ingest().stampOf("a", "p", 1)))
+                    .isEqualTo(stamp);
+            assertThatThrownBy(
+                            () -> cluster.call("a-1", engine -> engine.ingest().stampOf("a", "p", 2)))
+                    .hasMessageContaining("has not saved");
+        }
+    }
+
     private static long save(Cluster cluster, long sequence) {
         Ingest.Batch batch = new Ingest.Batch("p", sequence, Edges.wrap(1_900_000, 1_800_000 + sequence));
         return cluster.call("a-1", engine -> engine.ingest().save(batch)).stamp();

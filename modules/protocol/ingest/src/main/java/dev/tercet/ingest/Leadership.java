@@ -245,8 +245,11 @@ final class Leadership {
 
     /** Retries by itself, since a passing failure here would otherwise cost the lane a second failover. */
     private Receipts loadReceipts(LaneId id, Scope scope, CompletableFuture<ReplicatedLog> lane) {
+        // A site that only stands in does not fetch them, since the lane will go back.
+        ReplicatedLog.Placement placement =
+                id.site() == state.site() ? ReplicatedLog.Placement.AT_HOME : ReplicatedLog.Placement.WITH_SPARE;
         ReplicatedLog.Rolling rolling =
-                new ReplicatedLog.Rolling(tuning.receiptLedgerMillis, tuning.receiptLedgerBytes, true);
+                new ReplicatedLog.Rolling(tuning.receiptLedgerMillis, tuning.receiptLedgerBytes, placement);
         Consumer<List<String>> waitingFor = waitReporter(id, id.receiptsKey());
         ReplicatedLog log = null;
         while (log == null) {

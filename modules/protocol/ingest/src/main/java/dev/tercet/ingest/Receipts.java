@@ -93,7 +93,7 @@ final class Receipts {
                 .mapToLong(Loss::through)
                 .filter(through -> through > log.trimmedMark())
                 .reduce(lostThrough, Math::max);
-        readAll(log.read(ReplicatedLog.NO_MARK), record -> {
+        readAll(log, ReplicatedLog.NO_MARK, record -> {
             if (record.bytes().length == 0) {
                 noteLoss(record.mark());
             } else if (record.bytes()[0] == ForgottenBatches.KIND) {
@@ -122,7 +122,7 @@ final class Receipts {
             scheduler.await(log.append(Math.max(log.mark(), lane.trimmedMark()), new byte[0]));
             noteLoss(lane.trimmedMark());
         }
-        readAll(lane.read(savedThrough), record -> {
+        readAll(lane, savedThrough, record -> {
             if (!StoredBatch.isSeal(record)) {
                 StoredBatch batch = StoredBatch.decode(record.bytes());
                 add(batch, StoredBatch.epochOf(record));
@@ -244,13 +244,16 @@ final class Receipts {
         }
     }
 
-    private void readAll(LogReader reader, Consumer<LogRecord> consumer) {
+    private void readAll(ReplicatedLog source, long fromMark, Consumer<LogRecord> consumer) {
+        LogReader reader = source.read(fromMark);
         while (true) {
             LogRecord record;
             try {
                 record = reader.next();
             } catch (TercetException unreadable) {
                 if (unreadable.code() == ErrorCode.NOT_FOUND) {
+                    // A later writer may have moved the segment, and deleted the ledger that this one knows.
+                    source.confirmWriter();
                     noteLoss(reader.skipSegment());
                 }
                 waitingFor.accept(reader.absentNodes());

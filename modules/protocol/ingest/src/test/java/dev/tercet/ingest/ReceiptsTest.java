@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Membership;
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -177,6 +179,40 @@ class ReceiptsTest {
                 return ofEachLeader;
             });
             assertThat(complete).containsExactly(false, false);
+        }
+    }
+
+    /** The second writer brings them to its own site, and deletes the ledgers that the first is about to read. */
+    @Test
+    void aDeposedLeaderDoesNotTakeMovedReceiptsForLost() {
+        try (Cluster cluster = new Cluster(2, Topologies.of(4, 1))) {
+            BiFunction<String, ReplicatedLog.Placement, ReplicatedLog> takeOver = (node, placement) -> {
+                Platform platform = cluster.world.machine(node).platform();
+                return cluster.world
+                        .machine(node)
+                        .call(() -> ReplicatedLog.takeOver(
+                                platform,
+                                cluster.nodes.get(node).membership(),
+                                platform.scope(),
+                                "receipts",
+                                new ReplicatedLog.Rolling(3_600_000, 1 << 20, placement),
+                                _ -> {},
+                                _ -> Optional.empty()));
+            };
+            Machine machine = cluster.world.machine("a-1");
+            ReplicatedLog first = takeOver.apply("a-1", ReplicatedLog.Placement.AT_HOME);
+            byte[] record = Receipts.encode(List.of(new ReceiptTable.Receipt(BatchId.of("p", 1), 0, 1, (char) 0, 1)));
+            for (int copy = 0; copy < 2; copy++) {
+                machine.call(() -> machine.platform().scheduler().await(first.append(1, record)));
+            }
+            ReplicatedLog deposed = takeOver.apply("a-1", ReplicatedLog.Placement.AT_HOME);
+            takeOver.apply("d-1", ReplicatedLog.Placement.AT_HOME);
+            cluster.world.runFor(10_000);
+
+            ClusterRecord known = cluster.nodes.get("a-1").membership().state().record();
+            assertThat(Cluster.failureOf(() ->
+                            machine.call(() -> new Receipts(machine.platform(), known, deposed, _ -> {}, List.of()))))
+                    .isEqualTo(ErrorCode.FENCED);
         }
     }
 

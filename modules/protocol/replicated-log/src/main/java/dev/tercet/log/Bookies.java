@@ -67,6 +67,12 @@ final class Bookies {
         return copies.size() < 3 && best(List.of()).orElse(List.of()).size() > copies.size();
     }
 
+    /** Whether a new ledger would have more copies at this site. */
+    boolean couldAddLocalCopy(List<Copy> copies) {
+        long local = countLocal(copies);
+        return local < 2 && countLocal(best(List.of()).orElse(List.of())) > local;
+    }
+
     /** A spare that lags is left out for a while. Unless it alone lags, the partner and the link to it are suspected. */
     void reportFailure(List<Copy> copies, List<String> laggards) {
         if (copies.size() > 2 && laggards.contains(copies.get(1).node())) {
@@ -235,6 +241,12 @@ final class Bookies {
                         .filter(report -> report.diskFreeBytes() >= tuning.minFreeBytes)
                         .isPresent())
                 .toList();
+    }
+
+    private long countLocal(List<Copy> copies) {
+        return copies.stream()
+                .filter(copy -> siteOf(copy.node()).equals(Optional.of(state.site())))
+                .count();
     }
 
     private Copy copyAt(String node) {

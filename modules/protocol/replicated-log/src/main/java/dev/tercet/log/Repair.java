@@ -23,18 +23,18 @@ final class Repair {
     private final Platform platform;
     private final Bookies bookies;
     private final Catalog catalog;
-    private final boolean regainsSpares;
+    private final ReplicatedLog.Placement placement;
     /** The ledgers in which a scrub has found a damaged copy. */
     private final Set<Long> damaged = new TreeSet<>();
 
     /** The ledgers that have an entry of which no copy is left. */
     private final Set<Long> lost = new TreeSet<>();
 
-    Repair(Platform platform, Bookies bookies, Catalog catalog, boolean regainsSpares) {
+    Repair(Platform platform, Bookies bookies, Catalog catalog, ReplicatedLog.Placement placement) {
         this.platform = platform;
         this.bookies = bookies;
         this.catalog = catalog;
-        this.regainsSpares = regainsSpares;
+        this.placement = placement;
     }
 
     boolean isWhole() {
@@ -97,11 +97,15 @@ final class Repair {
     }
 
     private boolean isWhole(Segment segment) {
-        return bookies.areIntact(segment.copies()) && !isDamaged(segment) && !wantsSpare(segment);
+        return bookies.areIntact(segment.copies()) && !isDamaged(segment) && !isMisplaced(segment);
     }
 
-    private boolean wantsSpare(Segment segment) {
-        return regainsSpares && bookies.couldAddSpare(segment.copies());
+    private boolean isMisplaced(Segment segment) {
+        return switch (placement) {
+            case TWO_SITES -> false;
+            case WITH_SPARE -> bookies.couldAddSpare(segment.copies());
+            case AT_HOME -> bookies.couldAddSpare(segment.copies()) || bookies.couldAddLocalCopy(segment.copies());
+        };
     }
 
     private void repair(Segment segment) {
@@ -116,7 +120,7 @@ final class Repair {
         }
         // In most logs, a third copy is not worth sending the segment across a link again.
         Segment rest = segment.movedTo(segment.ledger(), checked);
-        if (wantsSpare(rest)
+        if (isMisplaced(rest)
                 || (checked.size() < segment.copies().size()
                         && !(bookies.areAtTwoSites(rest.nodes()) && bookies.areIntact(checked)))) {
             copyElsewhere(segment);

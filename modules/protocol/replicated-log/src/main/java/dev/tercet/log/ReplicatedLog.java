@@ -40,14 +40,20 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
     private static final int SEGMENTS_PER_DOUBLING = 16;
 
-    /**
-     * When a healthy ledger is closed, so that it can be trimmed.
-     *
-     * @param regainsSpares whether a closed one is copied again only to give it a spare, as suits a small log that is kept for long
-     */
-    public record Rolling(long afterMillis, long afterBytes, boolean regainsSpares) {
+    /** Where a closed ledger must have copies. One that lacks them is copied again. */
+    public enum Placement {
+        /** At any two sites, which is enough for a log that is soon trimmed. */
+        TWO_SITES,
+        /** The same, and on a spare if one can be had, as suits a small log that is kept for long. */
+        WITH_SPARE,
+        /** The same, and as many of them at the writer's site as a new ledger would have, since its next writer will be there too. */
+        AT_HOME
+    }
+
+    /** When a healthy ledger is closed, so that it can be trimmed, and where it is kept until then. */
+    public record Rolling(long afterMillis, long afterBytes, Placement placement) {
         public Rolling(long afterMillis, long afterBytes) {
-            this(afterMillis, afterBytes, false);
+            this(afterMillis, afterBytes, Placement.TWO_SITES);
         }
     }
 
@@ -99,7 +105,7 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
                 taken.writer(),
                 taken.segment(),
                 bookies.windowBytes(taken.segment().copies()));
-        repair = new Repair(platform, bookies, catalog, rolling.regainsSpares());
+        repair = new Repair(platform, bookies, catalog, rolling.placement());
         LogTuning tuning = platform.tuning().log();
         openedMillis = scheduler.monotonicMillis();
         sweepAtMillis = openedMillis + tuning.sweepAfterMillis;
@@ -151,6 +157,11 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
     @Override
     public LogReader read(long fromMark) {
         return new LogReader(platform, bookies, catalog, appender::confirmed, fromMark);
+    }
+
+    /** Fails with FENCED if another node has taken the log over. Waits for as long as the registry is unavailable. */
+    public void confirmWriter() {
+        catalog.save();
     }
 
     /** Lets the records with lower marks go, a whole segment at a time. */
