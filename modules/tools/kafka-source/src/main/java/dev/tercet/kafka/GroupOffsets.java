@@ -9,13 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.StaleMemberEpochException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,27 +45,31 @@ final class GroupOffsets {
     private final TopicIds topics;
     private final String mark;
     private final boolean mayBeginLate;
+    private final LongSupplier nanos;
     private boolean isCommitting;
-    private long nextCommitNanos = System.nanoTime();
-    private long nextCheckNanos = System.nanoTime();
+    private long nextCommitNanos;
+    private long nextCheckNanos;
 
     /** @param mayBeginLate whether a group without offsets may begin on a topic that has dropped messages */
-    GroupOffsets(Consumer<?, ?> consumer, TopicIds topics, String cluster, boolean mayBeginLate) {
+    GroupOffsets(Consumer<?, ?> consumer, TopicIds topics, String cluster, boolean mayBeginLate, LongSupplier nanos) {
         this.mayBeginLate = mayBeginLate;
         this.consumer = consumer;
         this.topics = topics;
         this.mark = MARK + cluster;
+        this.nanos = nanos;
+        nextCheckNanos = nanos.getAsLong();
+        nextCommitNanos = nextCheckNanos;
     }
 
     /** A commit to a partition that has just changed hands would overwrite the other cluster's name. */
     void checkSoon() {
-        nextCheckNanos = System.nanoTime();
+        nextCheckNanos = nanos.getAsLong();
         nextCommitNanos = nextCheckNanos;
     }
 
     /** Fails with CONFLICT if the group feeds another cluster. Returns false while the brokers cannot say. */
     boolean areOurs() {
-        if (System.nanoTime() - nextCheckNanos < 0) {
+        if (nanos.getAsLong() - nextCheckNanos < 0) {
             return true;
         }
         if (!topics.areUnchanged(consumer.assignment())) {
@@ -69,10 +77,11 @@ final class GroupOffsets {
         }
         try {
             consumer.committed(allPartitions(), TIMEOUT).forEach(this::requireOurs);
-        } catch (TimeoutException e) {
+        } catch (KafkaException e) {
+            throwUnlessPassing(e);
             return false;
         }
-        nextCheckNanos = System.nanoTime() + CHECK_EVERY.toNanos();
+        nextCheckNanos = nanos.getAsLong() + CHECK_EVERY.toNanos();
         return true;
     }
 
@@ -81,7 +90,8 @@ final class GroupOffsets {
         OffsetAndMetadata offset;
         try {
             offset = consumer.committed(Set.of(partition), TIMEOUT).get(partition);
-        } catch (TimeoutException e) {
+        } catch (KafkaException e) {
+            throwUnlessPassing(e);
             return Optional.empty();
         }
         requireOurs(partition, offset);
@@ -112,6 +122,18 @@ final class GroupOffsets {
         });
     }
 
+    /**
+     * With {@code group.protocol=consumer}, the brokers give no offsets to a member that the group has dropped, as after a
+     * long pause. The consumer joins again by itself.
+     */
+    static void throwUnlessPassing(KafkaException failure) {
+        if (!(failure instanceof TimeoutException
+                || failure instanceof UnknownMemberIdException
+                || failure instanceof StaleMemberEpochException)) {
+            throw failure;
+        }
+    }
+
     static TercetException lost(String problem) {
         return new TercetException(
                 ErrorCode.HISTORY_GONE,
@@ -122,7 +144,7 @@ final class GroupOffsets {
 
     /** Commits go one at a time, so that an older one cannot overwrite a newer. */
     boolean canCommit() {
-        return !isCommitting && System.nanoTime() - nextCommitNanos >= 0;
+        return !isCommitting && nanos.getAsLong() - nextCommitNanos >= 0;
     }
 
     /** @param onSuccess runs in a later call to the consumer, or at once */
@@ -151,7 +173,7 @@ final class GroupOffsets {
     }
 
     private void tryAgainLater(String problem) {
-        nextCommitNanos = System.nanoTime() + RETRY_AFTER.toNanos();
+        nextCommitNanos = nanos.getAsLong() + RETRY_AFTER.toNanos();
         LOG.warn("Nothing more is sent until offsets can be committed: {}", problem);
     }
 

@@ -75,7 +75,7 @@ public final class KafkaSource {
                         new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
                 PollLoop loop = new PollLoop(
                         consumer,
-                        new GroupOffsets(consumer, TopicIds.askedOf(admin), cluster, mayBeginLate),
+                        new GroupOffsets(consumer, TopicIds.askedOf(admin), cluster, mayBeginLate, System::nanoTime),
                         options.format,
                         destination,
                         deadLetters)) {

@@ -17,6 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private long acknowledgedRecords;
     private boolean paused;
 
+    /** Nothing is cut meanwhile, so whatever was read would pile up. */
+    private boolean waitsForBrokers;
+
     PollLoop(
             Consumer<byte[], byte[]> consumer,
             GroupOffsets group,
@@ -75,7 +79,8 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     KafkaSource.Progress step() {
         // A paused consumer still polls, so it keeps its partitions however long Tercet refuses.
         take(poll());
-        if (group.areOurs()) {
+        waitsForBrokers = !group.areOurs();
+        if (!waitsForBrokers) {
             acknowledge();
             if (!isFinishing) {
                 cutSlices();
@@ -129,6 +134,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         } catch (OffsetOutOfRangeException e) {
             throw GroupOffsets.lost(
                     "the topic no longer has the group's next messages, at " + e.offsetOutOfRangePartitions());
+        } catch (KafkaException e) {
+            // A poll reads the group's offsets too, for each partition that is new to it.
+            GroupOffsets.throwUnlessPassing(e);
+            return ConsumerRecords.empty();
         }
     }
 
@@ -163,6 +172,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             if (!partition.knowsItsPast()) {
                 group.slicesOf(partition.name).ifPresent(partition::inherit);
                 if (!partition.knowsItsPast()) {
+                    waitsForBrokers = true;
                     return;
                 }
             }
@@ -222,7 +232,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             paused = retryReason.isPresent();
             LOG.info(retryReason.map(why -> "Pausing: " + why).orElse("Resuming"));
         }
-        if (paused || deliveries.size() >= SLICES_IN_FLIGHT) {
+        if (paused || waitsForBrokers || deliveries.size() >= SLICES_IN_FLIGHT) {
             consumer.pause(consumer.assignment());
         } else {
             consumer.resume(consumer.paused());

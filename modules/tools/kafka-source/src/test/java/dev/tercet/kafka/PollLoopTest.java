@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -33,7 +34,11 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.StaleMemberEpochException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,8 +63,19 @@ class PollLoopTest {
                         super.commitAsync(offsets, callback);
                     }
                 }
+
+                @Override
+                public synchronized Map<TopicPartition, OffsetAndMetadata> committed(
+                        Set<TopicPartition> partitions, Duration timeout) {
+                    if (fetchFailure != null) {
+                        throw fetchFailure;
+                    }
+                    return super.committed(partitions, timeout);
+                }
             };
+    private LongSupplier nanos = System::nanoTime;
     private boolean commitsFail;
+    private KafkaException fetchFailure;
     private Optional<Uuid> topicId = Optional.of(new Uuid(1, 1));
     private final MockProducer<byte[], byte[]> dead =
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer()) {
@@ -227,7 +243,7 @@ class PollLoopTest {
         consumer.updateBeginningOffsets(Map.of(old, 50L));
         assertThatThrownBy(loop::step).hasMessageContaining("dropped its messages before 50");
 
-        new GroupOffsets(consumer, new TopicIds(_ -> topicId), "production", true).begin(Set.of(old));
+        new GroupOffsets(consumer, new TopicIds(_ -> topicId), "production", true, System::nanoTime).begin(Set.of(old));
         assertThat(consumer.position(old)).isEqualTo(50);
     }
 
@@ -258,6 +274,49 @@ class PollLoopTest {
     }
 
     @Test
+    void aSourceThatItsGroupHasForgottenSendsNothingUntilItHasJoinedAgain() throws InterruptedException {
+        for (KafkaException failure : List.of(new UnknownMemberIdException(), new StaleMemberEpochException("old"))) {
+            long before = committed();
+            fetchFailure = failure;
+            // It asks for the slices of a partition that is new to it, and then for the cluster's name.
+            loop.onPartitionsRevoked(List.of(CALLS));
+            poll("1,2");
+            loop.onPartitionsAssigned(List.of(CALLS));
+            loop.step();
+            consumer.setPollException(failure);
+            assertThat(loop.step().records()).isEqualTo(before);
+
+            fetchFailure = null;
+            stepUntil(_ -> committed() == before + 1);
+        }
+        assertThat(saved).containsExactly("1,2", "1,2");
+    }
+
+    @Test
+    void nothingMoreIsReadWhileTheBrokersCannotSayWhatMayBeSent() throws InterruptedException {
+        fetchFailure = new TimeoutException();
+        poll("1,2");
+        assertThat(consumer.paused()).as("without the earlier slices").containsExactly(CALLS);
+        fetchFailure = null;
+        stepUntil(_ -> committed() == 1);
+
+        topicId = Optional.empty();
+        loop.onPartitionsAssigned(List.of());
+        poll("3,4");
+        assertThat(consumer.paused()).as("without the topic's id").containsExactly(CALLS);
+        topicId = Optional.of(new Uuid(1, 1));
+        poll("5,6");
+        stepUntil(_ -> committed() == 3);
+        assertThat(saved).containsExactlyInAnyOrder("1,2", "3,4", "5,6");
+    }
+
+    @Test
+    void aSourceThatMayNotReadItsGroupsOffsetsEnds() {
+        fetchFailure = GroupAuthorizationException.forGroupId("tercet");
+        assertThatThrownBy(() -> poll("1,2")).isSameAs(fetchFailure);
+    }
+
+    @Test
     void nothingIsSentUntilItsNameIsCommitted() throws InterruptedException {
         commitsFail = true;
         poll("1,2");
@@ -271,6 +330,9 @@ class PollLoopTest {
 
     @Test
     void noOldPositionIsCommittedToATopicThatWasCreatedAgain() throws InterruptedException {
+        // The time stands still, so that it is the commit that asks for the id, and not the regular check.
+        nanos = () -> 0;
+        loop = loop("production");
         poll(REFUSED + ",1");
         stepUntil(KafkaSource.Progress::paused);
         topicId = Optional.empty();
@@ -279,6 +341,7 @@ class PollLoopTest {
         assertThat(committed()).isZero();
 
         topicId = Optional.of(new Uuid(2, 2));
+        nanos = () -> Duration.ofSeconds(2).toNanos();
         assertThatThrownBy(loop::finish)
                 .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE)
                 .hasMessageContainingAll("created again", "--to-earliest");
@@ -327,7 +390,7 @@ class PollLoopTest {
     private PollLoop loop(String cluster) {
         return new PollLoop(
                 consumer,
-                new GroupOffsets(consumer, new TopicIds(_ -> topicId), cluster, false),
+                new GroupOffsets(consumer, new TopicIds(_ -> topicId), cluster, false, () -> nanos.getAsLong()),
                 CsvRecords::read,
                 this::save,
                 new DeadLetters(dead, "calls.dead"));
