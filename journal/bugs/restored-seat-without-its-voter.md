@@ -13,6 +13,7 @@ Even then, a vacant seat returns only once its voter is in step with the leader 
 The steps between two lists of seats are unchanged, and are only taken later.
 
 **Test.** `RetiredVotersTest.aSeatReturnsOnlyWithItsVoter` and `MissingVotersTest.aRestoredSiteHasNoSeatUntilItHasJoined`.
+For status, `MissingVotersTest.statusDoesNotAskForTheVoterOfARestoredSiteThatHasNotJoined` and `statusNamesAVoterThatDiesWhileARestoredSiteStillHasItsLanes`.
 With real voters, `RetiredVoterTest.itsSeatReturnsOnlyWhenItDoes` and `aRestoreDoesNotMakeItLeaveWhileItIsNeeded`.
 
 **Cost.** The voter of a restored site cannot help to make a quorum until it has been in one. If the others lose theirs before that, one of them must return.

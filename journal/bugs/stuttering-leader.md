@@ -8,6 +8,6 @@ ZooKeeper's leader was stopped for 1.2 s in every 1.3 s, as by swapping or long 
 
 **Fix.** A voter measures how late its own ticks are (`Stalls`). A leader that has lost too much time stops its voter, stays away for 4 s while the others elect, and then joins them as a follower. It does so only if the others are a quorum without it.
 
-**Test.** `StallsTest` has the rule. The resignation itself was seen only on real processes, since a test cannot stall one voter among several in its own process.
+**Test.** `StallsTest` has the rule. `StallingLeaderTest` has the resignation and the return, with real voters of which one has a clock that says that every tick is late.
 
 **Cost.** If every voter's machine is that starved, the office changes hands again and again, at about 2 s without a quorum each time.

@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import com.google.common.base.Ticker;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -86,9 +87,32 @@ public final class Storage implements AutoCloseable {
             Addresses addresses,
             Counters counters,
             Function<Registry, CompletableFuture<?>> fitsRegistry) {
+        return start(
+                topology, nodeName, data, secrets, network, addresses, counters, fitsRegistry, Ticker.systemTicker());
+    }
+
+    /** @param ticker by which the voter measures its {@link Stalls} */
+    static Storage start(
+            Topology topology,
+            String nodeName,
+            Path data,
+            @Nullable Path secrets,
+            Network network,
+            Addresses addresses,
+            Counters counters,
+            Function<Registry, CompletableFuture<?>> fitsRegistry,
+            Ticker ticker) {
         Storage storage = new Storage(topology, nodeName, data, fitsRegistry);
         try {
-            storage.open(topology, topology.node(nodeName).orElseThrow(), data, secrets, network, addresses, counters);
+            storage.open(
+                    topology,
+                    topology.node(nodeName).orElseThrow(),
+                    data,
+                    secrets,
+                    network,
+                    addresses,
+                    counters,
+                    ticker);
             return storage;
         } catch (IOException e) {
             storage.close();
@@ -110,7 +134,8 @@ public final class Storage implements AutoCloseable {
             @Nullable Path secrets,
             Network network,
             Addresses addresses,
-            Counters counters)
+            Counters counters,
+            Ticker ticker)
             throws IOException, InterruptedException {
         Files.createDirectories(data);
         // Otherwise a second process would find the files unusable, and take them for damaged.
@@ -135,7 +160,7 @@ public final class Storage implements AutoCloseable {
                         : new Quorum(Quorum.addresses(external), Optional.empty()));
         registry = new ZooRegistry(quorum);
         voter = ownVoter.map(folder -> own(new Voter(
-                voters, self, folder, credentials, identity, network, registry, counters, failure::complete)));
+                voters, self, folder, credentials, identity, network, registry, counters, ticker, failure::complete)));
         LedgerIds ids = new LedgerIds(quorum);
         identity.confirm(registry);
         // A voter serves clients only while it is in a quorum, so this node is the one that is left over.
@@ -196,6 +221,10 @@ public final class Storage implements AutoCloseable {
         } catch (IOException e) {
             throw new TercetException(ErrorCode.NOT_READY, e.toString());
         }
+    }
+
+    boolean leadsRegistry() {
+        return voter.filter(Voter::leads).isPresent();
     }
 
     /**

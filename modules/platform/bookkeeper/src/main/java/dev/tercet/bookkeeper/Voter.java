@@ -1,6 +1,7 @@
 package dev.tercet.bookkeeper;
 
 import com.google.common.base.Throwables;
+import com.google.common.base.Ticker;
 import dev.tercet.bookkeeper.ColdStart.Report;
 import dev.tercet.bookkeeper.ColdStart.State;
 import dev.tercet.model.Build;
@@ -104,6 +105,7 @@ final class Voter implements AutoCloseable {
     private final Network network;
     private final Registry registry;
     private final Counters counters;
+    private final Ticker ticker;
     private final Vouching vouching;
     private final Supervisor supervisor;
     private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
@@ -127,6 +129,7 @@ final class Voter implements AutoCloseable {
             Network network,
             Registry registry,
             Counters counters,
+            Ticker ticker,
             Consumer<String> giveUp) {
         this.voters = voters;
         this.self = self;
@@ -136,6 +139,7 @@ final class Voter implements AutoCloseable {
         this.network = network;
         this.registry = registry;
         this.counters = counters;
+        this.ticker = ticker;
         this.vouching = new Vouching(self.name(), folder);
         network.serve(REPORT, this::answer);
         supervisor = new Supervisor("voter", this::run, counters, giveUp);
@@ -151,6 +155,11 @@ final class Voter implements AutoCloseable {
             throw new TercetException(ErrorCode.NOT_READY, "the voter has not caught up yet");
         }
         return server.scrub();
+    }
+
+    boolean leads() {
+        VoterServer server = running;
+        return server != null && server.leads();
     }
 
     private synchronized Reply answer(Question question) {
@@ -201,7 +210,7 @@ final class Voter implements AutoCloseable {
             loaded.start();
             running = loaded;
             setReport(() -> loaded.report(identity.cluster()));
-            return loaded.maintainUntilBroken(registry, vouching, memory, () -> reportsOfOthers(question));
+            return loaded.maintainUntilBroken(registry, vouching, memory, () -> reportsOfOthers(question), ticker);
         } finally {
             // First, because a server that is stopping would describe itself to the others as empty.
             running = null;

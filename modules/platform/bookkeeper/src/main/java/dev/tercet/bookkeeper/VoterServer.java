@@ -1,6 +1,7 @@
 package dev.tercet.bookkeeper;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import dev.tercet.bookkeeper.ColdStart.Report;
 import dev.tercet.bookkeeper.ColdStart.State;
 import dev.tercet.model.ErrorCode;
@@ -215,17 +216,22 @@ final class VoterServer implements AutoCloseable {
         }
     }
 
+    boolean leads() {
+        return peer.getPeerState() == QuorumPeer.ServerState.LEADING;
+    }
+
     private boolean isLed() {
         return peer.getPeerState() != QuorumPeer.ServerState.LOOKING;
     }
 
     /** Also returns if this node turns out to be no voter. Returns true if it leads, but has {@link Stalls}. */
-    boolean maintainUntilBroken(Registry registry, Vouching vouching, VoterMemory memory, Supplier<List<Report>> others)
+    boolean maintainUntilBroken(
+            Registry registry, Vouching vouching, VoterMemory memory, Supplier<List<Report>> others, Ticker ticker)
             throws IOException, InterruptedException {
         int leaderlessTicks = 0;
         Stalls stalls = new Stalls();
         for (long tick = 0; !isBroken() && voters.includes(self.name()); tick++) {
-            Stopwatch slept = Stopwatch.createStarted();
+            Stopwatch slept = Stopwatch.createStarted(ticker);
             Thread.sleep(TICK_MILLIS);
             if (stalls.areTooMany(TICK_MILLIS, slept.elapsed().toMillis()) && majority.mayResign()) {
                 return true;

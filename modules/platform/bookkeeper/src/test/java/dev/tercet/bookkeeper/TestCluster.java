@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import com.google.common.base.Ticker;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -25,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +41,8 @@ final class TestCluster implements AutoCloseable {
     final Topology topology;
     /** The nodes whose other files have seen more than the registry holds. */
     final Set<Integer> ahead = ConcurrentHashMap.newKeySet();
+    /** The nodes whose voters find that each of their ticks has come over a second late. */
+    final Set<Integer> stalling = ConcurrentHashMap.newKeySet();
 
     private final Path root;
     private final Path secrets;
@@ -116,10 +120,28 @@ final class TestCluster implements AutoCloseable {
                             _ -> ahead.contains(node)
                                     ? CompletableFuture.failedFuture(
                                             new TercetException(ErrorCode.CONFLICT, "its files are ahead"))
-                                    : CompletableFuture.completedFuture(true));
+                                    : CompletableFuture.completedFuture(true),
+                            ticker(node));
                 }
             }));
         }
+    }
+
+    private Ticker ticker(int node) {
+        AtomicLong lostNanos = new AtomicLong();
+        return new Ticker() {
+            @Override
+            public long read() {
+                return System.nanoTime() + lostNanos.addAndGet(stalling.contains(node) ? 1_200_000_000 : 0);
+            }
+        };
+    }
+
+    /** The running nodes whose voters lead. */
+    List<Integer> leaders() {
+        return nodes.keySet().stream()
+                .filter(node -> nodes.get(node).resultNow().leadsRegistry())
+                .toList();
     }
 
     void start(int... which) throws Exception {

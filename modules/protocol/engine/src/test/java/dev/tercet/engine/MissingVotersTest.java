@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.Operations;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Settings;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,46 @@ class MissingVotersTest {
     }
 
     @Test
+    void statusDoesNotAskForTheVoterOfARestoredSiteThatHasNotJoined() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_PART)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machines(3).forEach(machine -> machine.kill());
+            cluster.world.runFor(5_000);
+            cluster.operate(operations -> operations.retire("d"));
+            cluster.awaitWhole();
+            cluster.operate(operations -> operations.restore("d"));
+            cluster.world.runFor(2_000);
+            cluster.world.machine("b-1").kill();
+            cluster.world.machine("c-1").kill();
+            cluster.world.runFor(20_000);
+            assertThat(cluster.status().heldBackBy())
+                    .filteredOn(cause -> cause.kind().equals("quorum"))
+                    .singleElement()
+                    .satisfies(cause -> assertThat(cause.detail()).endsWith("without b-1, c-1"));
+        }
+    }
+
+    @Test
+    void statusNamesAVoterThatDiesWhileARestoredSiteStillHasItsLanes() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_PART)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machine("c-1").kill();
+            // Neither order is waited for, since the lanes would move meanwhile.
+            Operations operations = cluster.call("a-1", Engine::operations);
+            order(cluster, () -> operations.retire("d"));
+            cluster.await(status -> status.sites().get(3).retired(), 10_000);
+            order(cluster, () -> operations.restore("d"));
+            cluster.await(status -> !status.sites().get(3).retired(), 10_000);
+            cluster.world.machines(3).forEach(machine -> machine.kill());
+            cluster.world.runFor(20_000);
+            assertThat(cluster.status().heldBackBy())
+                    .filteredOn(cause -> cause.kind().equals("quorum"))
+                    .singleElement()
+                    .satisfies(cause -> assertThat(cause.detail()).endsWith("without c-1"));
+        }
+    }
+
+    @Test
     void oneOfThreeRemainingVotersCanBeRemoved() {
         try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_PART)).startAll()) {
             cluster.awaitWhole();
@@ -91,5 +132,12 @@ class MissingVotersTest {
             cluster.remove(cluster.world.machine("c-1"));
             cluster.await(_ -> cluster.record().topology().node("c-1").isEmpty(), 120_000);
         }
+    }
+
+    private static void order(Cluster cluster, Runnable order) {
+        var _ = cluster.world.machine("a-1").start(() -> {
+            order.run();
+            return true;
+        });
     }
 }
