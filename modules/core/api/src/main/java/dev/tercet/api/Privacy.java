@@ -86,7 +86,8 @@ public interface Privacy {
      * Returns once the setting has been given an epoch, some seconds ahead.
      *
      * @param retentionS 0 turns retention off
-     * @param confirmed without it, a change that would make edges leave sooner fails with CONFLICT, and says how many
+     * @param confirmed without it, a change that would make edges leave sooner fails with CONFLICT, and says how many.
+     *     So does turning retention off if it could not be turned on again.
      */
     default Retention setRetention(long retentionS, boolean confirmed) {
         return setRetention(retentionS, confirmed, Operations.ANY_VERSION);

@@ -71,9 +71,20 @@ public record RetentionPolicy(List<Era> eras) {
      */
     public RetentionPolicy changedTo(long seconds, @Nullable Pace pace, long watermark, Settings settings) {
         List<Era> kept = new ArrayList<>(eras.subList(firstNeeded(watermark, settings), eras.size()));
-        // Turning retention off needs a free slot too, since none becomes free while it is off.
+        // No slot becomes free while retention is off, so this keeps one for turning it on again.
         kept.add(new Era(seconds, NOT_YET_KNOWN, freeSlot(kept), pace));
         return new RetentionPolicy(List.copyOf(kept));
+    }
+
+    /**
+     * Turns retention off although no slot is free. It can then never be on again, because the ages that are left would
+     * be taken for those of the new era.
+     */
+    public RetentionPolicy turnedOffForGood() {
+        List<Era> all = new ArrayList<>(eras);
+        // Nothing is given an age in this era, so its slot is never read.
+        all.add(new Era(0, NOT_YET_KNOWN, 0, null));
+        return new RetentionPolicy(List.copyOf(all));
     }
 
     /**
@@ -118,12 +129,18 @@ public record RetentionPolicy(List<Era> eras) {
         return first;
     }
 
-    private static int freeSlot(List<Era> eras) {
+    private int freeSlot(List<Era> kept) {
         return IntStream.range(0, SLOTS)
-                .filter(slot -> eras.stream().noneMatch(era -> era.seconds > 0 && era.slot == slot))
+                .filter(slot -> kept.stream().noneMatch(era -> era.seconds > 0 && era.slot == slot))
                 .findFirst()
                 .orElseThrow(() -> new TercetException(
                         ErrorCode.CONFLICT,
-                        "edges may be left from " + SLOTS + " settings of retention; wait until the oldest have gone"));
+                        "edges may be left from " + SLOTS + " settings of retention; " + remedyWithoutASlot()));
+    }
+
+    private String remedyWithoutASlot() {
+        return seconds() > 0
+                ? "wait until the oldest have gone, or turn retention off for good with `tercet retention 0 --yes`"
+                : "it can be on again only in a new cluster, so take a backup and restore it with `retention_s`";
     }
 }

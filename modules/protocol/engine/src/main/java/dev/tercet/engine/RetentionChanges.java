@@ -45,8 +45,10 @@ record RetentionChanges(
             awaitEpochOf(record);
             Progress progress = state.progress();
             RetentionPolicy policy = record.newestRulesIn(progress.schedule()).retention();
-            RetentionPolicy next =
-                    policy.changedTo(seconds, pacer.paceFor(seconds, policy), progress.watermark(), record.settings());
+            RetentionPolicy next = seconds == 0 && policy.freeSlots(progress.watermark(), record.settings()) == 0
+                    ? turnOffForGood(policy, confirmed)
+                    : policy.changedTo(
+                            seconds, pacer.paceFor(seconds, policy), progress.watermark(), record.settings());
             return record.withRules(rules -> rules.withRetention(next), progress.schedule());
         });
         try {
@@ -55,6 +57,17 @@ record RetentionChanges(
             throw new TercetException(
                     ErrorCode.IN_DOUBT, "the setting is saved, but may not be in force yet: " + e.getMessage());
         }
+    }
+
+    /** An operator must always be able to stop edges from leaving. */
+    private static RetentionPolicy turnOffForGood(RetentionPolicy policy, boolean confirmed) {
+        if (!confirmed) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "edges may be left from " + RetentionPolicy.SLOTS + " settings of retention, so once it is off, it"
+                            + " can be on again only in a cluster that is restored from a backup; this needs confirmation");
+        }
+        return policy.turnedOffForGood();
     }
 
     private String warning(long present, long seconds) {

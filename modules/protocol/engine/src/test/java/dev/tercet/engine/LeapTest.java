@@ -8,6 +8,7 @@ import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,25 @@ class LeapTest {
         cluster.call("b-1", engine -> engine.privacy().setRetention(0, false));
         cluster.await(status -> status.watermark() > cluster.world.nowMillis() + 15 * MINUTE_MILLIS, 30_000);
         cluster.assertExact();
+    }
+
+    @Test
+    void retentionCanBeTurnedOffAfterALeapAlsoIfNoSlotIsFree() {
+        cluster.grow(3);
+        for (int change = 1; change < RetentionPolicy.SLOTS; change++) {
+            setRetention(300 + change, false);
+        }
+        setClocks(20 * MINUTE_MILLIS);
+        cluster.world.runFor(20_000);
+        assertWaitsWithEveryEdge();
+        assertThatThrownBy(() -> setRetention(86_400, true)).hasMessageContaining("`tercet retention 0 --yes`");
+        assertThatThrownBy(() -> setRetention(0, false)).hasMessageContainingAll("restored", "needs confirmation");
+
+        setRetention(0, true);
+        cluster.await(status -> status.watermark() > cluster.world.nowMillis() + 15 * MINUTE_MILLIS, 30_000);
+        cluster.assertExact();
+        // The ages that are left would make edges leave early.
+        assertThatThrownBy(() -> setRetention(300, true)).hasMessageContaining("take a backup and restore it");
     }
 
     @Test
@@ -95,6 +115,10 @@ class LeapTest {
         assertThat(cluster.call("a-1", engine -> engine.answers().count(Moment.LATEST))
                         .edges())
                 .isZero();
+    }
+
+    private void setRetention(long seconds, boolean confirmed) {
+        cluster.call("b-1", engine -> engine.privacy().setRetention(seconds, confirmed));
     }
 
     private void accept() {

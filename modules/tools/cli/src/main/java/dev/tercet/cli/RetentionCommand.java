@@ -37,7 +37,8 @@ final class RetentionCommand implements Runnable {
 
     @Option(
             names = "--yes",
-            description = "Confirm a change that makes edges leave sooner. Without it, you are only told how many.")
+            description =
+                    "Confirm a change that makes edges leave sooner, or that cannot be undone. Without it, you are only told what it would do.")
     private boolean confirmed;
 
     @Option(
@@ -99,7 +100,8 @@ final class RetentionCommand implements Runnable {
         try {
             return target.client().setRetention(wanted, confirmed);
         } catch (TercetException e) {
-            throw e.code() == ErrorCode.CONFLICT && !confirmed
+            throw e.code() == ErrorCode.CONFLICT
+                            && String.valueOf(e.getMessage()).contains("needs confirmation")
                     ? new TercetException(e.code(), e.getMessage() + ": repeat it with --yes")
                     : e;
         }

@@ -40,9 +40,10 @@ final class RetentionOperator {
             while (true) {
                 cluster.sleep(cluster.random.nextLong(MAX_GAP_MILLIS));
                 long seconds = cluster.pick(WINDOWS_S);
+                // It never confirms that retention is to be off for good, since the rest of the run would lack it.
                 cluster.ask(
                         cluster.pick(cluster.world.machines()),
-                        engine -> engine.privacy().setRetention(seconds, true));
+                        engine -> engine.privacy().setRetention(seconds, seconds > 0));
             }
         });
         scope.spawn("leap operator", () -> {
