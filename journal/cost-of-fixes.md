@@ -141,6 +141,8 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - Give `--watermark` to [restore a cluster that was itself restored](bugs/drill-backup-is-newest-for-a-while.md), for as long as its predecessor's backups are in the same place.
 - Check on a Kafka source that crashed and stayed down for over two hours, since it [may need an operator](bugs/kafka-replay-undoes-an-erasure.md).
 - After replacing the token key, run the new command [`tercet token revoke-older`](bugs/revocations-stayed-full.md).
+- Give that command [`--key-replaced`](bugs/revoke-older-revived-a-token.md), or it is refused if 6,000 unlisted ids are revoked.
+- If you [turn retention off while edges are left from seven settings](bugs/retention-could-not-be-turned-off.md), restore a backup to have it on again.
 - Let your scripts expect [exit code 6, which means that a change is in doubt](bugs/refused-change-was-carried-out.md), when a change finds no quorum.
 - Keep the connection [open in both directions](bugs/saved-after-its-denial.md) until a named batch has its reply.
 - Give `international=True` in Python for [arrays and other tables](bugs/national-number-in-an-array.md) too.

@@ -151,6 +151,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The overload test failed on a machine that was too fast to be overloaded](flood-that-was-absorbed.md)
 - [After a loss of power everywhere, T is fresh and then stale again](fresh-and-stale-again-after-a-stop.md) (**open**)
 - [One retention command could stop T, and run nodes out of heap](hub-expires-in-one-epoch.md)
+- [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [An idle cluster that is flooded as it loses a site stays stale after a prompt retirement](idle-cluster-flooded-as-an-outage-begins.md) (**open**)
 - [On small machines, `tercet ingest` stopped at a batch that it had cut itself](ingest-stopped-at-its-own-batch.md)
 - [Ingest stopped while T was catching up](ingest-stopped-while-catching-up.md)
@@ -273,12 +274,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A job that rejected every line exited with 0](every-line-rejected-and-exit-0.md)
 - [`ingest --wait` saved a file and did not say so](failed-wait-hid-a-saved-file.md)
 - [A damaged gzip file was read in part, and the command succeeded](gzip-file-read-in-part.md)
+- [The Kafka source read without a bound while it could send nothing](kafka-read-without-a-bound.md)
 - [A replay from Kafka brought an erased number back](kafka-replay-undoes-an-erasure.md)
 - [The Kafka source's abandoned attempt brought an erased number back](kafka-retry-undid-an-erasure.md)
 - [The Kafka source skipped what the topic had dropped, without a word](kafka-skipped-dropped-messages.md)
 - [The Kafka source stopped for good at a costly batch](kafka-stopped-at-a-costly-batch.md)
 - [One large malformed message stopped the Kafka source for good](kafka-stopped-at-a-dead-letter.md)
 - [One Avro schema stopped the Kafka source for good](kafka-stopped-at-a-schema.md)
+- [The Kafka source stopped when its group had dropped it](kafka-stopped-outside-its-group.md)
 - [National numbers were misread again once their site's region had moved](moved-region-let-national-numbers-in.md)
 - [Narrow links stopped the Kafka source](narrow-links-stopped-the-kafka-source.md)
 - [The Python client took national numbers in an array](national-number-in-an-array.md)

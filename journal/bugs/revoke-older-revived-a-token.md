@@ -8,8 +8,9 @@ A token was signed on a machine whose clock was an hour ahead, was never used, a
 
 **Fix.** A revocation whose text has the shape of an id is kept, unless that token is listed and older.
 
-There is one exception, so that a full list can always be emptied. If there are 6,000 such ids or more, they are dropped too. The steps for a full list replace the token key first, which ends all of those tokens.
+A full list must still be emptied, so 6,000 such ids or more are dropped too. That is safe only once the token key has been replaced, which ends all of those tokens. At first the command did not ask, and so could still bring one back.
+It now refuses, changes nothing, and names the remedy: replace the key, and say so with `--key-replaced`. It takes the operator's word, since the record does not say which key a revocation was for.
 
-**Test.** `TokensTest.anUnlistedTokenFromAClockAheadStaysRevoked` and `RevocationTest.theIdsOfUnlistedTokensAreKeptUnlessTheyFillTheList`.
+**Test.** `TokensTest.anUnlistedTokenFromAClockAheadStaysRevoked`, `theIdsOfUnlistedTokensAreDroppedOnlyOnceTheKeyIsReplaced` and `RevocationTest.theIdsOfUnlistedTokensAreKeptUnlessTheyFillTheList`.
 
-**Cost.** The command may leave up to half of the list taken.
+**Cost.** The command may leave up to half of the list taken. Beyond that, it works only with a new key.

@@ -102,8 +102,11 @@ public interface Operations {
     /**
      * Revokes every token that was created before this one, and returns those that are listed. One revocation then
      * stands for all the earlier ones, which makes room in a full list.
+     *
+     * @param keyReplaced the operator's word that no node has the old token key. Without it, this fails with CONFLICT if
+     *     it would have to drop the ids of unlisted tokens.
      */
-    List<Token> revokeOlder(Token own);
+    List<Token> revokeOlder(Token own, boolean keyReplaced);
 
     /** Cheap, and safe from any thread. */
     boolean isRevoked(Token token);

@@ -39,7 +39,7 @@ public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
                     ErrorCode.CONFLICT,
                     "nothing is revoked: a cluster lists at most " + MAX_LISTED
                             + " revoked names and ids; replace the token key, and make room with"
-                            + " `tercet token revoke-older`, as docs/security.md describes");
+                            + " `tercet token revoke-older --key-replaced`, as docs/security.md describes");
         }
         return List.copyOf(byText.values());
     }
@@ -47,14 +47,22 @@ public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
     /**
      * Picks the revocations that {@link #ofEveryToken} makes needless. The id of a token that is not listed is no such one,
      * since that token may have come from a clock that is ahead. Those are given up only if they take half the room,
-     * which is safe once the token key has been replaced.
+     * which is safe once the token key has been replaced. Until then, this fails with CONFLICT.
      *
      * @param issuedById of the listed tokens
      */
-    public static Predicate<Revocation> needlessAfter(long moment, List<Revocation> all, Map<String, Long> issuedById) {
+    public static Predicate<Revocation> needlessAfter(
+            long moment, List<Revocation> all, Map<String, Long> issuedById, boolean keyReplaced) {
         Predicate<Revocation> mayBeUnlistedId = one ->
                 one.issuedUpTo != null && ID.matcher(one.idOrName).matches() && !issuedById.containsKey(one.idOrName);
         boolean hasRoom = all.stream().filter(mayBeUnlistedId).count() < MAX_LISTED / 2;
+        if (!hasRoom && !keyReplaced) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "nothing is revoked: the ids of unlisted tokens take half of the list, and dropping them could bring"
+                            + " such a token back; replace the token key on every node, as docs/security.md describes,"
+                            + " and then run `tercet token revoke-older --key-replaced`");
+        }
         return one -> one.endsBy(moment, issuedById) && !(hasRoom && mayBeUnlistedId.test(one));
     }
 

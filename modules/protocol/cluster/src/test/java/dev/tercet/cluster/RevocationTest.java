@@ -37,10 +37,12 @@ class RevocationTest {
         List<Revocation> full = IntStream.range(0, Revocation.MAX_LISTED)
                 .mapToObj(number -> new Revocation("%016x".formatted(number), 5L))
                 .toList();
-        assertThat(full).allMatch(Revocation.needlessAfter(9, full, Map.of()));
+        assertThat(full).allMatch(Revocation.needlessAfter(9, full, Map.of(), true));
 
         List<Revocation> few = full.subList(0, 3);
         Map<String, Long> listed = Map.of(few.get(0).idOrName(), 9L, few.get(1).idOrName(), 10L);
-        assertThat(few).filteredOn(Revocation.needlessAfter(9, few, listed)).containsExactly(few.get(0));
+        assertThat(few)
+                .filteredOn(Revocation.needlessAfter(9, few, listed, true))
+                .containsExactly(few.get(0));
     }
 }

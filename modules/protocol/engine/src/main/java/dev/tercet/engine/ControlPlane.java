@@ -189,8 +189,8 @@ final class ControlPlane implements Operations {
     }
 
     @Override
-    public List<Token> revokeOlder(Token own) {
-        return revocations.revokeOlder(tokens.tokens(), own, seenVersion);
+    public List<Token> revokeOlder(Token own, boolean keyReplaced) {
+        return revocations.revokeOlder(tokens.tokens(), own, keyReplaced, seenVersion);
     }
 
     @Override

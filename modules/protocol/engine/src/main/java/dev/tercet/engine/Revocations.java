@@ -48,7 +48,7 @@ final class Revocations {
     }
 
     /** See {@link dev.tercet.api.Operations#revokeOlder}. */
-    List<Token> revokeOlder(List<Token> listed, Token own, int seenVersion) {
+    List<Token> revokeOlder(List<Token> listed, Token own, boolean keyReplaced, int seenVersion) {
         // A token from a clock that is ahead must not end those that are yet to be created.
         long moment = Math.min(own.issued() - 1, clock.nowMillis());
         Map<String, Long> issuedById = listed.stream().collect(Collectors.toMap(Token::id, Token::issued, Math::max));
@@ -56,7 +56,7 @@ final class Revocations {
                 seenVersion,
                 record -> record.revoking(
                         List.of(Revocation.ofEveryToken(moment)),
-                        Revocation.needlessAfter(moment, record.revocations(), issuedById)));
+                        Revocation.needlessAfter(moment, record.revocations(), issuedById, keyReplaced)));
         current = state.record().revocations();
         return listed.stream().filter(token -> token.issued() <= moment).toList();
     }

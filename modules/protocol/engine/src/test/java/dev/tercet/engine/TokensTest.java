@@ -86,10 +86,11 @@ class TokensTest {
         Token own = token("3", "operator");
         Token neverUsed = token("4", "kari");
         cluster.operate(node -> node.revoke("kari", true));
-        fillTheRevocations(old.issued());
+        fillTheRevocations("name-%d", old.issued());
         assertThatThrownBy(() -> at("b-1", node -> node.revoke("ola", true))).hasMessageContaining("revoke-older");
 
-        assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(own))).containsExactly(old);
+        assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(own, false)))
+                .containsExactly(old);
         cluster.operate(node -> node.revoke("ola", true));
         cluster.world.runFor(2_000);
         assertThat(List.of(old, fromAClockAhead, neverUsed, own, token("5", "nils")))
@@ -100,7 +101,7 @@ class TokensTest {
     @Test
     void aTokenFromAClockAheadCannotRevokeThoseThatAreYetToBeCreated() {
         Token ahead = new Token("1", "ops", Role.OPERATOR, cluster.world.nowMillis() + DAY_MILLIS, null, null);
-        cluster.operate(node -> node.revokeOlder(ahead));
+        cluster.operate(node -> node.revokeOlder(ahead, false));
         cluster.world.runFor(5_000);
         Token later = token("2", "nils");
         assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(later))).isFalse();
@@ -112,9 +113,28 @@ class TokensTest {
                 new Token("0123456789abcdef", "ops", Role.OPERATOR, cluster.world.nowMillis() + DAY_MILLIS, null, null);
         cluster.operate(node -> node.revoke(ahead.id(), true));
         cluster.world.runFor(5_000);
-        cluster.operate(node -> node.revokeOlder(token("2", "nils")));
+        cluster.operate(node -> node.revokeOlder(token("2", "nils"), false));
         cluster.world.runFor(5_000);
         assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead))).isTrue();
+    }
+
+    @Test
+    void theIdsOfUnlistedTokensAreDroppedOnlyOnceTheKeyIsReplaced() {
+        Token ahead =
+                new Token("0123456789abcdef", "ops", Role.OPERATOR, cluster.world.nowMillis() + DAY_MILLIS, null, null);
+        cluster.operate(node -> node.revoke(ahead.id(), true));
+        fillTheRevocations("%016x", cluster.world.nowMillis());
+        cluster.world.runFor(5_000);
+        Token own = token("2", "nils");
+        assertThatThrownBy(() -> at("b-1", node -> node.revokeOlder(own, false)))
+                .hasMessageContainingAll("nothing is revoked", "--key-replaced");
+        cluster.world.runFor(2_000);
+        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead))).isTrue();
+
+        cluster.operate(node -> node.revokeOlder(own, true));
+        cluster.operate(node -> node.revoke("ola", true));
+        cluster.world.runFor(2_000);
+        assertThat(cluster.record().revocations()).hasSize(2);
     }
 
     @Test
@@ -137,7 +157,7 @@ class TokensTest {
         }
     }
 
-    private void fillTheRevocations(long issuedUpTo) {
+    private void fillTheRevocations(String format, long issuedUpTo) {
         var machine = cluster.world.machine("a-1");
         var platform = machine.platform();
         machine.run(() -> {
@@ -145,7 +165,7 @@ class TokensTest {
             ClusterRecord record = Json.read(stored.bytes(), ClusterRecord.class);
             ClusterRecord full =
                     record.revoking(IntStream.range(record.revocations().size(), 12_000)
-                            .mapToObj(number -> new Revocation("name-" + number, issuedUpTo))
+                            .mapToObj(number -> new Revocation(format.formatted(number), issuedUpTo))
                             .toList());
             platform.scheduler()
                     .await(platform.registry().write(ClusterRecord.KEY, Json.write(full), stored.version()));

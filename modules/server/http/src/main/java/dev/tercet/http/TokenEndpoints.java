@@ -29,7 +29,7 @@ final class TokenEndpoints {
         return List.of(
                 Route.get("/v1/tokens", exchange -> exchange.reply(Map.of("tokens", operations.tokens()))),
                 Route.post("/v1/tokens/register", this::register, Role.values()),
-                Route.post("/v1/tokens/revoke-older", this::revokeOlder).taking(OperatorEndpoints.SEEN),
+                Route.post("/v1/tokens/revoke-older", this::revokeOlder).taking("key_replaced", OperatorEndpoints.SEEN),
                 Route.post("/v1/tokens/{id}/revoke", this::revoke).taking("unlisted", OperatorEndpoints.SEEN));
     }
 
@@ -48,11 +48,12 @@ final class TokenEndpoints {
 
     private void revokeOlder(Exchange exchange) throws IOException {
         Token own = exchange.token();
+        boolean keyReplaced = exchange.parameters().flag("key_replaced");
         audit.record(own, exchange.client(), "revoke-older", own.id());
         LOG.info("{} asks to revoke every token that is older than {}", own.name(), own.id());
         exchange.reply(Map.of(
                 "tokens",
-                operations.havingSeen(OperatorEndpoints.seenVersion(exchange)).revokeOlder(own)));
+                operations.havingSeen(OperatorEndpoints.seenVersion(exchange)).revokeOlder(own, keyReplaced)));
     }
 
     private void revoke(Exchange exchange) throws IOException {

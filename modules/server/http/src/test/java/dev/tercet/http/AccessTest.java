@@ -79,6 +79,9 @@ class AccessTest extends Served {
         String nils = issuer.issue("nils", Role.OPERATOR).token();
         assertThat(call("POST /v1/tokens/revoke-older", nils).status()).isEqualTo(200);
         assertThat(cluster.revokedBefore).containsExactly("nils");
+        assertThat(call("POST /v1/tokens/revoke-older?key_replaced=true", nils).status())
+                .isEqualTo(200);
+        assertThat(cluster.revokedBefore).endsWith("nils with a new key");
     }
 
     @Test

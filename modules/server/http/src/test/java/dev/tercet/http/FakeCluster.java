@@ -285,8 +285,8 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
-    public List<Token> revokeOlder(Token own) {
-        revokedBefore.add(own.name());
+    public List<Token> revokeOlder(Token own, boolean keyReplaced) {
+        revokedBefore.add(own.name() + (keyReplaced ? " with a new key" : ""));
         return List.copyOf(listed);
     }
 

@@ -96,9 +96,9 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
     }
 
     @Override
-    public List<Token> revokeOlder(Token own) {
+    public List<Token> revokeOlder(Token own, boolean keyReplaced) {
         return bridge.call(
-                backend -> backend.operations().havingSeen(seenVersion).revokeOlder(own));
+                backend -> backend.operations().havingSeen(seenVersion).revokeOlder(own, keyReplaced));
     }
 
     /** Every request asks this, so it must not wait for the protocol's turn. */

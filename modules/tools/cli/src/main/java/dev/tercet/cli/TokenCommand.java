@@ -148,8 +148,15 @@ final class TokenCommand {
     @Command(
             name = "revoke-older",
             description = "Revoke every token that was created before the one that gives this command.")
-    void revokeOlder(@Mixin Target target, @Mixin Output output) {
-        List<Token> tokens = target.client().revokeOlder();
+    void revokeOlder(
+            @Option(
+                            names = "--key-replaced",
+                            description =
+                                    "Confirm that every node has a new token key, so that revocations of unlisted ids may be dropped.")
+                    boolean keyReplaced,
+            @Mixin Target target,
+            @Mixin Output output) {
+        List<Token> tokens = target.client().revokeOlder(keyReplaced);
         output.print(
                 Map.of("tokens", tokens),
                 () -> "Every token that is older than this one is revoked. Of those, " + Words.number(tokens.size())

@@ -278,9 +278,10 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     }
 
     /** See {@link Operations#revokeOlder}. */
-    public List<Token> revokeOlder() {
+    public List<Token> revokeOlder(boolean keyReplaced) {
         record Revoked(List<Token> tokens) {}
-        return Json.read(order("/v1/tokens/revoke-older", new byte[0]), Revoked.class).tokens;
+        byte[] reply = order("/v1/tokens/revoke-older?key_replaced=" + keyReplaced, new byte[0]);
+        return Json.read(reply, Revoked.class).tokens;
     }
 
     static String joined(List<Long> numbers) {
