@@ -238,17 +238,20 @@ class Client:
     def _request(self, url, query, body=None):
         """Waits for the reply for as long as the node answers probes. A paused one still accepts connections and bytes."""
         outcome = concurrent.futures.Future()
+        # It is taken either to send the body or to give up, so a batch that is given up in time is never sent.
+        claim = threading.Lock()
 
         def exchange():
             try:
-                outcome.set_result(self._exchange(url, query, body))
+                outcome.set_result(self._exchange(url, query, body, claim))
             except Exception as error:
                 outcome.set_exception(error)
 
         threading.Thread(target=exchange, daemon=True).start()
         while not concurrent.futures.wait([outcome], _PROBE_EVERY_S).done:
             if self._is_paused(url) and not outcome.done():
-                raise TercetError("no_reply", f"{url}: it does not answer /livez either, and seems to be paused", may_be_saved=True)
+                was_sent = not claim.acquire(blocking=False)
+                raise TercetError("no_reply", f"{url}: it does not answer /livez either, and seems to be paused", may_be_saved=was_sent)
         return outcome.result()
 
     def _is_paused(self, url):
@@ -259,9 +262,11 @@ class Client:
         except (OSError, http.client.HTTPException) as error:
             return isinstance(getattr(error, "reason", error), socket.timeout)
 
-    def _exchange(self, url, query, body):
-        request = urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", body, self._headers)
+    def _exchange(self, url, query, body, claim):
+        request = urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", headers=self._headers)
         if body is not None:
+            request.data = _unless_given_up(body, claim)
+            request.add_header("Content-Length", str(len(body)))
             request.add_header("Content-Type", "application/octet-stream")
         try:
             with urllib.request.urlopen(request, timeout=_REQUEST_TIMEOUT_S, context=self._tls) as reply:
@@ -277,6 +282,13 @@ class Client:
         if not isinstance(answer, dict) or not isinstance(answer.get(proof), int):
             raise TercetError("no_reply", f"{url} replied without a {proof}, so it is not a Tercet node", may_be_saved=True)
         return answer
+
+
+def _unless_given_up(body, claim):
+    """Runs only once there is a connection."""
+    if not claim.acquire(blocking=False):
+        raise OSError("the request has been given up")
+    yield body
 
 
 def _problem(reply):

@@ -116,6 +116,25 @@ class StandInTest(unittest.TestCase):
                 tercet.Client(url, patience_s=0).ingest([(1, 2)])
             self.assertEqual((failure.exception.code, failure.exception.may_be_saved), ("no_reply", False))
 
+    def test_nor_does_a_machine_that_drops_every_packet(self):
+        # Linux ignores further callers while one is waiting to be accepted here.
+        with socket.create_server(("127.0.0.1", 0), backlog=0) as deaf, socket.create_connection(deaf.getsockname()):
+            with self.assertRaises(tercet.TercetError) as failure:
+                tercet.Client(f"http://127.0.0.1:{deaf.getsockname()[1]}", patience_s=0).ingest([(1, 2)])
+            self.assertEqual((failure.exception.code, failure.exception.may_be_saved), ("no_reply", False))
+
+            deaf.settimeout(60)
+            deaf.accept()[0].close()
+            while not (request := self.read_next_request(deaf)).startswith(b"POST"):
+                pass
+            self.assertTrue(request.endswith(b"\r\n\r\n"), "the connection that is made later carries no body")
+
+    @staticmethod
+    def read_next_request(server):
+        with server.accept()[0] as connection:
+            connection.settimeout(60)
+            return connection.makefile("rb").read()
+
     def test_a_frame_of_bare_digits_is_refused_unless_they_are_said_to_be_international(self):
         client = tercet.Client(self.healthy())
         text = "caller,callee\n07911123456,07911123457\n"
