@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a {@link CountingCost} last as long as the edges that it has measured. It is kept in the replica's folder, and a
- * replica that is new, or begins to lead, takes that of any other which has measured more. Only the pace of expiry goes
- * by it, so a file that is lost or damaged is passed over.
+ * Makes a {@link CountingCost} outlast restarts and the loss of a leader. It is kept in the replica's folder, and every
+ * replica takes that of any other which has measured more. Only the pace of expiry goes by it, so a file that is lost or
+ * damaged is passed over.
  */
 final class CostKeeper {
     static final Rpc<Part, Measured> MEASURED = new Rpc<>("graph.measured", Part.class, Measured.class);
@@ -52,13 +52,12 @@ final class CostKeeper {
         saved = read();
         cost.takeIfMore(saved);
         while (true) {
-            if (roleBegun.await(() -> hasNewRole, platform.tuning().closing().saveCostMillis)) {
-                hasNewRole = false;
-                node.state().record().replicas(part).stream()
-                        .filter(other -> !other.equals(node.state().self()))
-                        .filter(node.peers()::isAlive)
-                        .forEach(other -> cost.takeIfMore(measuredAt(other)));
-            }
+            roleBegun.await(() -> hasNewRole, platform.tuning().closing().saveCostMillis);
+            hasNewRole = false;
+            node.state().record().replicas(part).stream()
+                    .filter(other -> !other.equals(node.state().self()))
+                    .filter(node.peers()::isAlive)
+                    .forEach(other -> cost.takeIfMore(measuredAt(other)));
             Measured measured = cost.measured();
             if (measured.exceeds(saved)) {
                 save(measured);

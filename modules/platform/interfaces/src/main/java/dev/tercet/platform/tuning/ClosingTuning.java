@@ -38,7 +38,7 @@ public final class ClosingTuning extends DerivedSection {
     /** Status shows where about this much of a leader's latest time has gone. */
     public final long recentStagesMillis = 10_000;
 
-    /** What a leader has measured of its edges' cost goes to disk at most this often, and only if it has grown. */
+    /** A replica asks the others this often what their edges have cost, and saves the measure if it has grown. */
     public final long saveCostMillis = 5_000;
 
     /** How long a replica stands aside after a failure: long enough for gossip to make another one the leader. */
