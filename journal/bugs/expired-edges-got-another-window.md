@@ -18,13 +18,13 @@ That first fix left four gaps, in which the backup was stored as before, and mos
 | The edge had only moved to another part | The ages are read again. |
 | T was held back, and the graphs had run ahead of it | No later watermark exists, so the edge gets no age. |
 
-A backup in which some edge has no age is no longer reported as good. It is still stored, since it has every edge, and is most wanted during an outage. But its command fails, and says to take another.
+**Still open.** At a frozen T, under a shorter window, or when both later readings fail, some edges get no age. A backup in which some edge has no age is no longer reported as good. It is still stored, since it has every edge, and is most wanted during an outage. But its command fails, and says to take another.
 Its folder gets a file `lacks-ages`, and a restore refuses it unless `--watermark` names it. Only after that choice do those edges stay for another window.
 
 Two ways to date edges at a frozen T were considered, and not built. Taking an edge for expired when two readings of the ages have missed it could delete a live one, since replicas that stand at different epochs can both lack an edge that is moving.
 Reading the ages as of T would be exact, but needs an index of every change of an age during the outage, and those can be as many as the records.
 
-**Test.** In `RestoreTest`, `edgesThatExpireDuringABackupDoNotGetAnotherWindow` and the six tests after it; `ExpiriesTest` and `BackupCommandTest`. On real processes, the old and the new command took a backup at one watermark. After a restore, 4,356 of its 9,608 edges overstayed with the old one, and none with the first fix.
+**Test.** In `RestoreTest`, `edgesThatExpireDuringABackupDoNotGetAnotherWindow` and the tests after it, of which `aBackupAtAFrozenTDatesItsEdges` is expected to fail; `ExpiriesTest` and `BackupCommandTest`. On real processes, the old and the new command took a backup at one watermark. After a restore, 4,356 of its 9,608 edges overstayed with the old one, and none with the first fix.
 Of the four gaps, only the frozen T was tried on real processes.
 
 **Cost.** With retention on, a backup usually reads the graph three or four times instead of twice, and at worst six times. It needs about 6 more bytes an edge of scratch space.

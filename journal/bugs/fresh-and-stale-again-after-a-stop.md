@@ -7,8 +7,8 @@ T had caught up after a loss of power, and was then up to 15.9 s old for 3 s. A 
 **Cause.** The lanes take batches as soon as they have started, while the replicas are still counting what came before the stop. Each took 10,000 records or more, since its producers had kept many.
 When the older records are done, T leaps over the stop to the moment of the start, and cold nodes count the new ones in uneven steps. If T is just under 15 s old at one of those steps, it is stale again before the next.
 
-**Partly fixed.** While T is working its way over a stop and is 10 s old or more, a lane holds only 1,000 records, and takes one more batch every 5 s (`AdmissionController.wantsATrickle`). So T has little to stand on after its leap.
-That lasts for a minute at most, and does not apply while a site is missing or the others have counted on without one.
+**Partly fixed.** While T is working its way over a stop and is 10 s old or more, a lane holds only what it has measured that it can count, or else 1,000 records, and takes one more batch every 5 s (`AdmissionController.wantsATrickle`). So T has little to stand on after its leap.
+That lasts for a minute after each start or stall of the lane's node, even if no other node has stopped. It does not apply while a site is missing or the others have counted on without one.
 On the simulated runtime, twelve recoveries of different lengths were flooded with small batches. T had become stale again in two, and now does in none. It is also fresh up to 9 s sooner.
 
 **Still open.** Each lane must acknowledge a batch within every 15 s, and T stands while that batch is counted. Whatever that takes, some length of the recovery makes T just fresh at that moment.
@@ -17,4 +17,4 @@ Only holding T back until it can stay fresh would end it. That was not built, si
 
 **Test.** `LeastBacklogTest.theWatermarkStaysFreshOnceItHasPassedAStop`. `FreshAfterAStopTest`, whose one batch takes 11 s to count, is expected to fail.
 
-**Cost.** After a stop of all nodes, batches are held back and refused from 1,000 records in a lane on, instead of 10,000 or more, until T is under 10 s old.
+**Cost.** While T is late after a node's start or stall, batches can be held back and refused from 1,000 records in a lane on, instead of 10,000 or more, until T is under 10 s old.

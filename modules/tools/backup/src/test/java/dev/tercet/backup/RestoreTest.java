@@ -14,6 +14,7 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.engine.Engine;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -32,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -270,13 +272,30 @@ class RestoreTest {
         assertThat(Backup.toRestore(location, null).manifest().watermark()).isEqualTo(fresh);
     }
 
+    @Test
+    @KnownBug(page = "expired-edges-got-another-window", failsWith = "when the edges were last seen")
+    void aBackupAtAFrozenTDatesItsEdges() {
+        startJustBeforeAllEdgesExpire();
+        List.of(world.machine("c-1"), world.machine("c-2")).forEach(Machine::kill);
+        world.runFor(50_000);
+        Backup backup = Backup.toRestore(location, backUpWhileAllEdgesExpire(_ -> {}));
+        assertThat(Collections.max(lastSeenIn(backup)))
+                .as("when the edges were last seen")
+                .isLessThanOrEqualTo(watermark + 22_000);
+    }
+
     private void assertRestoredOnlyByName(long taken) {
         assertThatThrownBy(() -> Backup.toRestore(location, null)).hasMessageContaining("--watermark " + taken);
-        Backup named = Backup.toRestore(location, taken);
-        AgeCode code = named.manifest().ageCode();
+        assertThat(lastSeenIn(Backup.toRestore(location, taken)))
+                .hasSameSizeAs(graph.edges())
+                .containsOnly(taken);
+    }
+
+    private static List<Long> lastSeenIn(Backup backup) {
+        AgeCode code = backup.manifest().ageCode();
         List<Long> lastSeen = new ArrayList<>();
-        named.read(new Progress(), (_, packed) -> lastSeen.add(code.lastSeen(packed)), (_, _) -> {});
-        assertThat(lastSeen).hasSameSizeAs(graph.edges()).containsOnly(taken);
+        backup.read(new Progress(), (_, packed) -> lastSeen.add(code.lastSeen(packed)), (_, _) -> {});
+        return lastSeen;
     }
 
     /** As when they move to another part during the first reading. */
