@@ -54,10 +54,12 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
 - [With a site retired and two more faults, sites went up to 48 s without an answer](gaps-with-a-site-retired.md) (**open**)
+- [A voter logged a wrong password when its caller had only hung up](hang-up-logged-as-a-wrong-password.md)
 - [After a retirement, a joining voter and one other made no quorum](joiner-counted-vacant-seats.md)
 - [A joining voter and one old disk rolled the registry back](joiner-elected-an-old-disk.md)
 - [A joining voter hid a restore, and one old disk rolled the registry back](joiner-hid-a-restore.md)
-- [A joining voter that misses a restore ignores the restored voter](joiner-missed-a-restore.md) (**open**)
+- [A joining voter that missed a restore ignored the restored voter](joiner-missed-a-restore.md)
+- [On one lagging voter's word, an old disk rolled the registry back](lagging-voter-spoke-for-an-old-disk.md)
 - [Lanes filled while a retired site's replicas were made again](lanes-filled-after-a-retirement.md)
 - [A node went on running after a rollback had been proved](last-node-missed-the-rollback-alarm.md)
 - [A node that was left over from an old cluster froze the new one](leftover-node.md)
@@ -69,7 +71,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A voter that restarted beside an absent one formed no quorum](restart-beside-an-absent-voter.md)
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
 - [An abandoned retirement was carried out after a restore had succeeded](restore-did-not-call-off-a-retirement.md)
-- [A site that was restored before its nodes had started cost the quorum its slack](restored-seat-without-its-voter.md) (**open**)
+- [A site that was restored before its nodes had started cost the quorum its slack](restored-seat-without-its-voter.md)
 - [Retiring a live site beside a dead voter stopped the cluster](retired-site-took-a-needed-vote.md) (**open**)
 - [With retired sites, one voter's death stopped the cluster](retired-sites-keep-their-seats.md)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
@@ -125,13 +127,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A site that had nearly caught up rewound its whole backlog](rewind-to-late-credits.md)
 - [Leaders that had rewound waited for ever, and T with them](rewound-behind-the-archive.md)
 - [A rewrite began without room to finish](rewrite-filled-the-disk.md)
-- [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
 - [One flipped bit in a scratch file gave a wrong answer](scratch-files-unchecked.md)
 - [Scrubs read new shard files from the page cache](scrub-by-the-old-name.md)
 - [The scrubber vouched for shard files that a restart would not find](scrub-through-an-open-handle.md)
 - [The end of a log lay in a file that was set aside, and nobody looked](set-aside-end-not-sought.md)
 - [A small node passed its memory budget after a start](small-node-passed-its-budget.md)
 - [In an overload with very large batches, a producer of small ones was starved](small-producer-starved.md)
+- [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
 - [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
 - [A tally's copy started again and again, and kept every attempt](tally-copy-outlasted-the-log.md)
@@ -145,13 +147,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A paused node's old erasure took later records](abandoned-erasure-took-later-records.md)
 - [A new cluster on few cores let in more than it could count](cold-lanes-let-in-too-much.md)
 - [Large batches that came together ran a duty out of heap](epoch-without-a-limit.md)
-- [After a restart, expiry can make T stale](expiry-after-a-restart.md) (**open**)
+- [After a restart, expiry made T stale](expiry-after-a-restart.md)
+- [After a restore or an upgrade, expiry can make T stale](expiry-after-a-restore.md) (**open**)
 - [Turning retention on made T stale, and crowded out ingest](expiry-held-t-back.md)
 - [Expiry was paced too late if the edges fell due after the first slack](expiry-paced-too-late.md)
 - [The overload test failed on a machine that was too fast to be overloaded](flood-that-was-absorbed.md)
 - [After a loss of power everywhere, T is fresh and then stale again](fresh-and-stale-again-after-a-stop.md) (**open**)
 - [One retention command could stop T, and run nodes out of heap](hub-expires-in-one-epoch.md)
-- [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [An idle cluster that is flooded as it loses a site stays stale after a prompt retirement](idle-cluster-flooded-as-an-outage-begins.md) (**open**)
 - [On small machines, `tercet ingest` stopped at a batch that it had cut itself](ingest-stopped-at-its-own-batch.md)
 - [Ingest stopped while T was catching up](ingest-stopped-while-catching-up.md)
@@ -165,6 +167,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [After an overload during an outage, a retirement left T stale for minutes](overload-during-an-outage.md)
 - [An overload after an outage kept T stale](overload-kept-t-stale.md)
 - [A node that restarted while a stuck lane held T refused most batches for a minute](restarted-node-starves-its-lanes.md)
+- [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
 - [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md) (**open**)
 - [A node that returns does not catch up while rewrites limit the cluster](slow-recovery-beyond-memory.md) (**open**)
@@ -258,6 +261,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Rings arrived up to 21 s stale](rings-arrived-stale.md)
 - [After a site was cut off for 150 s, no ring raised an alert any more](scans-never-caught-up.md)
 - [With a short history, no alert was raised](short-history-raises-no-alerts.md)
+- [Short pauses that kept coming made a node refuse notes for ever](short-pauses-refused-notes-for-ever.md)
 - [Surges name an erased number for up to 15 minutes](surges-name-an-erased-number.md) (**open**)
 - [T went backward in the list of alerts, and in a new watch](t-went-back-in-alerts.md)
 - [Questions got `site_unreachable` while all sites were up](unreachable-while-all-were-up.md)
@@ -271,12 +275,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A damaged gzip file put edges that nobody had sent into the graph](damaged-gzip-invented-edges.md)
 - [A drill's alert in the topic hid all of a restored cluster's](drill-hid-alerts-from-kafka.md)
 - [A drill's alert hid the alerts of a backup from Kafka](drill-hid-inherited-alerts.md)
+- [An empty line after a named batch got it refused](empty-line-after-a-named-batch.md)
 - [A job that rejected every line exited with 0](every-line-rejected-and-exit-0.md)
 - [`ingest --wait` saved a file and did not say so](failed-wait-hid-a-saved-file.md)
 - [A damaged gzip file was read in part, and the command succeeded](gzip-file-read-in-part.md)
 - [The Kafka source read without a bound while it could send nothing](kafka-read-without-a-bound.md)
 - [A replay from Kafka brought an erased number back](kafka-replay-undoes-an-erasure.md)
 - [The Kafka source's abandoned attempt brought an erased number back](kafka-retry-undid-an-erasure.md)
+- [The Kafka source skipped the start of a topic that was created again](kafka-skipped-a-recreated-topic.md)
 - [The Kafka source skipped what the topic had dropped, without a word](kafka-skipped-dropped-messages.md)
 - [The Kafka source stopped for good at a costly batch](kafka-stopped-at-a-costly-batch.md)
 - [One large malformed message stopped the Kafka source for good](kafka-stopped-at-a-dead-letter.md)
@@ -293,6 +299,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The Python client did not say that part of a table was saved](python-ingest-hid-what-was-saved.md)
 - [The Python client could not ingest over a narrow link](python-never-split-a-batch.md)
 - [An impatient Python client never left a paused node](python-stayed-at-a-paused-node.md)
+- [With one node dead, the Python client never halved a batch](python-took-a-dead-node-for-doubt.md)
 - [Success that was reported, and not done](success-reported-too-early.md)
 - [A site that took over a region saved national numbers as other people's](taken-region-hid-national-numbers.md)
 - [Two clusters each got half of a Kafka topic](two-clusters-split-a-topic.md)
@@ -339,6 +346,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One token could block a lane's named batches for two hours](receipts-under-many-names.md)
 - [A full list of revocations stayed full for good](revocations-stayed-full.md)
 - [Revocations made the cluster's record grow without a bound](revocations-without-a-bound.md)
+- [`token revoke-older` brought a revoked token back](revoke-older-revived-a-token.md)
 - [A revoked token still saved the batches that it had begun](revoked-in-mid-request.md)
 - [A stranger used up a bookie's memory, and T froze](stranger-at-the-bookie.md)
 - [A stranger at the tunnel port ended a node](stranger-at-the-tunnel-port.md)
