@@ -24,6 +24,9 @@ So most of what is left is not the rival's doing. A takeover leaves bookies that
 The second candidate still fences a first that takes over 10 s, or 8 s if that node has started later. A first that keeps changing its bookies looks just like one that is stuck, and a stuck one must be overtaken in time to keep the promise.
 With syncs of up to 3 s, most runs took over 40 s, and about 30 s without a second candidate.
 
+A later check of the promises saw it once on real processes, with both fixes. All nodes had started on saturated cores, and takeovers took 5 to 6 s. A neighbour fenced one of them, and the lane acknowledged nothing for 15.01 s.
+A takeover in progress is in no report, so a neighbour also begins its own when the first candidate is silent for a moment. Reporting it was not tried.
+
 **Test.** `NextCandidateTest` has a slow and a stuck first candidate. In `SlowTakeoverTest`, `aSlowTakeoverEndsWithinThePromisedTime` is expected to fail.
 
 **Cost.** If the rival dies in the middle of its takeover, the lane waits that much longer. Just after a start or a cut, a stuck first candidate keeps the lane waiting for the whole 10 s, as it does at other times.
