@@ -48,7 +48,7 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - If only one of five voters has kept running, those that have restarted [wait until four are up](bugs/lagging-voter-spoke-for-an-old-disk.md). A voter takes two or three more rounds of the registry to join it.
 - A restored site's voter [helps to make a quorum](bugs/restored-seat-without-its-voter.md) only once it has caught up.
 - With three voters left, [a write is on two disks](bugs/retired-sites-keep-their-seats.md), so a start needs two of them intact.
-- A lane whose new leader dies in the middle of a slow, contested takeover [waits up to 15 s longer](bugs/slow-neighbours-fenced-each-other.md). One whose first candidate is stuck waits 2 s longer after a start, and up to 10 s longer if its site started while it was cut off.
+- A lane whose new leader dies in the middle of a slow, contested takeover [waits up to 15 s longer](bugs/slow-neighbours-fenced-each-other.md). One whose first candidate is stuck waits 2 s longer after a start, and up to 10 s longer if its site started while it was cut off. After a cut, such a lane took 13.8 s on real processes, which leaves little of the 15 s.
 - Reading or editing alerts takes [one more round trip to the quorum](bugs/t-went-back-in-alerts.md), and a default watch cannot begin at a site that is cut off.
 - A search for rings fails if it needs [over 10 s](bugs/ring-search-blocked-reads.md) or [too much heap](bugs/ring-question-unbounded.md). Scans that are far behind [skip a stretch](bugs/scans-never-caught-up.md), whose rings raise no alert.
 - During an outage, what the remaining sites cannot count is [refused at once](bugs/overload-during-an-outage.md), where it used to be buffered.

@@ -18,3 +18,4 @@ Only holding T back until it can stay fresh would end it. That was not built, si
 **Test.** `LeastBacklogTest.theWatermarkStaysFreshOnceItHasPassedAStop`. `FreshAfterAStopTest`, whose one batch takes 11 s to count, is expected to fail.
 
 **Cost.** While T is late after a node's start or stall, batches can be held back and refused from 1,000 records in a lane on, instead of 10,000 or more, until T is under 10 s old.
+A lane's producers share the trickle. In one run on real processes, four of six waited for 17 to 18 s after a start, against 11 s before, though every site acknowledged within 12 s.
