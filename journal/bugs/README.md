@@ -65,6 +65,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node that was left over from an old cluster froze the new one](leftover-node.md)
 - [Status did not name the voters that a quorum lacked](missing-voters-were-not-named.md)
 - [An old copy of a voter that had run beat the newest disks](old-copy-that-has-run.md)
+- [Another cluster's folder was changed before it was refused](refused-folder-was-changed.md)
 - [A node that refused its heap had already made T wait for its site](refused-node-froze-t.md)
 - [A node that had been removed was the last to hear of it](removed-voter-had-not-heard-yet.md)
 - [After a retirement, one voter's restart stopped the cluster](restart-after-a-retirement.md)
@@ -87,6 +88,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A former voter could vote at once on a disk that was out of date](voter-resumed-after-its-successor.md)
 - [Status said redundant before a new voter knew that it was one](voter-that-did-not-know.md)
 - [A voter that had missed a site's restore kept a bare majority without a quorum](voter-that-missed-a-restore.md)
+- [A voter that was asked while it waited later spoke for an old disk](waiting-voter-forgot-a-move.md)
 
 ## The graph, the tallies and their files
 

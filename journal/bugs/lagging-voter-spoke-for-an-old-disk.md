@@ -12,9 +12,9 @@ But one such voter was enough, although it could have missed the move.
 
 - The word of one voter is enough only up to four seats. With five it takes two, and retired voters do not count (`Voter.isRemembered`).
 - A voter joins only once the others have committed that its other memories are out of date (`VoterMemory.revokeOthers`). Its new token used to be written only after it had caught up.
-- A cold start commits nothing first. So a voter's question carries its token, and whoever has been asked with another no longer confirms the one that it knows.
+- A cold start commits nothing first. So a voter's question carries its token, and a running voter that has been asked with another no longer confirms the one that it knows. That left out voters that were waiting, and [took a second fix](waiting-voter-forgot-a-move.md).
 
 **Test.** `MovedVoterTest` has a case for each rule, with real voters.
 
-**Cost.** If only one of five voters has kept running, those that have restarted wait until four are up, as after a loss of power. Joining takes one more read of the registry, and a write if the machine has restarted.
+**Cost.** If only one of five voters has kept running, those that have restarted wait until four are up, as after a loss of power. Joining takes one more read of the registry, and, if the machine has restarted, a write for each attempt.
 The question has one more field, which earlier builds of format 8 ignore.

@@ -9,7 +9,7 @@ Of three voters, one was paused and another had restarted on its intact disk. It
 **Fix.** A running voter mirrors its manifest, which says how far its log and its epochs have got, to a small file in the machine's memory (`VoterMemory`). That file outlives the process, and is in no copy of the disk.
 If the two agree at a start, the voter has forgotten nothing. Its restart is then no different from a pause, and it votes at once. Three rules keep the protection against old disks:
 
-- The voter may have run on another machine meanwhile. So each memory has a token, the registry holds the one with which the voter last ran, and [enough of the voters](lagging-voter-spoke-for-an-old-disk.md) that have kept running must confirm it.
+- The voter may have run on another machine meanwhile. So each memory has a token, the registry holds the one with which the voter last ran, and [enough of the voters](lagging-voter-spoke-for-an-old-disk.md) that have kept running must confirm it, having [seen the voter run with it](waiting-voter-forgot-a-move.md).
 - Others start on the promise that a waiting voter stays out. So a voter that may resume never reports that it waits, and one that has reported it clears its memory first.
 - If no voter has kept running, the rules for a cold start apply as before.
 

@@ -8,8 +8,8 @@ A restore could also end a quorum by itself. A retired node that [kept voting be
 
 **Cause.** The voters took a restore for the site's return. The leader gave [the seat](retired-sites-keep-their-seats.md) back whether or not its voter was there, and the retired node saw no more reason to stay.
 
-**Fix.** For the voters, a site stays retired until one of its nodes has joined, [as it does for T](restored-before-it-ran.md). Status and the lanes count the seats in the same way.
-Even then, a vacant seat returns only once its voter is in step with the leader (`RetiredVoters`). The voter can get that far without a seat, since it joins and follows like any other.
+**Fix.** For the voters, a site stays retired until one of its nodes has joined, [as it does for T](restored-before-it-ran.md). Status and the lanes count its seat from then on.
+The voters are stricter, so status can be a moment ahead of them, or longer if the node that has joined is not the voter: a vacant seat returns only once its voter is in step with the leader (`RetiredVoters`). The voter can get that far without a seat, since it joins and follows like any other.
 The steps between two lists of seats are unchanged, and are only taken later.
 
 **Test.** `RetiredVotersTest.aSeatReturnsOnlyWithItsVoter` and `MissingVotersTest.aRestoredSiteHasNoSeatUntilItHasJoined`.

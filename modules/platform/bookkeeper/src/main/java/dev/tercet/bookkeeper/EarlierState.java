@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a voter sets aside when it starts from nothing. Until it has caught up with a leader, it has acknowledged no
@@ -35,10 +36,10 @@ record EarlierState(Path folder) {
         }
     }
 
-    /** Before the voter's state is read. */
-    void takeBackUnlessReplaced() throws IOException {
+    /** The manifest with which the earlier state is to be taken back, unless it has been replaced. It changes nothing. */
+    Optional<VoterManifest> toTakeBack() throws IOException {
         if (!Folders.names(intact()).contains(NOT_YET_REPLACED)) {
-            return;
+            return Optional.empty();
         }
         try {
             List<String> files = Folders.names(state());
@@ -47,22 +48,20 @@ record EarlierState(Path folder) {
             VoterManifest present = isUnfinished ? VoterManifest.EMPTY : VoterCheck.readManifest(state());
             // ZooKeeper stores a leader's epoch as the current one before it acknowledges anything.
             if (present.currentEpoch() == 0) {
-                takeBack(present.acceptedEpoch());
-                return;
+                VoterManifest earlier = VoterCheck.readManifest(intact());
+                // It may have promised a new leader to follow no older one.
+                return Optional.of(earlier.withEpochs(
+                        earlier.currentEpoch(), Math.max(earlier.acceptedEpoch(), present.acceptedEpoch())));
             }
         } catch (TercetException damagedManifest) {
             // The voter may have caught up.
         }
-        markReplaced();
+        return Optional.empty();
     }
 
-    /** @param promised it may have promised a new leader to follow no older one */
-    private void takeBack(long promised) throws IOException {
-        VoterManifest earlier = VoterCheck.readManifest(intact());
-        Folders.replace(
-                intact().resolve(VoterManifest.FILE),
-                earlier.withEpochs(earlier.currentEpoch(), Math.max(earlier.acceptedEpoch(), promised))
-                        .encode());
+    /** Only once the folder is known to be this cluster's, with the result of {@link #toTakeBack}. */
+    void takeBack(VoterManifest manifest) throws IOException {
+        Folders.replace(intact().resolve(VoterManifest.FILE), manifest.encode());
         setAside(UNUSED);
         Files.createDirectories(folder);
         Files.move(intact(), state(), StandardCopyOption.ATOMIC_MOVE);
@@ -87,7 +86,7 @@ record EarlierState(Path folder) {
         return VoterFiles.stateIn(folder);
     }
 
-    private Path intact() {
+    Path intact() {
         return folder.resolveSibling(INTACT);
     }
 }

@@ -69,6 +69,11 @@ final class Voter implements AutoCloseable {
      */
     record Reply(Report report, Map<String, String> usedWords, long memory, long forgottenZxid) {}
 
+    record Seat(long voter) {}
+
+    /** That of the {@link VoterMemory} with which a voter is running. */
+    record Token(long memory) {}
+
     private enum Way {
         JOIN,
         COLD_START,
@@ -86,6 +91,7 @@ final class Voter implements AutoCloseable {
     private record Written(long restartsBefore, RetiredVoters retired, Lineage past) {}
 
     static final Rpc<Question, Reply> REPORT = new Rpc<>("storage.voter", Question.class, Reply.class);
+    private static final Rpc<Seat, Token> TOKEN = new Rpc<>("storage.voter-token", Seat.class, Token.class);
 
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
     private static final long REPORT_TIMEOUT_MILLIS = 1500;
@@ -111,14 +117,14 @@ final class Voter implements AutoCloseable {
     private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
 
     private final Map<Long, Long> incarnations = new HashMap<>();
-    /** By voter, a token that may be out of date, because that voter has since asked with another. */
-    private final Map<Long, Long> outdatedTokens = new HashMap<>();
+    private final Sightings sightings = new Sightings();
 
     private long restartsHeardOf;
     private @Nullable Supplier<Report> report;
     private volatile @Nullable VoterServer running;
     private volatile Map<String, String> storedWords = Map.of();
     private volatile long forgottenZxid;
+    private volatile long ownToken;
 
     Voter(
             Voters voters,
@@ -142,6 +148,7 @@ final class Voter implements AutoCloseable {
         this.ticker = ticker;
         this.vouching = new Vouching(self.name(), folder);
         network.serve(REPORT, this::answer);
+        network.serve(TOKEN, this::runningToken);
         supervisor = new Supervisor("voter", this::run, counters, giveUp);
     }
 
@@ -169,22 +176,43 @@ final class Voter implements AutoCloseable {
         if (!Objects.equals(incarnations.put(question.voter(), question.incarnation()), question.incarnation())) {
             restartsHeardOf++;
         }
+        if (question.memory() != null) {
+            sightings.noteQuestion(question.voter(), question.memory());
+        }
         if (report == null) {
             throw new TercetException(ErrorCode.NOT_READY, self.name() + " has not read its voter's disk yet");
         }
         VoterServer server = running;
         return server == null
                 ? new Reply(report.get(), storedWords, VoterMemory.NO_TOKEN, forgottenZxid)
-                : new Reply(report.get(), server.usedWords(), confirmedToken(question, server), 0);
+                : new Reply(report.get(), server.usedWords(), confirmedToken(question.voter(), server), 0);
     }
 
-    /** A voter may start cold on this reply, and have writes committed that never reach this one. */
-    private long confirmedToken(Question question, VoterServer server) {
-        long known = server.memoryOf(question.voter());
-        if (question.memory() != null && question.memory() != known && known != VoterMemory.NO_TOKEN) {
-            outdatedTokens.put(question.voter(), known);
+    private long confirmedToken(long voter, VoterServer server) {
+        long stored = server.memoryOf(voter);
+        return sightings.confirm(voter, stored) ? stored : VoterMemory.NO_TOKEN;
+    }
+
+    private Token runningToken(Seat seat) {
+        if (running == null || voters.id(self.name()) != seat.voter()) {
+            throw new TercetException(ErrorCode.NOT_READY, self.name() + " is not running as voter " + seat.voter());
         }
-        return Objects.equals(outdatedTokens.get(question.voter()), known) ? VoterMemory.NO_TOKEN : known;
+        return new Token(ownToken);
+    }
+
+    private void lookAtOthers(VoterServer server) {
+        List<Topology.Node> all = voters.all();
+        for (int id = 1; id <= all.size(); id++) {
+            String node = all.get(id - 1).name();
+            Seat seat = new Seat(id);
+            if (!node.equals(self.name())) {
+                sightings.refresh(
+                        id,
+                        server.memoryOf(id),
+                        () -> network.call(node, TOKEN, seat, REPORT_TIMEOUT_MILLIS)
+                                .thenApply(Token::memory));
+            }
+        }
     }
 
     private void run() throws IOException, InterruptedException, Supervisor.Fatal {
@@ -208,9 +236,11 @@ final class Voter implements AutoCloseable {
             VoterServer loaded = loadWhenSafe(question, memory);
             server = loaded;
             loaded.start();
+            ownToken = memory.token();
             running = loaded;
             setReport(() -> loaded.report(identity.cluster()));
-            return loaded.maintainUntilBroken(registry, vouching, memory, () -> reportsOfOthers(question), ticker);
+            return loaded.maintainUntilBroken(
+                    registry, vouching, memory, () -> reportsOfOthers(question), () -> lookAtOthers(loaded), ticker);
         } finally {
             // First, because a server that is stopping would describe itself to the others as empty.
             running = null;
@@ -224,14 +254,23 @@ final class Voter implements AutoCloseable {
     /** Returns a server that is loaded and may start. Nothing on the disk is moved before that is sure. */
     private VoterServer loadWhenSafe(Question question, VoterMemory memory) throws IOException, InterruptedException {
         EarlierState earlier = new EarlierState(folder);
-        earlier.takeBackUnlessReplaced();
-        Optional<Report> stored = inspect();
+        Optional<VoterManifest> toTakeBack = earlier.toTakeBack();
+        Optional<Report> stored;
+        boolean isAsLeft;
+        try (StateView view = StateView.of(folder, toTakeBack)) {
+            stored = inspect(view.folder());
+            isAsLeft = stored.isPresent() && memory.holds(VoterCheck.readManifest(VoterFiles.stateIn(view.folder())));
+        }
         Report own = stored.orElse(new Report(voters.id(self.name()), State.WAITING, 0, 0, 0, identity.cluster()));
         forgottenZxid = memory.forgottenBy(own);
-        boolean isAsLeft = stored.isPresent() && memory.holds(VoterCheck.readManifest(VoterFiles.stateIn(folder)));
         Permission permission = awaitPermission(own, question, memory, isAsLeft);
         boolean joins = permission.way == Way.JOIN;
         vouching.use();
+        if (toTakeBack.isPresent()) {
+            earlier.takeBack(toTakeBack.get());
+        } else {
+            earlier.markReplaced();
+        }
         // With a running quorum, starting from nothing leaves behind any votes and writes that were never committed.
         if (stored.isEmpty() || joins) {
             earlier.startFromNothing(stored.isPresent());
@@ -252,13 +291,13 @@ final class Voter implements AutoCloseable {
     }
 
     /** Empty if the folder does not hold this voter's newest state. An I/O error is thrown, and tried again. */
-    private Optional<Report> inspect() throws IOException {
-        if (Folders.names(VoterFiles.stateIn(folder)).isEmpty()) {
+    private Optional<Report> inspect(Path view) throws IOException {
+        if (Folders.names(VoterFiles.stateIn(view)).isEmpty()) {
             return Optional.empty();
         }
         String trouble = "its label is lost, or names another cluster than the bookie's";
         if (identity.vouchesForVoter()) {
-            try (VoterServer server = new VoterServer(voters, self, folder, credentials, identity::cluster)) {
+            try (VoterServer server = new VoterServer(voters, self, view, credentials, identity::cluster)) {
                 Report stored = server.report(identity.cluster());
                 if (server.cluster() == ClusterId.NONE || server.cluster() == stored.cluster()) {
                     storedWords = server.usedWords();
@@ -395,7 +434,7 @@ final class Voter implements AutoCloseable {
                 : ", but another past than "
                         + forked.stream()
                                 .map(other -> voters.name(other.voter()))
-                                .toList() + " (empty storage/voter wherever an old copy has run)";
+                                .toList() + " (empty storage/voter and voter.old wherever an old copy has run)";
     }
 
     private List<String> silent(List<Report> others) {

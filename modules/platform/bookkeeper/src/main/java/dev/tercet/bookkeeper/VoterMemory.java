@@ -35,7 +35,8 @@ import org.slf4j.LoggerFactory;
  * <p>It also notes how far the registry has got, which can show that a disk was put back from a copy.
  *
  * <p>The voter may have run on another machine meanwhile, or another node may have had its id. So each memory has a
- * random token, and the registry says with which one each id last ran. Thread-safe.
+ * random token, and the registry says with which one each id last ran. A copy that lags may be wrong about that, which
+ * {@link Sightings} allow for. Thread-safe.
  *
  * <pre>
  * token: 8 | manifest, or zeros | length: 4 | the last report that was noted, as JSON

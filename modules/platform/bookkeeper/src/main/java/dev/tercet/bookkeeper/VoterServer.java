@@ -226,7 +226,12 @@ final class VoterServer implements AutoCloseable {
 
     /** Also returns if this node turns out to be no voter. Returns true if it leads, but has {@link Stalls}. */
     boolean maintainUntilBroken(
-            Registry registry, Vouching vouching, VoterMemory memory, Supplier<List<Report>> others, Ticker ticker)
+            Registry registry,
+            Vouching vouching,
+            VoterMemory memory,
+            Supplier<List<Report>> others,
+            Runnable eachTick,
+            Ticker ticker)
             throws IOException, InterruptedException {
         int leaderlessTicks = 0;
         Stalls stalls = new Stalls();
@@ -237,6 +242,7 @@ final class VoterServer implements AutoCloseable {
                 return true;
             }
             followAddresses();
+            eachTick.run();
             majority.maintain(voters, registry);
             if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
                 new EarlierState(folder).markReplaced();

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every node stops, and a disk is harmed before they start again. The harmed voter is node 2's, which wins elections
@@ -106,10 +108,6 @@ class ColdStartFaultsTest {
             answer(() -> theirs.create(new Ledgers.Author("log", 1), "host-1", "host-2"))
                     .append(new byte[1])
                     .join();
-            // A voter that is stopped while it joins takes its earlier state back at its next start, wherever that is.
-            Outcomes.await(
-                    "their voter has caught up",
-                    () -> other.hasCopy(2) && Files.notExists(other.data(2).resolve("voter.old/not-yet-replaced")));
         }
         cluster.start(0, 1, 2);
         save();
@@ -139,6 +137,40 @@ class ColdStartFaultsTest {
         swap(1, 2);
         assertRefused(1, "belongs to node host-2");
         assertRefused(2, "belongs to node host-1");
+    }
+
+    /** At its next start in its own cluster, the voter would put each of these folders in order. */
+    @ParameterizedTest
+    @ValueSource(strings = {"as it began to join", "as it had caught up", "between its manifest and its epoch"})
+    void aForeignFolderIsLeftAsItWasWhereverItsVoterStopped(String stopped) throws Exception {
+        Path foreign;
+        try (TestCluster other = new TestCluster(cluster.topology, root.resolve("theirs"), null)) {
+            foreign = other.data(2);
+            other.start(0, 1, 2);
+            Outcomes.await("their voter has caught up", () -> other.hasCopy(2));
+        }
+        cluster.start(0, 1, 2);
+        assertNothingIsLost("the start");
+        cluster.stop(0, 1, 2);
+        Path voter = cluster.data(2).resolve("voter");
+        Disks.replace(cluster.data(2), foreign);
+        switch (stopped) {
+            case "as it began to join" -> new EarlierState(voter).startFromNothing(true);
+            case "as it had caught up" ->
+                Files.write(
+                        Files.createDirectories(voter.resolveSibling("voter.old"))
+                                .resolve("not-yet-replaced"),
+                        new byte[0]);
+            default -> Files.delete(VoterFiles.stateIn(voter).resolve("acceptedEpoch"));
+        }
+        Map<Path, Integer> before = Disks.fingerprint(cluster.data(2));
+
+        // The voter reads its disk before there is a quorum that could refuse it.
+        cluster.launch(2);
+        cluster.awaitVoter(2);
+        cluster.launch(0, 1);
+        assertThat(cluster.refusal(2)).hasMessageContaining("belongs to another cluster");
+        assertThat(Disks.fingerprint(cluster.data(2))).isEqualTo(before);
     }
 
     @Test

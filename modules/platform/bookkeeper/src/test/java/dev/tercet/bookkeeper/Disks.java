@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -37,15 +38,16 @@ final class Disks {
         }
     }
 
-    /** Puts a folder in the file's place, so that the operating system fails every attempt to read it. */
+    /** Puts a link to a folder in the file's place, so that the operating system fails every attempt to read it. */
     static void obstruct(Path file) throws IOException {
         Files.move(file, hidden(file));
-        Files.createDirectory(file);
+        Files.createSymbolicLink(file, Files.createDirectories(file.resolveSibling("obstacle")));
     }
 
+    /** In one step, since a server that tried again in between would find the file missing, which is damage. */
     static void clear(Path obstructed) throws IOException {
-        Files.delete(obstructed);
-        Files.move(hidden(obstructed), obstructed);
+        Files.move(hidden(obstructed), obstructed, StandardCopyOption.ATOMIC_MOVE);
+        Files.delete(obstructed.resolveSibling("obstacle"));
     }
 
     private static Path hidden(Path file) {

@@ -9,11 +9,14 @@ import dev.tercet.platform.Registry;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 moves to another machine. Its first machine keeps its disk and its memory, which agree with each other. */
 @Tag("slow")
@@ -34,7 +37,7 @@ class MovedVoterTest {
         cluster.stop(0);
         leaveTheFirstMachine();
         cluster.start(1);
-        awaitRemembered(3);
+        awaitRemembered(3, 1);
         cluster.stop(1, 2, 3, 4);
 
         cluster.reboot(2);
@@ -76,14 +79,65 @@ class MovedVoterTest {
         cluster.stop(2);
         leaveTheFirstMachine();
         assertItWaits();
+        Outcomes.await("node 0 has been asked", () -> cluster.memoryKnownTo(0, 1) == VoterMemory.NO_TOKEN);
         cluster.stop(1);
         assertItWaitsOnTheFirstMachine();
+    }
+
+    /** Node 0 catches up with the first machine's token, and misses what the second machine commits with node 2. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatWasAskedWhileItWaited(boolean restartsSince, @TempDir Path root) throws Exception {
+        found(3, root);
+        Voter.Reply behind = new Voter.Reply(cluster.reportOf(1).in(State.WAITING), Map.of(), VoterMemory.NO_TOKEN, 0);
+        leaveTheFirstMachine();
+        Registry registry = cluster.node(0).registry();
+        answer(() -> registry.write("key", new byte[1], Registry.ABSENT));
+        cluster.stop(0, 2);
+        cluster.reboot(0);
+        cluster.reboot(2);
+        cluster.launch(0, 2);
+        askFromTheSecondMachine(0);
+        askFromTheSecondMachine(2);
+        if (restartsSince) {
+            cluster.stop(0);
+            cluster.reboot(0);
+            cluster.launch(0);
+        }
+        cluster.standIn(1, behind);
+        cluster.node(0);
+        cluster.node(2);
+        awaitRemembered(0, 2);
+
+        cluster.stop(2);
+        assertItWaitsOnTheFirstMachine();
+    }
+
+    @Test
+    void aVoterSpeaksForTheFirstMachineAgainOnceItHasRunThere(@TempDir Path root) throws Exception {
+        found(3, root);
+        cluster.stop(1);
+        askFromTheSecondMachine(0);
+        cluster.start(1);
+        awaitRemembered(0, 1);
+        awaitRemembered(1, 0);
+
+        cluster.stop(1, 2);
+        cluster.start(1);
     }
 
     @Test
     void twoOfFiveThatHaveKeptRunningLetItVoteIfItHasNotMoved(@TempDir Path root) throws Exception {
         found(5, root);
         cluster.stop(1, 3, 4);
+        // One that has just resigned as the leader has not kept running.
+        while (!cluster.hasCopy(0) || !cluster.hasCopy(2)) {
+            cluster.start(1, 3, 4);
+            awaitRemembered(0, 1);
+            awaitRemembered(1, 0);
+            awaitRemembered(2, 1);
+            cluster.stop(1, 3, 4);
+        }
         cluster.start(1);
     }
 
@@ -91,7 +145,7 @@ class MovedVoterTest {
         cluster = new TestCluster(voters, root, null);
         cluster.start(IntStream.range(0, voters).toArray());
         for (int node = 0; node < voters; node++) {
-            awaitRemembered(node);
+            awaitRemembered(node, node == 1 ? 0 : 1);
         }
     }
 
@@ -118,13 +172,18 @@ class MovedVoterTest {
         assertThat(cluster.stateOf(1)).isEqualTo(State.WAITING);
     }
 
-    private void awaitRemembered(int witness) throws Exception {
-        Outcomes.await("the witness knows the memory of node 1", () -> {
-            if (!cluster.hasCopy(witness) || !cluster.hasCopy(1)) {
+    private void askFromTheSecondMachine(int witness) {
+        cluster.ask(witness, new Voter.Question(TestCluster.name(1), 2, 1, 42L));
+    }
+
+    /** The witness has then caught up, and its own memory agrees with its disk. */
+    private void awaitRemembered(int witness, int voter) throws Exception {
+        Outcomes.await("the witness knows the memory of node " + voter, () -> {
+            if (!cluster.hasCopy(witness) || !cluster.hasCopy(voter)) {
                 return false;
             }
-            try (VoterMemory memory = VoterMemory.open(cluster.data(1).resolve("voter"))) {
-                return cluster.memoryKnownTo(witness, 1) == memory.token();
+            try (VoterMemory memory = VoterMemory.open(cluster.data(voter).resolve("voter"))) {
+                return cluster.memoryKnownTo(witness, voter) == memory.token();
             }
         });
     }

@@ -123,6 +123,7 @@ class RetiredVoterTest {
             awaitCopy(node);
         }
         cluster.stop(2);
+        cluster.awaitMissed(2);
         put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of(3), "topology", cluster.topology)));
         Storage retired = cluster.node(3);
         FutureTask<Boolean> leaving = new FutureTask<>(() -> {
@@ -148,6 +149,7 @@ class RetiredVoterTest {
             awaitCopy(node);
         }
         cluster.stop(2);
+        cluster.awaitMissed(2);
         put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of(3))));
         Storage retired = cluster.node(3);
         FutureTask<Boolean> leaving = new FutureTask<>(() -> {

@@ -1,6 +1,7 @@
 package dev.tercet.bookkeeper;
 
 import com.google.common.base.Ticker;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
 
 /** Real bookies and voters in this process, one node per site, on loopback. */
 final class TestCluster implements AutoCloseable {
@@ -46,7 +49,7 @@ final class TestCluster implements AutoCloseable {
 
     private final Path root;
     private final Path secrets;
-    private final Map<String, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
+    private final Map<String, Map<Rpc<?, ?>, Function<Object, Object>>> handlers = new ConcurrentHashMap<>();
     private final Map<Integer, java.util.concurrent.Future<Storage>> nodes = new HashMap<>();
     private final Map<Integer, Object> folderLocks = new HashMap<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
@@ -105,6 +108,7 @@ final class TestCluster implements AutoCloseable {
     /** Does not wait, since a node may need the others. */
     void launch(int... which) {
         for (int node : which) {
+            handlers.remove(name(node)); // Any stand-in goes.
             Object folderInUse = folderLocks.computeIfAbsent(node, _ -> new Object());
             nodes.put(node, threads.submit(() -> {
                 // A start that was cancelled takes a moment to let go of the folder.
@@ -192,10 +196,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     ColdStart.Report reportOf(int node) {
-        return new Calls("test")
-                .call(name(node), Voter.REPORT, new Voter.Question("test", 0, 0), 0)
-                .join()
-                .report();
+        return ask(node, new Voter.Question("test", 0, 0)).report();
     }
 
     long memoryKnownTo(int node, int voter) {
@@ -203,13 +204,34 @@ final class TestCluster implements AutoCloseable {
     }
 
     Voter.Reply replyOf(int node, int voter) {
-        Voter.Question question = new Voter.Question(name(voter), new Voters(topology).id(name(voter)), 0);
-        return new Calls("test").call(name(node), Voter.REPORT, question, 0).join();
+        return ask(node, new Voter.Question(name(voter), new Voters(topology).id(name(voter)), 0));
     }
 
-    /** For a node that is stopped. It answers the other voters as if it had kept running, cut off from the leader. */
+    /** Waits for a reply. A leader that has resigned for its stalls gives none for a few seconds. */
+    Voter.Reply ask(int node, Voter.Question question) {
+        Instant deadline = Instant.now().plusSeconds(60);
+        while (true) {
+            CompletableFuture<Voter.Reply> call = new Calls("test").call(name(node), Voter.REPORT, question, 0);
+            if (Outcomes.failure(call) != ErrorCode.NOT_READY || Instant.now().isAfter(deadline)) {
+                return call.join();
+            }
+            Uninterruptibles.sleepUninterruptibly(50, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** For a node that is stopped. Its leader serves each follower on a thread, which ends a moment later. */
+    void awaitMissed(int node) throws InterruptedException {
+        Long id = new Voters(topology).id(name(node));
+        Outcomes.await(
+                "no leader counts on " + name(node),
+                () -> Thread.getAllStackTraces().keySet().stream()
+                        .noneMatch(thread -> thread instanceof LearnerHandler follower
+                                && id.equals(follower.getLearnerHandlerInfo().get("sid"))));
+    }
+
+    /** For a node that is stopped. It gives the other voters this reply, and takes no other part. */
     void standIn(int node, Voter.Reply reply) {
-        handlers.put(name(node), _ -> reply);
+        handlers.put(name(node), new ConcurrentHashMap<>(Map.of(Voter.REPORT, _ -> reply)));
     }
 
     boolean hasStarted(int node) {
@@ -293,7 +315,7 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** Enough of a network for the voters' one call. */
+    /** Enough of a network for the voters' calls. */
     private final class Calls implements Network {
         private final String self;
 
@@ -303,7 +325,8 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
-            Function<Object, Object> handler = handlers.get(node);
+            Function<Object, Object> handler =
+                    handlers.getOrDefault(node, Map.of()).get(rpc);
             return handler == null
                     ? CompletableFuture.failedFuture(new TercetException(ErrorCode.NOT_READY, node + " is down"))
                     : CompletableFuture.supplyAsync(
@@ -312,7 +335,8 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, R> handler) {
-            handlers.put(self, request -> handler.apply(Wire.decode(Wire.encode(request), rpc.request())));
+            handlers.computeIfAbsent(self, _ -> new ConcurrentHashMap<>())
+                    .put(rpc, request -> handler.apply(Wire.decode(Wire.encode(request), rpc.request())));
         }
 
         @Override
