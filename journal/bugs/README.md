@@ -73,6 +73,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
 - [An abandoned retirement was carried out after a restore had succeeded](restore-did-not-call-off-a-retirement.md)
 - [A site that was restored before its nodes had started cost the quorum its slack](restored-seat-without-its-voter.md)
+- [A needed voter exits when another node of its restored site joins](restored-voter-exits-while-needed.md) (**open**)
 - [Retiring a live site beside a dead voter stopped the cluster](retired-site-took-a-needed-vote.md) (**open**)
 - [With retired sites, one voter's death stopped the cluster](retired-sites-keep-their-seats.md)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
@@ -85,6 +86,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [T would have stopped for good after some years](version-wraps.md)
 - [Under TLS, a voter with a new IP address stayed outside the quorum](voter-at-a-new-address.md)
 - [One flipped bit on one voter lost an acknowledged edge](voter-fell-back-to-an-old-snapshot.md)
+- [A restarted voter gave up its memory while a witness was out of reach](voter-gave-up-its-memory.md)
 - [A former voter could vote at once on a disk that was out of date](voter-resumed-after-its-successor.md)
 - [Status said redundant before a new voter knew that it was one](voter-that-did-not-know.md)
 - [A voter that had missed a site's restore kept a bare majority without a quorum](voter-that-missed-a-restore.md)

@@ -3,7 +3,7 @@
 All three voters stop, and one moves to a new machine with a copy of its disk. It starts cold on the replies of the other two, which are waiting. One of those catches up, and is cut off before the moved voter has stored its new token.
 The moved voter and the third commit writes, and stop. Started on its first machine again, the moved voter votes at once, and forms a quorum without those writes.
 
-**Found by** a code review of [the earlier fix](lagging-voter-spoke-for-an-old-disk.md). A test with real voters shows that the old disk votes. It was not tried on real processes.
+**Found by** a code review of [the earlier fix](lagging-voter-spoke-for-an-old-disk.md). A tester then saw it on real processes, where a revoked token worked again.
 
 **Cause.** A voter stopped confirming a token once it had been asked with another, but noted that only if it had already caught up. In a cold start it mostly has not. A restart of its process would have wiped the note in any case.
 

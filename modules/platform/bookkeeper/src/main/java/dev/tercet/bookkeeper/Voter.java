@@ -350,7 +350,7 @@ final class Voter implements AutoCloseable {
                 LOG.info("Voter {} finds its disk as it left it, and votes again", self.name());
                 return new Permission(Way.RESUME, others);
             }
-            if (mayResume && !isRemembered && others.size() >= voters.all().size() / 2) {
+            if (mayResume && !isRemembered && hasHeardEnoughToWait(own, others)) {
                 mayResume = false;
                 beginWaiting(own, memory);
                 // A voter may start only on what it has heard while it was waiting.
@@ -386,6 +386,14 @@ final class Voter implements AutoCloseable {
             write = write.isDone() ? write(memory) : write;
             Thread.sleep(POLL_MILLIS);
         }
+    }
+
+    /** Waiting clears the memory. Two others of five allow no cold start, and a second witness may yet be heard. */
+    private boolean hasHeardEnoughToWait(Report own, List<Report> others) {
+        int all = voters.all().size();
+        boolean needsOneMore =
+                all >= 5 && all % 2 == 1 && ColdStart.retired(own, others).isEmpty();
+        return others.size() >= all / 2 + (needsOneMore ? 1 : 0);
     }
 
     private void beginWaiting(Report own, VoterMemory memory) throws IOException {

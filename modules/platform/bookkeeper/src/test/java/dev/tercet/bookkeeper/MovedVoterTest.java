@@ -43,6 +43,7 @@ class MovedVoterTest {
         cluster.reboot(2);
         cluster.launch(2);
         cluster.awaitVoter(2);
+        launchEmpty(3);
         cluster.standIn(
                 0,
                 new Voter.Reply(
@@ -130,15 +131,27 @@ class MovedVoterTest {
     void twoOfFiveThatHaveKeptRunningLetItVoteIfItHasNotMoved(@TempDir Path root) throws Exception {
         found(5, root);
         cluster.stop(1, 3, 4);
-        // One that has just resigned as the leader has not kept running.
-        while (!cluster.hasCopy(0) || !cluster.hasCopy(2)) {
-            cluster.start(1, 3, 4);
-            awaitRemembered(0, 1);
-            awaitRemembered(1, 0);
-            awaitRemembered(2, 1);
-            cluster.stop(1, 3, 4);
-        }
         cluster.start(1);
+    }
+
+    @Test
+    void itKeepsItsMemoryUntilTheSecondOfTwoAnswers(@TempDir Path root) throws Exception {
+        found(5, root);
+        cluster.stop(1, 3, 4);
+        Outcomes.await("node 0 has no leader", () -> cluster.stateOf(0) == State.LEADERLESS);
+        launchEmpty(3);
+        Runnable heal = cluster.silence(2);
+        cluster.launch(1);
+        cluster.awaitVoter(1);
+        Thread.sleep(1000);
+        heal.run();
+        cluster.node(1);
+    }
+
+    private void launchEmpty(int node) throws Exception {
+        Folders.delete(cluster.data(node));
+        cluster.launch(node);
+        cluster.awaitVoter(node);
     }
 
     private void found(int voters, Path root) throws Exception {

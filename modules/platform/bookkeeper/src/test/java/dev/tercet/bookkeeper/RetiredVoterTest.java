@@ -3,7 +3,9 @@ package dev.tercet.bookkeeper;
 import static dev.tercet.bookkeeper.Outcomes.answer;
 import static dev.tercet.bookkeeper.Outcomes.failure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -165,6 +168,29 @@ class RetiredVoterTest {
 
         cluster.start(2);
         leaving.get(60, TimeUnit.SECONDS);
+    }
+
+    @Test
+    @KnownBug(page = "restored-voter-exits-while-needed", failsWith = "the needed voter stays")
+    void norDoesTheJoiningOfAnotherNodeOfItsSite(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(4, root, null);
+        cluster.start(0, 1, 2, 3);
+        for (int node = 0; node < 4; node++) {
+            awaitCopy(node);
+        }
+        cluster.stop(2);
+        cluster.awaitMissed(2);
+        put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of(3))));
+        Storage retired = cluster.node(3);
+        FutureTask<Boolean> leaving = new FutureTask<>(() -> {
+            retired.awaitEndOfVote();
+            return true;
+        });
+        Thread.ofPlatform().daemon().start(leaving);
+        put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of())));
+        assertThat(catchThrowable(() -> leaving.get(60, TimeUnit.SECONDS)))
+                .as("the needed voter stays")
+                .isInstanceOf(TimeoutException.class);
     }
 
     @Test

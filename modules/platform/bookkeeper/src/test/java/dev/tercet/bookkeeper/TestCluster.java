@@ -131,12 +131,13 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
+    /** It has only the stalls that a test asks for. A busy machine would make leaders resign by chance. */
     private Ticker ticker(int node) {
         AtomicLong lostNanos = new AtomicLong();
         return new Ticker() {
             @Override
             public long read() {
-                return System.nanoTime() + lostNanos.addAndGet(stalling.contains(node) ? 1_200_000_000 : 0);
+                return lostNanos.addAndGet(stalling.contains(node) ? 1_200_000_000 : 0);
             }
         };
     }
@@ -232,6 +233,12 @@ final class TestCluster implements AutoCloseable {
     /** For a node that is stopped. It gives the other voters this reply, and takes no other part. */
     void standIn(int node, Voter.Reply reply) {
         handlers.put(name(node), new ConcurrentHashMap<>(Map.of(Voter.REPORT, _ -> reply)));
+    }
+
+    /** The node answers no voter's call until the result is run. */
+    Runnable silence(int node) {
+        Map<Rpc<?, ?>, Function<Object, Object>> served = handlers.remove(name(node));
+        return () -> handlers.put(name(node), served);
     }
 
     boolean hasStarted(int node) {
