@@ -6,4 +6,6 @@
 
 **Fix.** The act still demands the change at once if most voters are running. Otherwise the recovery demands it, with the same time limit, as soon as they are started.
 
-**Test.** That seed.
+Seed 3050204 later showed a rest of it. The act counted the three voters that a real cluster of two sites has, but the simulated registry has only one at each site, and needs both. The act now counts those.
+
+**Test.** Those seeds, on the commits at which they failed.

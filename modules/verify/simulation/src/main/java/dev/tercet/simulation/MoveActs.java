@@ -3,6 +3,7 @@ package dev.tercet.simulation;
 import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.fakes.Machine;
+import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -77,8 +78,10 @@ final class MoveActs {
         cluster.orderChanges();
     }
 
+    /** The simulated registry has one voter at each site, without the third that a real cluster of two sites has. */
     private boolean areMostVotersRunning() {
-        List<String> voters = cluster.record().topology().voters();
+        Topology topology = cluster.record().topology();
+        List<String> voters = topology.voters().subList(0, topology.regions());
         return 2
                         * voters.stream()
                                 .map(cluster.world::machine)
