@@ -15,7 +15,8 @@ A leader now gives receipts up only after the registry has confirmed that it sti
 **What is left.** Until the copies are made, a few seconds after the lane's return, it still depends on the site that stood in. Status does not say `redundant` then.
 
 The tester's schedule of faults was run again with the fix, but on four cores instead of nine, which were saturated at a third of the rate. No lane waited for receipts at a site that had stood in, and every resend and look-up was right.
-That run did not keep the 15 s either. T was up to 47 s old, and a returning site had no acknowledgement for 19 s, of which [taking its lane over](slow-neighbours-fenced-each-other.md) took 10.6 s. It has not been repeated on nine cores.
+That run did not keep the 15 s either. T was up to 47 s old, and a returning site had no acknowledgement for 19 s, of which [taking its lane over](slow-neighbours-fenced-each-other.md) took 10.6 s.
+On nine cores at the first rate, the same schedule then broke no promise. The longest wait for an acknowledgement was 4.3 s, where it had been 20.8 s.
 
 **Test.** `LanePromisesTest.receiptsComeHomeFromTheSiteThatStoodIn` and `ReceiptsTest.aDeposedLeaderDoesNotTakeMovedReceiptsForLost`.
 
