@@ -284,6 +284,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`ingest --wait` saved a file and did not say so](failed-wait-hid-a-saved-file.md)
 - [A damaged gzip file was read in part, and the command succeeded](gzip-file-read-in-part.md)
 - [The Kafka source read without a bound while it could send nothing](kafka-read-without-a-bound.md)
+- [The Kafka source did not start with a short timeout](kafka-refused-a-short-timeout.md)
 - [A replay from Kafka brought an erased number back](kafka-replay-undoes-an-erasure.md)
 - [The Kafka source's abandoned attempt brought an erased number back](kafka-retry-undid-an-erasure.md)
 - [The Kafka source skipped the start of a topic that was created again](kafka-skipped-a-recreated-topic.md)

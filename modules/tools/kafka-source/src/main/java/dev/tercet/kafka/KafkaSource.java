@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -70,7 +71,7 @@ public final class KafkaSource {
         String cluster = clusterName();
         Destination destination = new ClusterDestination(client);
         try (DeadLetters deadLetters = DeadLetters.connect(options.kafka, options.deadLetterTopic);
-                Admin admin = Admin.create(new HashMap<String, Object>(options.kafka));
+                Admin admin = Admin.create(adminSettings());
                 KafkaConsumer<byte[], byte[]> consumer =
                         new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
                 PollLoop loop = new PollLoop(
@@ -99,6 +100,15 @@ public final class KafkaSource {
             progress = new Progress(0, 0, Map.of(), true);
             return client.identity().name();
         }
+    }
+
+    Map<String, Object> adminSettings() {
+        Map<String, Object> settings = new HashMap<>(options.kafka);
+        // An admin client refuses short limits that a consumer takes, and each of its calls has its own.
+        settings.remove(AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
+        // A consumer ignores this, but an admin client refuses it beside the brokers' addresses.
+        settings.remove(AdminClientConfig.BOOTSTRAP_CONTROLLERS_CONFIG);
+        return settings;
     }
 
     Map<String, Object> settings() {

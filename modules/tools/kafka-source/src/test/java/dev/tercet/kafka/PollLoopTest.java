@@ -1,6 +1,7 @@
 package dev.tercet.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.CsvRecords;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -255,10 +257,25 @@ class PollLoopTest {
                 .hasMessageContaining("would skip");
     }
 
+    @Test
+    void settingsThatAConsumerTakesDoNotStopTheAdminClient() {
+        Map.of("default.api.timeout.ms", "15000", "bootstrap.controllers", "127.0.0.1:2")
+                .forEach((name, value) -> {
+                    KafkaSource source = sourceWith(Map.of("bootstrap.servers", "127.0.0.1:1", name, value));
+                    assertThatCode(() -> Admin.create(source.adminSettings()).close(Duration.ZERO))
+                            .as(name)
+                            .doesNotThrowAnyException();
+                });
+    }
+
     private static Map<String, Object> consumerSettings(Map<String, String> given) {
+        return sourceWith(given).settings();
+    }
+
+    private static KafkaSource sourceWith(Map<String, String> given) {
         TercetClient client = TercetClient.of(List.of(URI.create("http://127.0.0.1:1")), null, null);
-        return new KafkaSource(client, new KafkaSource.Options(List.of("calls"), CsvRecords::read, "calls.dead", given))
-                .settings();
+        return new KafkaSource(
+                client, new KafkaSource.Options(List.of("calls"), CsvRecords::read, "calls.dead", given));
     }
 
     @Test
