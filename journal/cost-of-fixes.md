@@ -85,6 +85,7 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - A removal waits until [the alerts are copied](bugs/removed-node-took-its-alerts.md), and each change to them reads one more document.
 - After a new disk, whole redundancy [waits for the alerts](bugs/new-disks-lost-the-alerts.md).
 - [Two alerts can show the same ring](bugs/merged-ring-stayed-closed.md).
+- If [retention is turned off during a backup](bugs/retention-off-during-a-backup.md), the backup is stored but its command fails. Checking for that takes one more request.
 - With retention on, a backup usually [reads the graph three or four times](bugs/expired-edges-got-another-window.md) instead of twice, and needs scratch space for that. If edges expire beyond a frozen T, it is stored but its command fails, and restoring it takes `--watermark`.
 - For 5 s after a pause of 3 s or more, a node [refuses verdicts, owners and changes of lists](bugs/late-edit-undid-a-verdict.md).
 

@@ -327,6 +327,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [After a restore, a lost erasure was passed over in silence](restore-passed-over-a-lost-erasure.md)
 - [A restore could undo erasures in two ways](restore-undid-erasures.md)
 - [A restore with two configurations gave wrong counts](restored-with-two-configurations.md)
+- [A backup lost its ages without a word if retention was turned off meanwhile](retention-off-during-a-backup.md)
 - [A slow clock made every restore pass over the newest backup](slow-clock-hid-the-newest-backup.md)
 - [Two backups at once both succeeded, and the result could not be restored](two-backups-at-once.md)
 - [Two builds of format 6 misread each other](two-builds-of-format-6.md)

@@ -40,6 +40,7 @@ public final class BackupWriter implements AutoCloseable {
     private boolean hasAlerts;
 
     private AgeCode ageCode = new AgeCode(0, 0);
+    private boolean agesAreInDoubt;
     private long subscribers;
     private long corners;
     private long ends;
@@ -77,6 +78,11 @@ public final class BackupWriter implements AutoCloseable {
 
     void addAge(long smaller, long larger, long lastSeen) {
         ages.add(smaller, ageCode.pack(larger, lastSeen));
+    }
+
+    /** The ages are stored, since none is too early, but the backup is marked as lacking them. */
+    void doubtAges() {
+        agesAreInDoubt = true;
     }
 
     AgeCode ageCode() {
@@ -238,7 +244,7 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     private Manifest store(long watermark, Optional<Backup> base) {
-        if (lacksAges()) {
+        if (agesAreInDoubt || lacksAges()) {
             Backup.markAsLackingAges(location, watermark);
         }
         progress.begin("storing the backup", ends / 2 + 2 * subscribers);

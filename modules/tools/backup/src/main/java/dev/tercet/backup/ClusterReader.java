@@ -102,6 +102,23 @@ public final class ClusterReader {
                         "An attempt to find the edges that expired during this backup failed: " + e.getMessage());
             }
         }
+        if (code.retentionS() > 0 && !hasStayedOn(retention, code.watermark(), warnings)) {
+            writer.doubtAges();
+        }
+    }
+
+    /** Turning retention off makes every edge seem new, so no age seems to be missing. This must follow the last reading of ages. */
+    private static boolean hasStayedOn(
+            Supplier<Privacy.Retention> retention, long watermark, Consumer<String> warnings) {
+        try {
+            Privacy.Retention now = retention.get();
+            return now.retentionS() > 0
+                    && now.eras().stream()
+                            .noneMatch(era -> era.seconds() == 0 && era.from() * now.epochMs() >= watermark);
+        } catch (TercetException e) {
+            warnings.accept("The check that retention has stayed on failed: " + e.getMessage());
+            return false;
+        }
     }
 
     private boolean lacksAgesAfterAnotherReading(BackupWriter writer, long edges) {

@@ -41,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -282,6 +283,29 @@ class RestoreTest {
         assertThat(Collections.max(lastSeenIn(backup)))
                 .as("when the edges were last seen")
                 .isLessThanOrEqualTo(watermark + 22_000);
+    }
+
+    @Test
+    void aBackupThatCannotTellWhetherRetentionHasStayedOnIsRestoredOnlyByName() {
+        startJustBeforeAllEdgesExpire();
+        Answers cluster = (Answers) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Answers.class},
+                (_, method, arguments) -> ask(answers -> invoke(method, answers, arguments)));
+        try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, new Progress())) {
+            ClusterReader reader = new ClusterReader(List.of(cluster), Runnable::run, 3_000, () -> {}, new Progress());
+            long taken = reader.into(writer, moment, 200);
+            reader.findMissingAges(writer, () -> Moment.LATEST, noReply(), noReply(), _ -> {});
+            assertThat(writer.lacksAges()).isFalse();
+            writer.finish(taken, false, _ -> {});
+            assertThatThrownBy(() -> Backup.toRestore(location, null)).hasMessageContaining("--watermark " + taken);
+        }
+    }
+
+    private static <T> Supplier<T> noReply() {
+        return () -> {
+            throw new TercetException(ErrorCode.NO_REPLY, "no node replies");
+        };
     }
 
     private void assertRestoredOnlyByName(long taken) {

@@ -133,9 +133,10 @@ final class BackupCommand implements Callable<Void> {
         if (stored.lacksAges()) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
-                    "the ages of the edges that expired during this backup could not be found, because T was held back,"
-                            + " the window was shortened or a reading failed. It is stored with every edge, but those"
-                            + " would stay for another window, so a restore refuses it unless it is given --watermark "
+                    "the ages of some edges could not be found, because T was held back, a reading failed, or the"
+                            + " window of retention was shortened, lengthened or turned off during this backup. It is"
+                            + " stored with every edge, but those would stay for another window, so a restore refuses"
+                            + " it unless it is given --watermark "
                             + stored.manifest().watermark() + ". Take another once T is fresh");
         }
     }

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** T is frozen, and the graph's only edge has expired beyond it. */
+/** T is frozen. Unless a test gives it an age, the graph's only edge has expired beyond it. */
 class BackupCommandTest {
     @TempDir
     Path folder;
@@ -30,6 +31,58 @@ class BackupCommandTest {
         Run named = restore(place, "--watermark=1000000");
         assertThat(named.err()).contains("lacks the ages");
         assertThat(named.exitCode()).as(named.err()).isZero();
+    }
+
+    @Test
+    void soIsOneDuringWhichRetentionIsTurnedOff() throws IOException {
+        assertLacksAges(backUpUntilRetentionIs(0, era(200, 1), era(0, 4_010)));
+    }
+
+    @Test
+    void alsoIfThatWasBeforeItsWatermarkWasReached() throws IOException {
+        assertLacksAges(backUpUntilRetentionIs(0, era(200, 1), era(0, 3_990)));
+    }
+
+    @Test
+    void orIfItIsOnAgainByTheEnd() throws IOException {
+        assertLacksAges(backUpUntilRetentionIs(200, era(200, 1), era(0, 4_010), era(200, 4_020)));
+    }
+
+    @Test
+    void butAnEarlierBreakInRetentionDoesNoHarm() throws IOException {
+        Run run = backUpUntilRetentionIs(200, era(200, 1), era(0, 3_000), era(200, 3_500));
+        assertThat(run.exitCode()).as(run.err()).isZero();
+    }
+
+    private void assertLacksAges(Run run) {
+        assertThat(run.err()).contains("turned off", "--watermark 1000000");
+        assertThat(run.exitCode()).isNotZero();
+        assertThat(Run.tercet("backup", "verify", folder.resolve("place")).err())
+                .contains("lacks the ages");
+    }
+
+    private static String era(long seconds, long from) {
+        return "{'seconds': " + seconds + ", 'from': " + from + ", 'slot': 0}";
+    }
+
+    private Run backUpUntilRetentionIs(long seconds, String... eras) throws IOException {
+        return backUpUntilRetentionReplies(
+                "{'retention_s': " + seconds + ", 'epoch_ms': 250, 'eras': [" + String.join(", ", eras) + "]}");
+    }
+
+    /** The edge seems to have been seen just now, as all do while retention is off. */
+    private Run backUpUntilRetentionReplies(String afterTheAges) throws IOException {
+        AtomicBoolean agesAreRead = new AtomicBoolean();
+        try (StandIn node = new StandIn(target -> {
+            if (target.startsWith("/v1/export/ages")) {
+                agesAreRead.set(true);
+                return "{'watermark': 1000000, 'rows': [[1, 2, 1060000]]}";
+            }
+            return agesAreRead.get() && target.startsWith("/v1/retention") ? afterTheAges : reply(target);
+        })) {
+            return Run.tercet(
+                    "backup", "--url", node.url(), "--to", folder.resolve("place"), "--streams", 1, "--without-alerts");
+        }
     }
 
     private Run restore(Path place, String option) throws IOException {
