@@ -353,6 +353,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A full list of revocations stayed full for good](revocations-stayed-full.md)
 - [Revocations made the cluster's record grow without a bound](revocations-without-a-bound.md)
 - [`token revoke-older` brought a revoked token back](revoke-older-revived-a-token.md)
+- [Revoking a name misses an unlisted token from a clock that is ahead](revoked-name-misses-a-token-from-ahead.md) (**open**)
 - [A revoked token still saved the batches that it had begun](revoked-in-mid-request.md)
 - [A stranger used up a bookie's memory, and T froze](stranger-at-the-bookie.md)
 - [A stranger at the tunnel port ended a node](stranger-at-the-tunnel-port.md)

@@ -8,6 +8,7 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -116,6 +117,17 @@ class TokensTest {
         cluster.operate(node -> node.revokeOlder(token("2", "nils"), false));
         cluster.world.runFor(5_000);
         assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead))).isTrue();
+    }
+
+    @Test
+    @KnownBug(page = "revoked-name-misses-a-token-from-ahead", failsWith = "whether the token is revoked")
+    void revokingANameEndsAnUnlistedTokenFromAClockAhead() {
+        Token ahead = new Token("1", "nils", Role.ANALYST, cluster.world.nowMillis() + DAY_MILLIS, null, null);
+        cluster.operate(node -> node.revoke("nils", true));
+        cluster.world.runFor(5_000);
+        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead)))
+                .as("whether the token is revoked")
+                .isTrue();
     }
 
     @Test

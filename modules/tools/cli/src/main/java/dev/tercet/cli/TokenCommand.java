@@ -139,7 +139,7 @@ final class TokenCommand {
                 new Revoked(idOrName, true, tokens),
                 () -> tokens.isEmpty()
                         ? "No such token is listed. The one with the id " + idOrName
-                                + " is revoked, and so is any that was signed for that name before now."
+                                + " is revoked, and so is any of that name that is dated before now."
                         : tokens.stream()
                                 .map(token -> "Token " + token.id() + " of " + token.name() + " is revoked.")
                                 .collect(Collectors.joining("\n")));
