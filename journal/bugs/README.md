@@ -65,6 +65,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node that was left over from an old cluster froze the new one](leftover-node.md)
 - [Status did not name the voters that a quorum lacked](missing-voters-were-not-named.md)
 - [An old copy of a voter that had run beat the newest disks](old-copy-that-has-run.md)
+- [The remedy for a rollback left an old copy in place](remedy-left-an-old-copy.md)
 - [Another cluster's folder was changed before it was refused](refused-folder-was-changed.md)
 - [A node that refused its heap had already made T wait for its site](refused-node-froze-t.md)
 - [A node that had been removed was the last to hear of it](removed-voter-had-not-heard-yet.md)

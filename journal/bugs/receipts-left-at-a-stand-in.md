@@ -21,3 +21,4 @@ On nine cores at the first rate, the same schedule then broke no promise. The lo
 **Test.** `LanePromisesTest.receiptsComeHomeFromTheSiteThatStoodIn` and `ReceiptsTest.aDeposedLeaderDoesNotTakeMovedReceiptsForLost`.
 
 **Cost.** After an outage, a lane's receipts, of 40 bytes for each batch, cross between sites up to twice more: to the lane's own site, and from there to its partner.
+If only one node of the lane's own site can take them, three intact copies elsewhere are replaced by two, one there and one at the partner, until a spare can be had. That is what a new ledger gets too.

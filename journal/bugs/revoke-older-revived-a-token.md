@@ -13,4 +13,4 @@ It now refuses, changes nothing, and names the remedy: replace the key, and say 
 
 **Test.** `TokensTest.anUnlistedTokenFromAClockAheadStaysRevoked`, `theIdsOfUnlistedTokensAreDroppedOnlyOnceTheKeyIsReplaced` and `RevocationTest.theIdsOfUnlistedTokensAreKeptUnlessTheyFillTheList`.
 
-**Cost.** The command may leave up to half of the list taken. Beyond that, it works only with a new key.
+**Cost.** The command may leave up to half of the list taken. Beyond that, it works only with a new key. Nodes of earlier builds refuse `--key-replaced`, so the command sends that parameter only if it is given (`TercetClientTest.aReplacedKeyIsMentionedOnlyIfThereIsOne`).

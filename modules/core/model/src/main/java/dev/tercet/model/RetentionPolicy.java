@@ -87,6 +87,11 @@ public record RetentionPolicy(List<Era> eras) {
         return new RetentionPolicy(List.copyOf(all));
     }
 
+    /** Whether it has been {@link #turnedOffForGood}. */
+    public boolean hasEndedForGood() {
+        return seconds() == 0 && eras.stream().filter(era -> era.seconds > 0).count() >= SLOTS;
+    }
+
     /**
      * Adds an era with the same window. Nobody has asked for it, so those who recount may not have noted the earlier
      * ones. They are therefore dropped only to make room.

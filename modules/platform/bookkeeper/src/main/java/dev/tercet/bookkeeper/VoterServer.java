@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /** One run of an embedded ZooKeeper server: loaded, then started, then stopped. */
 final class VoterServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VoterServer.class);
-    private static final int TICK_MILLIS = 250;
+    static final int TICK_MILLIS = 250;
     /** A leader that is silent for 2 s is replaced. That is several round trips, and leaves T fresh. */
     private static final int SILENCE_TICKS = 8;
     /** A follower has 4 s for the few round trips in which it joins a leader. */

@@ -353,6 +353,45 @@ class ColdStartFaultsTest {
         assertNothingIsLost("two of the newest disks were put back");
     }
 
+    /** The remedy that a rollback's messages name. The copy has run, and has been set aside by a join that was cut short. */
+    @Test
+    void aVoterWhoseNewestDiskIsGoneIsEmptiedOfBothItsStates() throws Exception {
+        cluster.start(0, 1, 2);
+        assertNothingIsLost("the start");
+        cluster.stop(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            cluster.backUp(node);
+        }
+        cluster.start(0, 1, 2);
+        save();
+        assertNothingIsLost("a restart");
+        cluster.stop(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            Files.move(cluster.data(node), root.resolve("newest" + node));
+            cluster.rollBack(node);
+            cluster.reboot(node);
+        }
+        cluster.start(0, 1, 2);
+        Outcomes.await("the copy has run", () -> cluster.hasCopy(0) && cluster.hasCopy(1) && cluster.hasCopy(2));
+        cluster.stop(0, 1, 2);
+        Path voter = cluster.data(2).resolve("voter");
+        EarlierState earlier = new EarlierState(voter);
+        earlier.startFromNothing(true);
+
+        Disks.replace(cluster.data(0), root.resolve("newest0"));
+        Disks.replace(cluster.data(1), root.resolve("newest1"));
+        cluster.reboot(0);
+        cluster.reboot(1);
+        Folders.delete(voter);
+        assertThat(earlier.toTakeBack()).as("the copy, which would come back").isPresent();
+        Folders.delete(voter.resolveSibling("voter.old"));
+        cluster.launch(2);
+        cluster.awaitVoter(2);
+        assertThat(cluster.reportOf(2).zxid()).isZero();
+        cluster.launch(0, 1);
+        assertNothingIsLost("two of the newest disks were put back, and the third voter was emptied");
+    }
+
     @Test
     void aScrubDropsWhatIsToBeReadFromThePageCache() throws Exception {
         cluster.start(0, 1, 2);

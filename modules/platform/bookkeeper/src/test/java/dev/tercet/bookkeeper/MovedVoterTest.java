@@ -9,6 +9,7 @@ import dev.tercet.platform.Registry;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -43,7 +44,6 @@ class MovedVoterTest {
         cluster.reboot(2);
         cluster.launch(2);
         cluster.awaitVoter(2);
-        launchEmpty(3);
         cluster.standIn(
                 0,
                 new Voter.Reply(
@@ -51,7 +51,18 @@ class MovedVoterTest {
                         beforeTheMove.usedWords(),
                         beforeTheMove.memory(),
                         0));
-        assertItWaitsOnTheFirstMachine();
+        returnToTheFirstMachine();
+        cluster.launch(1);
+        cluster.awaitVoter(1);
+        Thread.sleep(1000);
+        assertThat(cluster.runningVoters())
+                .as("the voters that run on two replies")
+                .isEmpty();
+        assertThat(List.of(1, 2)).noneMatch(cluster::hasStarted);
+
+        // With a third reply, it gives up hope of a second witness.
+        launchEmpty(3);
+        assertItKeepsWaiting();
     }
 
     /** Otherwise the voters that let it join could fall behind without having heard of the move. */
@@ -170,9 +181,13 @@ class MovedVoterTest {
         cluster.reboot(1);
     }
 
-    private void assertItWaitsOnTheFirstMachine() throws Exception {
+    private void returnToTheFirstMachine() throws Exception {
         cluster.rollBack(1);
         Files.write(cluster.memory(1), firstMachine);
+    }
+
+    private void assertItWaitsOnTheFirstMachine() throws Exception {
+        returnToTheFirstMachine();
         assertItWaits();
     }
 
@@ -180,13 +195,17 @@ class MovedVoterTest {
         Outcomes.await("node 0 has no leader", () -> cluster.stateOf(0) == State.LEADERLESS);
         cluster.launch(1);
         cluster.awaitVoter(1);
+        assertItKeepsWaiting();
+    }
+
+    private void assertItKeepsWaiting() throws InterruptedException {
         Outcomes.await("it waits", () -> cluster.stateOf(1) == State.WAITING);
         Thread.sleep(1000);
         assertThat(cluster.stateOf(1)).isEqualTo(State.WAITING);
     }
 
     private void askFromTheSecondMachine(int witness) {
-        cluster.ask(witness, new Voter.Question(TestCluster.name(1), 2, 1, 42L));
+        cluster.askUntilAnswered(witness, new Voter.Question(TestCluster.name(1), 2, 1, 42L));
     }
 
     /** The witness has then caught up, and its own memory agrees with its disk. */

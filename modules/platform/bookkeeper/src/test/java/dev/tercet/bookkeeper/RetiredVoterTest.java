@@ -144,6 +144,29 @@ class RetiredVoterTest {
         assertThat(read(2, "key").bytes()).containsExactly(7);
     }
 
+    /** The tests beside this one wait until the leader has missed the voter, since they would meet this bug by chance. */
+    @Test
+    @KnownBug(page = "retired-site-took-a-needed-vote", failsWith = "a read beside the silent voter")
+    void itAlsoStaysIfTheLeaderHasNotYetMissedAVoter(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(4, root, null);
+        cluster.start(0, 1, 2, 3);
+        Voters voters = new Voters(cluster.topology);
+        SilentFollower follower = new SilentFollower(cluster, voters.idsAt(List.of(1, 2)));
+        Registry registry = cluster.node(0).registry();
+        byte[] record = Json.write(Map.of("retired", List.of(3)));
+        follower.staySilentDuring(() -> {
+            Outcomes.await("the leader ignores the retired voter, or misses the silent one", () -> {
+                // Only the first write takes effect. Its reply may be lost with the quorum.
+                failure(registry.write(Registry.CLUSTER_RECORD, record, Registry.ABSENT));
+                return !follower.retiredAtLeader().ignored().isEmpty() || follower.isMissed();
+            });
+            follower.assumeNoElection();
+            assertThat(failure(registry.read("key")))
+                    .as("the failure of a read beside the silent voter")
+                    .isNull();
+        });
+    }
+
     @Test
     void aRestoreDoesNotMakeItLeaveWhileItIsNeeded(@TempDir Path root) throws Exception {
         cluster = new TestCluster(4, root, null);

@@ -28,8 +28,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -46,6 +46,9 @@ final class TestCluster implements AutoCloseable {
     final Set<Integer> ahead = ConcurrentHashMap.newKeySet();
     /** The nodes whose voters find that each of their ticks has come over a second late. */
     final Set<Integer> stalling = ConcurrentHashMap.newKeySet();
+
+    /** The nodes whose voters have stalled so often since their launch that a leader would have resigned. */
+    private final Set<Integer> mayHaveResigned = ConcurrentHashMap.newKeySet();
 
     private final Path root;
     private final Path secrets;
@@ -109,7 +112,8 @@ final class TestCluster implements AutoCloseable {
     void launch(int... which) {
         for (int node : which) {
             handlers.remove(name(node)); // Any stand-in goes.
-            Object folderInUse = folderLocks.computeIfAbsent(node, _ -> new Object());
+            mayHaveResigned.remove(node);
+            Object folderInUse = folderLock(node);
             nodes.put(node, threads.submit(() -> {
                 // A start that was cancelled takes a moment to let go of the folder.
                 synchronized (folderInUse) {
@@ -131,15 +135,37 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** It has only the stalls that a test asks for. A busy machine would make leaders resign by chance. */
+    /** The real time, and the stalls that a test asks for. A voter reads it before and after each tick. */
     private Ticker ticker(int node) {
-        AtomicLong lostNanos = new AtomicLong();
         return new Ticker() {
+            private final Stalls stalls = new Stalls();
+            private long lostNanos;
+            private long lastNanos;
+            private boolean isInTick;
+
             @Override
             public long read() {
-                return lostNanos.addAndGet(stalling.contains(node) ? 1_200_000_000 : 0);
+                lostNanos += stalling.contains(node) ? 1_200_000_000 : 0;
+                long nanos = System.nanoTime() + lostNanos;
+                if (isInTick && stalls.areTooMany(VoterServer.TICK_MILLIS, (nanos - lastNanos) / 1_000_000)) {
+                    mayHaveResigned.add(node);
+                }
+                isInTick = !isInTick;
+                lastNanos = nanos;
+                return nanos;
             }
         };
+    }
+
+    /** The ZooKeeper servers of this cluster that have been started, and not stopped. */
+    List<VoterPeer> runningVoters() {
+        List<Integer> ports = new Voters(topology)
+                .all().stream().map(Topology.Node::quorumPort).toList();
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(VoterPeer.class::isInstance)
+                .map(VoterPeer.class::cast)
+                .filter(peer -> ports.containsAll(peer.getQuorumAddress().getAllPorts()))
+                .toList();
     }
 
     /** The running nodes whose voters lead. */
@@ -208,12 +234,23 @@ final class TestCluster implements AutoCloseable {
         return ask(node, new Voter.Question(name(voter), new Voters(topology).id(name(voter)), 0));
     }
 
-    /** Waits for a reply. A leader that has resigned for its stalls gives none for a few seconds. */
-    Voter.Reply ask(int node, Voter.Question question) {
+    /** A voter that does not reply at once fails the test, unless a busy machine may have made it resign. */
+    private Voter.Reply ask(int node, Voter.Question question) {
+        return ask(node, question, () -> mayHaveResigned.contains(node));
+    }
+
+    /** For a node that may not have read its disk yet. */
+    void askUntilAnswered(int node, Voter.Question question) {
+        ask(node, question, () -> true);
+    }
+
+    private Voter.Reply ask(int node, Voter.Question question, BooleanSupplier mayWait) {
         Instant deadline = Instant.now().plusSeconds(60);
         while (true) {
             CompletableFuture<Voter.Reply> call = new Calls("test").call(name(node), Voter.REPORT, question, 0);
-            if (Outcomes.failure(call) != ErrorCode.NOT_READY || Instant.now().isAfter(deadline)) {
+            if (Outcomes.failure(call) != ErrorCode.NOT_READY
+                    || !mayWait.getAsBoolean()
+                    || Instant.now().isAfter(deadline)) {
                 return call.join();
             }
             Uninterruptibles.sleepUninterruptibly(50, TimeUnit.MILLISECONDS);
@@ -264,7 +301,14 @@ final class TestCluster implements AutoCloseable {
 
     /** For a node that is stopped. Its machine forgets what the voter kept in memory. */
     void reboot(int node) throws IOException {
-        Files.deleteIfExists(memory(node));
+        // A start that was cancelled may still write to it for a moment.
+        synchronized (folderLock(node)) {
+            Files.deleteIfExists(memory(node));
+        }
+    }
+
+    private Object folderLock(int node) {
+        return folderLocks.computeIfAbsent(node, _ -> new Object());
     }
 
     /** Waits until the voter's memory has noted more than this state of its disk. */

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 record RollbackAlarm(Platform platform, String name) {
     static final String KEY = "rolled-back";
     static final String REMEDY = "Stop every node, and put copies of the voters' newest disks back. Empty storage/voter"
-            + " wherever the newest is gone. If most are gone, restore a backup";
+            + " and storage/voter.old wherever the newest is gone. If most are gone, restore a backup";
 
     private static final Rpc<String, Boolean> TELL = new Rpc<>("rollback.alarm", String.class, Boolean.class);
 

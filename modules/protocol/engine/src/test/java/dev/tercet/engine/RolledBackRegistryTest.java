@@ -48,7 +48,7 @@ class RolledBackRegistryTest {
         putBack(copy);
         for (Machine machine : world.machines()) {
             world.bootAll();
-            assertThat(cluster.refusalOf(machine)).contains(REASON);
+            assertThat(cluster.refusalOf(machine)).contains(REASON, "Empty storage/voter and storage/voter.old");
         }
         assertThat(world.documents()).containsAllEntriesOf(copy);
 

@@ -7,6 +7,8 @@ import dev.tercet.api.Alerts;
 import dev.tercet.api.Privacy;
 import dev.tercet.client.ClusterFile;
 import dev.tercet.model.Json;
+import dev.tercet.model.RetentionPolicy;
+import dev.tercet.model.Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +32,7 @@ class ForgettingCommandsTest {
     Path folder;
 
     private final List<String> changes = new CopyOnWriteArrayList<>();
+    private volatile RetentionPolicy policy = RetentionPolicy.NONE;
     private HttpServer node;
 
     @BeforeEach
@@ -124,6 +128,17 @@ class ForgettingCommandsTest {
     }
 
     @Test
+    void turningRetentionOffWithoutAFreeSlotSaysWhatItHasCost() {
+        RetentionPolicy six = new RetentionPolicy(IntStream.range(0, 6)
+                .mapToObj(slot -> new RetentionPolicy.Era(1000 + slot, slot, slot, null))
+                .toList());
+        policy = six.changedTo(2000, null, 0, Settings.DEFAULT).turnedOffForGood();
+        assertThat(tercet("retention", 0, "--yes").err()).contains("off for good", "take a backup");
+        policy = six.changedTo(0, null, 0, Settings.DEFAULT);
+        assertThat(tercet("retention", 0, "--yes").err()).isEmpty();
+    }
+
+    @Test
     void anOwnerCannotSteerTheTerminal() {
         assertThat(List.of(tercet("alerts").out(), tercet("alerts", 1).out()))
                 .allSatisfy(shown -> assertThat(shown).contains("eve [2J"));
@@ -134,7 +149,7 @@ class ForgettingCommandsTest {
                 Stream.concat(Stream.of(arguments), Stream.of("-c", folder)).toArray());
     }
 
-    private static Object reply(URI target) {
+    private Object reply(URI target) {
         return switch (target.getPath()) {
             case "/v1/export/subscribers" -> Map.of("watermark", 900, "rows", List.of(List.of(48, 0, 1)));
             case "/v1/cluster" -> Map.of("name", "restored", "first_stamp", 900);
@@ -146,6 +161,7 @@ class ForgettingCommandsTest {
                 new Alerts.Feed(target.getQuery().contains("after=0") ? List.of(ALERT) : List.of(), "1");
             case "/v1/alerts" -> new Alerts.Page(900, List.of(ALERT), null, Map.of());
             case "/v1/alerts/1" -> new Alerts.Details(900, ALERT, List.of(), List.of(), List.of());
+            case "/v1/retention" -> new Privacy.Retention(policy.seconds(), 0, policy.eras(), 100, 1, "1");
             case "/v1/retention/estimate" -> new Privacy.Estimate(10, 3);
             default -> Map.of("stamp", 900);
         };

@@ -280,7 +280,8 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     /** See {@link Operations#revokeOlder}. */
     public List<Token> revokeOlder(boolean keyReplaced) {
         record Revoked(List<Token> tokens) {}
-        byte[] reply = order("/v1/tokens/revoke-older?key_replaced=" + keyReplaced, new byte[0]);
+        // Earlier builds refuse the parameter, whatever its value.
+        byte[] reply = order("/v1/tokens/revoke-older" + (keyReplaced ? "?key_replaced=true" : ""), new byte[0]);
         return Json.read(reply, Revoked.class).tokens;
     }
 

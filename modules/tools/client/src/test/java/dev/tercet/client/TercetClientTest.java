@@ -55,6 +55,15 @@ class TercetClientTest {
     }
 
     @Test
+    void aReplacedKeyIsMentionedOnlyIfThereIsOne() throws IOException {
+        ScriptedNode node = node(ok("{\"tokens\": []}"));
+        node.at("oslo").revokeOlder(false);
+        node.at("oslo").revokeOlder(true);
+        assertThat(node.targets())
+                .containsExactly("/v1/tokens/revoke-older", "/v1/tokens/revoke-older?key_replaced=true");
+    }
+
+    @Test
     void onlyAnExplicitRefusalOrAFailureToConnectCountsAsRefused() throws IOException {
         NodeClient node = node(
                         problem(ErrorCode.BUFFERS_FULL, "refused", "Retry-After", "3"),
