@@ -104,6 +104,7 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - While rewrites are behind, the caches [leave more room for new changes](bugs/epochs-outran-the-rewrites.md).
 - When the receipts of saved batches have lost a copy, they [cross to the partner site once more](bugs/receipts-kept-two-copies.md), at 32 bytes for each batch.
 - After a site's outage, its lanes' receipts [are copied back to it](bugs/receipts-left-at-a-stand-in.md) and to its partner, and `redundant` waits for that. If only one of its nodes can take them, they have two copies instead of three until a spare can be had.
+- Receipts are [copied at roughly 128 KB for each round trip](bugs/receipts-flooded-a-narrow-link.md), so `redundant` returns later for a lane that has many.
 - The lanes [keep a receipt](bugs/kafka-retry-undid-an-erasure.md) for each batch of the Kafka source.
 - Lanes can [take more disk than `backlog_mb`](bugs/lanes-filled-after-a-retirement.md) while T is fresh.
 - Every node [keeps every page of alerts](bugs/new-disks-lost-the-alerts.md).

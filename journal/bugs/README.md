@@ -31,6 +31,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A batch with another request behind it was saved after its denial](pipelined-batch-saved-after-its-denial.md) (**open**)
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
 - [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
+- [The copy of a lane's receipts flooded a narrow link](receipts-flooded-a-narrow-link.md)
 - [After one restart, two nodes' deaths stopped a site's named batches](receipts-kept-two-copies.md)
 - [A lane's receipts stayed at the site that had stood in for it](receipts-left-at-a-stand-in.md)
 - [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md)

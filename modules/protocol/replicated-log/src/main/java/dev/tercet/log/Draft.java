@@ -57,6 +57,13 @@ final class Draft {
         inFlightBytes += entry.encoded().length;
     }
 
+    /** Waits until no more than that is unconfirmed. */
+    void awaitRoom(long bytes) {
+        while (inFlightBytes > bytes) {
+            awaitOldest(bookies.timeoutMillis());
+        }
+    }
+
     void awaitConfirmed() {
         while (!inFlight.isEmpty()) {
             awaitOldest(bookies.timeoutMillis());

@@ -5,6 +5,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.LogTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -144,13 +145,20 @@ final class Repair {
     }
 
     private void copyElsewhere(Segment segment) {
-        SegmentReader reader = new SegmentReader(platform, bookies, catalog, segment);
+        // A small log is copied gently. On a link that is narrower than configured, a burst would stall the lane.
+        LogTuning tuning = platform.tuning().log();
+        boolean isGentle = placement != ReplicatedLog.Placement.TWO_SITES;
+        SegmentReader reader = new SegmentReader(
+                platform, bookies, catalog, segment, isGentle ? tuning.gentleCopyBytes : tuning.readAheadBytes);
         Entry opening = reader.read(0, segment.last());
         Draft draft = new Draft(platform, bookies, catalog.author(), List.of());
         try {
             draft.append(opening);
             for (long entryId = 1; entryId <= segment.last(); entryId++) {
                 draft.append(reader.read(entryId, segment.last()));
+                if (isGentle) {
+                    draft.awaitRoom(tuning.gentleCopyBytes);
+                }
             }
             draft.awaitConfirmed();
         } catch (TercetException | Cancelled failure) {

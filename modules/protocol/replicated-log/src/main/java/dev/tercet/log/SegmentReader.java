@@ -31,11 +31,15 @@ final class SegmentReader {
     private final TreeMap<Long, CompletableFuture<Entry>> reads = new TreeMap<>();
 
     SegmentReader(Platform platform, Bookies bookies, Catalog catalog, Segment segment) {
+        this(platform, bookies, catalog, segment, platform.tuning().log().readAheadBytes);
+    }
+
+    SegmentReader(Platform platform, Bookies bookies, Catalog catalog, Segment segment, long aheadBytes) {
         this.platform = platform;
         this.bookies = bookies;
         this.ledger = segment.ledger();
         long entryBytes = Math.max(1, catalog.bytesOf(segment) / Math.max(1, segment.last()));
-        readAhead = (int) Math.min(platform.tuning().log().readAheadBytes / entryBytes, MAX_READ_AHEAD);
+        readAhead = (int) Math.min(aheadBytes / entryBytes, MAX_READ_AHEAD);
         this.nodes = new ArrayList<>(bookies.nearestFirst(segment.nodes()));
     }
 

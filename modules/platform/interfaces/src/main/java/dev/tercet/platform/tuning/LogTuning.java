@@ -47,6 +47,9 @@ public final class LogTuning extends DerivedSection {
     /** What a reader has in flight, which fills 250 Mbit/s at a round trip of 250 ms. */
     public final long readAheadBytes = shrink(8 << 20, 2_000);
 
+    /** How much of a small log's repair is on its way at once, in each direction. */
+    public final long gentleCopyBytes = 128 << 10;
+
     LogTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder(
