@@ -5,6 +5,7 @@ import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.TercetException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -112,9 +113,14 @@ public final class ClusterReader {
             Supplier<Privacy.Retention> retention, long watermark, Consumer<String> warnings) {
         try {
             Privacy.Retention now = retention.get();
-            return now.retentionS() > 0
-                    && now.eras().stream()
-                            .noneMatch(era -> era.seconds() == 0 && era.from() * now.epochMs() >= watermark);
+            for (RetentionPolicy.Era era : now.eras().reversed()) {
+                if (era.seconds() == 0) {
+                    return false;
+                } else if (era.from() >= 0 && era.from() * now.epochMs() < watermark) {
+                    break;
+                }
+            }
+            return now.retentionS() > 0;
         } catch (TercetException e) {
             warnings.accept("The check that retention has stayed on failed: " + e.getMessage());
             return false;

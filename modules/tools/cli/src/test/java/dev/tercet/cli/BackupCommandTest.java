@@ -49,6 +49,11 @@ class BackupCommandTest {
     }
 
     @Test
+    void orIfTheBreakSpansItsWatermark() throws IOException {
+        assertLacksAges(backUpUntilRetentionIs(200, era(200, 1), era(0, 3_990), era(200, 4_020)));
+    }
+
+    @Test
     void butAnEarlierBreakInRetentionDoesNoHarm() throws IOException {
         Run run = backUpUntilRetentionIs(200, era(200, 1), era(0, 3_000), era(200, 3_500));
         assertThat(run.exitCode()).as(run.err()).isZero();
