@@ -63,7 +63,7 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - A backfill of old records is [refused if the registry does not confirm it within 2 s](bugs/backfill-marked-too-late.md), and if its node dies, alerts for real rings of the next 20 s warn that they may be false.
 - When many edges are due to expire together, they [leave more slowly](bugs/hub-expires-in-one-epoch.md), which can take over an hour for a large hub, and turning retention on or shortening it needs a replica of every part.
 - Such a backlog of expired edges [stays about three times as long](bugs/expiry-held-t-back.md) as it took to count.
-- That now holds [after a restart](bugs/expiry-after-a-restart.md) too, even on faster machines.
+- That now holds [after a restart](bugs/expiry-after-a-restart.md) too, even on faster machines. Replicas' questions about it add about 6 kB/s between sites for each part.
 - While T is late after its node's start or stall, a lane [can refuse batches from 1,000 records on](bugs/fresh-and-stale-again-after-a-stop.md) until T is under 10 s old. After an overload that made T older than that, it may [hold a burst back sooner](bugs/least-backlog-on-slow-machines.md).
 - While counting is far behind, the erasure of an ordinary number [may finish later](bugs/hub-grew-behind-a-frozen-t.md).
 - The Kafka source [waits for a commit before each batch](bugs/kafka-replay-undoes-an-erasure.md), so it sends nothing while its group's coordinator is down, and with 100 quiet partitions a message may wait for 2 s.

@@ -8,4 +8,4 @@
 
 Seed 3050204 later showed a rest of it. The act counted the three voters that a real cluster of two sites has, but the simulated registry has only one at each site, and needs both. The act now counts those.
 
-**Test.** Those seeds, on the commits at which they failed.
+**Test.** Those seeds and 3000219, on the commits at which they failed.

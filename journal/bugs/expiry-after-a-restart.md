@@ -18,3 +18,4 @@ The rule for the pace is the same, and the pace is published as before, so answe
 The first case was run again on real processes. With 6.4 million edges, of which 2.8 million were dense, T was at most 2.7 s old, and nothing was refused.
 
 **Cost.** After a restart, a backlog of expired edges stays as long as it would have without one. In that run the slack was 179 s. A restart on faster machines no longer shortens it, and the measure never forgets edges that have left.
+The questions go on in an idle cluster. With 8 parts they raised its traffic between sites from 144 to 193 kB/s, in one run, and that grows with the parts.

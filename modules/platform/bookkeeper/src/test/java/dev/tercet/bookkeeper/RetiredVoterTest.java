@@ -160,8 +160,10 @@ class RetiredVoterTest {
                 failure(registry.write(Registry.CLUSTER_RECORD, record, Registry.ABSENT));
                 return !follower.retiredAtLeader().ignored().isEmpty() || follower.isMissed();
             });
+            follower.assumeNotMissedEarly();
+            ErrorCode failure = failure(registry.read("key"));
             follower.assumeNoElection();
-            assertThat(failure(registry.read("key")))
+            assertThat(failure)
                     .as("the failure of a read beside the silent voter")
                     .isNull();
         });

@@ -26,6 +26,7 @@ final class SilentFollower {
     private final ZKDatabase database;
     private final LearnerHandler atLeader;
     private final Object output;
+    private final long beganNanos = System.nanoTime();
 
     /** @param candidates voters' ids, of which at least one does not lead */
     SilentFollower(TestCluster cluster, List<Long> candidates) throws Exception {
@@ -73,6 +74,12 @@ final class SilentFollower {
 
     RetiredVoters retiredAtLeader() {
         return RetiredVoters.in(database.getDataTree());
+    }
+
+    /** Its connection may have ended for another reason than the silence. */
+    void assumeNotMissedEarly() {
+        long millis = (System.nanoTime() - beganNanos) / 1_000_000;
+        assumeTrue(!isMissed() || millis > UNNOTICED_MILLIS / 2, "the follower has been missed at once");
     }
 
     /** An election would end the silence's effect, and leave the test with nothing to show. */

@@ -31,14 +31,15 @@ final class SegmentReader {
     private final TreeMap<Long, CompletableFuture<Entry>> reads = new TreeMap<>();
 
     SegmentReader(Platform platform, Bookies bookies, Catalog catalog, Segment segment) {
-        this(platform, bookies, catalog, segment, platform.tuning().log().readAheadBytes);
+        this(platform, bookies, catalog, segment, Long.MAX_VALUE);
     }
 
-    SegmentReader(Platform platform, Bookies bookies, Catalog catalog, Segment segment, long aheadBytes) {
+    SegmentReader(Platform platform, Bookies bookies, Catalog catalog, Segment segment, long mostAheadBytes) {
         this.platform = platform;
         this.bookies = bookies;
         this.ledger = segment.ledger();
         long entryBytes = Math.max(1, catalog.bytesOf(segment) / Math.max(1, segment.last()));
+        long aheadBytes = Math.min(mostAheadBytes, platform.tuning().log().readAheadBytes);
         readAhead = (int) Math.min(aheadBytes / entryBytes, MAX_READ_AHEAD);
         this.nodes = new ArrayList<>(bookies.nearestFirst(segment.nodes()));
     }
