@@ -47,7 +47,8 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - A live site [cannot be retired while the quorum needs its voter](bugs/retired-site-took-a-needed-vote.md), and that voter exits only once the others can do without it.
 - If only one of five voters has kept running, those that have restarted [wait until four are up](bugs/lagging-voter-spoke-for-an-old-disk.md). A voter takes two or three more rounds of the registry to join it.
 - A restarted voter votes at once only on the word of voters that [have seen it run since their own start](bugs/waiting-voter-forgot-a-move.md). Otherwise it waits as after a restart of its machine.
-- A restored site's voter [helps to make a quorum](bugs/restored-seat-without-its-voter.md) only once it has caught up.
+- A voter that [fails as it begins to join](bugs/rejoining-voter-on-a-full-disk.md) then waits as after a restart of its machine.
+- A restored site's voter [helps to make a quorum](bugs/restored-seat-without-its-voter.md) only once it has caught up. A retired node that is still needed as a voter [does no work after a restore](bugs/restored-node-only-votes.md) until the dead voter is back.
 - With three voters left, [a write is on two disks](bugs/retired-sites-keep-their-seats.md), so a start needs two of them intact.
 - A lane whose new leader dies in the middle of a slow, contested takeover [waits up to 15 s longer](bugs/slow-neighbours-fenced-each-other.md). One whose first candidate is stuck waits 2 s longer after a start, and up to 10 s longer if its site started while it was cut off. After a cut, such a lane took 13.8 s on real processes, which leaves little of the 15 s.
 - Reading or editing alerts takes [one more round trip to the quorum](bugs/t-went-back-in-alerts.md), and a default watch cannot begin at a site that is cut off.
@@ -109,7 +110,7 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - Lanes can [take more disk than `backlog_mb`](bugs/lanes-filled-after-a-retirement.md) while T is fresh.
 - Every node [keeps every page of alerts](bugs/new-disks-lost-the-alerts.md).
 - [Early stages of rings](bugs/first-stage-forgotten-at-a-failover.md) take up to 5 MB, and each scan sends up to 50 kB of them to every site.
-- Each start of a voter [makes a few hard links](bugs/refused-folder-was-changed.md), or copies the registry's files where there are none.
+- Each start of a voter [makes a few hard links](bugs/refused-folder-was-changed.md), or copies the registry's files where there are none. On a full disk it [may make symbolic links in `/dev/shm`](bugs/rejoining-voter-on-a-full-disk.md) instead.
 - Each voter [writes a small file in `/dev/shm`](bugs/restart-beside-an-absent-voter.md) with each sync, and each election [adds a write](bugs/old-copy-that-has-run.md).
 
 ## Formats and protocols
@@ -128,7 +129,7 @@ An earlier measurement at `65afd28b`, with the fourth replica but before the fix
 - A batch that is passed to its lane's leader [says when it was sent](bugs/erasure-delayed-on-its-way.md).
 - Nodes have one more kind of call, with which they [tell each other to halt](bugs/last-node-missed-the-rollback-alarm.md) after a rollback.
 - A voter's question to the others [says on which machine it runs](bugs/lagging-voter-spoke-for-an-old-disk.md). Earlier builds of the same format ignore that.
-- A new call [asks a running voter for its token](bugs/waiting-voter-forgot-a-move.md). Earlier builds of the same format do not answer it, and may wait longer after a restart during an upgrade.
+- A new call [asks a running voter for its token](bugs/waiting-voter-forgot-a-move.md). Earlier builds of the same format do not answer it, so upgrading a bare majority of three or five voters leaves no quorum until a dead one is back.
 - Another call [tells a node that it has been removed](bugs/removed-voter-had-not-heard-yet.md).
 
 ## What users must do

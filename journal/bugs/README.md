@@ -54,6 +54,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [ZooKeeper's election did not settle behind a proxy](election-behind-a-proxy.md)
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
+- [A voter with a full disk holds up a cold start](full-voter-holds-up-a-cold-start.md) (**open**)
 - [With a site retired and two more faults, sites went up to 48 s without an answer](gaps-with-a-site-retired.md) (**open**)
 - [A voter logged a wrong password when its caller had only hung up](hang-up-logged-as-a-wrong-password.md)
 - [After a retirement, a joining voter and one other made no quorum](joiner-counted-vacant-seats.md)
@@ -69,11 +70,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The remedy for a rollback left an old copy in place](remedy-left-an-old-copy.md)
 - [Another cluster's folder was changed before it was refused](refused-folder-was-changed.md)
 - [A node that refused its heap had already made T wait for its site](refused-node-froze-t.md)
+- [A voter that had begun to rejoin on a full disk kept the others from starting](rejoining-voter-on-a-full-disk.md)
 - [A node that had been removed was the last to hear of it](removed-voter-had-not-heard-yet.md)
 - [After a retirement, one voter's restart stopped the cluster](restart-after-a-retirement.md)
 - [A voter that restarted beside an absent one formed no quorum](restart-beside-an-absent-voter.md)
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
 - [An abandoned retirement was carried out after a restore had succeeded](restore-did-not-call-off-a-retirement.md)
+- [A site that is restored beside a dead voter does no work](restored-node-only-votes.md) (**open**)
 - [A site that was restored before its nodes had started cost the quorum its slack](restored-seat-without-its-voter.md)
 - [A needed voter exits when another node of its restored site joins](restored-voter-exits-while-needed.md) (**open**)
 - [Retiring a live site beside a dead voter stopped the cluster](retired-site-took-a-needed-vote.md) (**open**)

@@ -8,7 +8,7 @@ A node was started on another cluster's folder, and exited with the words "It wa
 
 **Fix.** The voter reads its state through hard links in a folder of their own, `voter.view`, which it deletes at once (`StateView`). The repairs are made there. The real files are put in order only once the voter may start.
 
-If that folder cannot be made, as on a full disk, an earlier state is not taken back until it can. Any other state is read where it lies, since the others may need the report. What a crash left half written may then be repaired, as it would be at the folder's next start in its own cluster.
+If that folder cannot be made, as on a full disk, the others may still need the report. An earlier state is then read through symbolic links in `/dev/shm`, and any other where it lies. What a crash left half written may then be repaired, as it would be at the folder's next start in its own cluster.
 The note that `trustVoterDisk` has been used lies beside the voter's folder, and any start without that option still clears it.
 
 **Test.** `ColdStartFaultsTest.aForeignFolderIsLeftAsItWasWhereverItsVoterStopped`. The wait is gone from `anotherClustersOrNodesFolderIsRefusedAndLeftAsItWas`.

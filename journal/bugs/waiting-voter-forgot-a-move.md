@@ -18,3 +18,5 @@ Tying the note to the version of the token's document would not do. A voter that
 
 **Cost.** A voter cannot speak for one that has been down ever since its own process started. If too few others can, that one waits as it would after a restart of its machine.
 There is one more call between voters, which is repeated up to four times a second until it has been answered. Earlier builds of format 8 do not answer it, so nobody of this build speaks for them during an upgrade.
+A rolling upgrade from such a build beside a dead voter can therefore end the quorum. With three voters, a tester saw that at the second restart, in both of two runs on real processes. T then stays frozen until the dead voter is started, and nothing is lost.
+Start or remove dead voters first. Speaking for an earlier build without having seen it run would bring this bug back.

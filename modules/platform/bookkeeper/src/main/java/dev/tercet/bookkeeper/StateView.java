@@ -30,11 +30,28 @@ record StateView(Path folder, Path links) implements AutoCloseable {
             return new StateView(links, links);
         } catch (IOException e) {
             Folders.delete(links);
-            if (takenBack.isPresent()) {
-                throw e;
-            }
             // Even on a full disk, the others need this voter's report for a cold start.
-            return new StateView(voterFolder, links);
+            return takenBack.isPresent() ? inMemory(voterFolder, takenBack.get()) : new StateView(voterFolder, links);
+        }
+    }
+
+    /** An earlier state cannot be loaded where it lies. Symbolic links to it need no room on its disk. */
+    private static StateView inMemory(Path voterFolder, VoterManifest takenBack) throws IOException {
+        Path original = new EarlierState(voterFolder).intact().toAbsolutePath();
+        Path links = Files.createTempDirectory(VoterMemory.pathFor(voterFolder).resolveSibling("."), "tercet-view-");
+        StateView view = new StateView(links, links);
+        try {
+            Path state = Files.createDirectory(VoterFiles.stateIn(links));
+            for (String name : Folders.names(original)) {
+                if (!name.endsWith(".new")) {
+                    Files.createSymbolicLink(state.resolve(name), original.resolve(name));
+                }
+            }
+            Folders.replace(state.resolve(VoterManifest.FILE), takenBack.encode());
+            return view;
+        } catch (IOException e) {
+            view.close();
+            throw e;
         }
     }
 

@@ -266,6 +266,10 @@ final class Voter implements AutoCloseable {
         Permission permission = awaitPermission(own, question, memory, isAsLeft);
         boolean joins = permission.way == Way.JOIN;
         vouching.use();
+        if (permission.way != Way.RESUME) {
+            // First, so that a voter whose disk is too full for what follows waits, and others can start on its report.
+            memory.forget();
+        }
         if (toTakeBack.isPresent()) {
             earlier.takeBack(toTakeBack.get());
         } else {
@@ -278,8 +282,6 @@ final class Voter implements AutoCloseable {
         VoterServer server = new VoterServer(voters, self, folder, credentials, identity::cluster);
         if (permission.way == Way.RESUME) {
             server.trustDisk(memory);
-        } else {
-            memory.forget();
         }
         if (joins) {
             server.join(permission.retired, permission.past);

@@ -4,6 +4,7 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -171,6 +172,44 @@ class ColdStartFaultsTest {
         cluster.launch(0, 1);
         assertThat(cluster.refusal(2)).hasMessageContaining("belongs to another cluster");
         assertThat(Disks.fingerprint(cluster.data(2))).isEqualTo(before);
+    }
+
+    @Test
+    void aVoterThatBeganToRejoinOnAFullDiskStillTakesPartInAColdStart() throws Exception {
+        cluster.start(0, 1, 2);
+        assertNothingIsLost("the start");
+        Outcomes.await("the voter has caught up", () -> cluster.hasCopy(2));
+        cluster.stop(0, 1, 2);
+        Path voter = cluster.data(2).resolve("voter");
+        new EarlierState(voter).startFromNothing(true);
+        // As on a full disk, this folder cannot be made.
+        Files.createSymbolicLink(voter.resolveSibling("voter.view"), root.resolve("nowhere"));
+        cluster.start(0, 1, 2);
+        assertNothingIsLost("the cold start");
+    }
+
+    @Test
+    @KnownBug(page = "full-voter-holds-up-a-cold-start", failsWith = "a start beside the full disk")
+    void twoVotersStartBesideOneThatCannotWrite() throws Exception {
+        cluster.start(0, 1, 2);
+        assertNothingIsLost("the start");
+        cluster.stop(2);
+        Registry withoutIt = cluster.node(0).registry();
+        answer(() -> withoutIt.write("only on two disks", new byte[1], Registry.ABSENT));
+        cluster.stop(0, 1);
+        for (int node = 0; node < 3; node++) {
+            cluster.reboot(node);
+        }
+        // As on a full disk, ZooKeeper cannot make this file.
+        Path obstacle = Files.createDirectory(
+                VoterFiles.stateIn(cluster.data(1).resolve("voter")).resolve("acceptedEpoch.tmp"));
+        cluster.launch(0, 1, 2);
+        Thread.sleep(8000);
+        boolean hasStarted = cluster.hasStarted(0);
+
+        Files.deleteIfExists(obstacle);
+        assertNothingIsLost("space was freed");
+        assertThat(hasStarted).as("a start beside the full disk").isTrue();
     }
 
     @Test
