@@ -31,7 +31,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A batch with another request behind it was saved after its denial](pipelined-batch-saved-after-its-denial.md) (**open**)
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
 - [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
-- [The copy of a lane's receipts flooded a narrow link](receipts-flooded-a-narrow-link.md)
+- [The copy of a lane's receipts flooded a narrow link](receipts-flooded-a-narrow-link.md) (**open**)
 - [After one restart, two nodes' deaths stopped a site's named batches](receipts-kept-two-copies.md)
 - [A lane's receipts stayed at the site that had stood in for it](receipts-left-at-a-stand-in.md)
 - [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md)
@@ -47,6 +47,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Two bad disks could end a lane's log while its spare was down](two-old-disks-beside-an-absent-spare.md)
 - [A look-up cannot always tell that a batch is unsaved](unsaved-batch-gets-410.md) (**open**)
 - [Acknowledged edges vanished while status said fresh and redundant](vanished-ledger.md)
+- [A slow node replied to a large batch after 5.8 s](weighing-had-no-deadline.md)
 
 ## Voters and the registry
 
@@ -67,10 +68,10 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node that was left over from an old cluster froze the new one](leftover-node.md)
 - [Status did not name the voters that a quorum lacked](missing-voters-were-not-named.md)
 - [An old copy of a voter that had run beat the newest disks](old-copy-that-has-run.md)
-- [The remedy for a rollback left an old copy in place](remedy-left-an-old-copy.md)
 - [Another cluster's folder was changed before it was refused](refused-folder-was-changed.md)
 - [A node that refused its heap had already made T wait for its site](refused-node-froze-t.md)
 - [A voter that had begun to rejoin on a full disk kept the others from starting](rejoining-voter-on-a-full-disk.md)
+- [The remedy for a rollback left an old copy in place](remedy-left-an-old-copy.md)
 - [A node that had been removed was the last to hear of it](removed-voter-had-not-heard-yet.md)
 - [After a retirement, one voter's restart stopped the cluster](restart-after-a-retirement.md)
 - [A voter that restarted beside an absent one formed no quorum](restart-beside-an-absent-voter.md)
@@ -358,8 +359,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A full list of revocations stayed full for good](revocations-stayed-full.md)
 - [Revocations made the cluster's record grow without a bound](revocations-without-a-bound.md)
 - [`token revoke-older` brought a revoked token back](revoke-older-revived-a-token.md)
-- [Revoking a name misses an unlisted token from a clock that is ahead](revoked-name-misses-a-token-from-ahead.md) (**open**)
 - [A revoked token still saved the batches that it had begun](revoked-in-mid-request.md)
+- [Revoking a name misses an unlisted token from a clock that is ahead](revoked-name-misses-a-token-from-ahead.md) (**open**)
 - [A stranger used up a bookie's memory, and T froze](stranger-at-the-bookie.md)
 - [A stranger at the tunnel port ended a node](stranger-at-the-tunnel-port.md)
 - [A stranger's unread replies made a node refuse scrapes](stranger-blocked-scrapes.md)

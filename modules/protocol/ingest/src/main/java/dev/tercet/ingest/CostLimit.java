@@ -43,7 +43,7 @@ final class CostLimit {
     /** Returns the steps of a costly batch. Any other gets 0, since the number of its records says enough. */
     long check(Ingest.Batch batch, Deadline deadline) {
         int records = batch.records().size();
-        long steps = scales.steps(batch);
+        long steps = scales.steps(batch, deadline);
         long ordinarySteps = records * tuning.costlyRecordSteps;
         long limit = Math.clamp(ordinarySteps, costlySteps, maxSteps);
         if (steps <= limit) {

@@ -3,7 +3,9 @@ package dev.tercet.ingest;
 import dev.tercet.api.Ingest;
 import dev.tercet.ingest.BatchSample.Pair;
 import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AdmissionTuning;
@@ -56,17 +58,17 @@ final class Scales {
     }
 
     /** Ingest goes on while the tallies are silent, so the batch is then judged by what is known already. */
-    long steps(Ingest.Batch batch) {
+    long steps(Ingest.Batch batch, Deadline deadline) {
         Edges records = batch.records();
         String producer = Objects.requireNonNullElse(batch.producer(), "");
         long seed = scheduler.monotonicMillis() ^ ++batches << Integer.SIZE;
         BatchSample sample = records.size() <= tuning.sampleInlineRecords
                 ? new BatchSample(records, seed)
-                : scheduler.offload(() -> new BatchSample(records, seed));
+                : sampleElsewhere(records, seed, deadline);
         sample.edges().forEach(this::note);
         Weight weight = weigh(sample);
         if (needsAnswer(sample, weight, producer)) {
-            awaitAnswer(sample, producer);
+            awaitAnswer(sample, producer, deadline);
             weight = weigh(sample);
             if (!weight.isCostly) {
                 trustedUntilMillis.putLast(producer, scheduler.monotonicMillis() + tuning.contactsMillis);
@@ -78,9 +80,20 @@ final class Scales {
         return weight.steps;
     }
 
+    private BatchSample sampleElsewhere(Edges records, long seed, Deadline deadline) {
+        CompletableFuture<BatchSample> sample =
+                platform.scope().async(() -> scheduler.offload(() -> new BatchSample(records, seed)));
+        try {
+            return scheduler.await(sample, deadline.remainingMillis());
+        } catch (TercetException tooSlow) {
+            platform.counters().increment(Counter.NOT_READY_REFUSALS);
+            throw new TercetException(ErrorCode.NOT_READY, "this node is too busy to weigh the batch");
+        }
+    }
+
     /** One question is under way at a time, and its answer often serves the batches that come meanwhile. */
-    private void awaitAnswer(BatchSample sample, String producer) {
-        Deadline deadline = Deadline.after(scheduler, tuning.contactsMillis);
+    private void awaitAnswer(BatchSample sample, String producer, Deadline ofBatch) {
+        Deadline deadline = Deadline.after(scheduler, Math.min(tuning.contactsMillis, ofBatch.remainingMillis()));
         while (!question.isDone()) {
             long overdueInMillis = askedMillis + tuning.contactsMillis - scheduler.monotonicMillis();
             if (!isAnsweredWithin(Math.min(overdueInMillis, deadline.remainingMillis()))

@@ -35,6 +35,16 @@ class DeadlineTest {
     }
 
     @Test
+    void aNodeThatIsTooSlowToWeighALargeBatchRefusesItInTime() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 1))) {
+            cluster.world.machine("a-1").setSlowness(100_000);
+            Reply refusal = send(cluster, "a-1", Cluster.batch("p", 1, 10_000));
+            assertThat(refusal.tookMillis).isLessThan(PROMISED_MILLIS);
+            assertThat(refusal.code).isEqualTo(ErrorCode.NOT_READY);
+        }
+    }
+
+    @Test
     void aLaneThatNeedsAnAbsentMachineRefusesAtOnceAndNamesIt() {
         try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
             Ingest.Batch saved = Cluster.batch("p", 2, 10);
