@@ -1,6 +1,6 @@
 # What the fixes of January 2027 cost
 
-These fixes put right answers before speed and availability. In short runs on one machine they cost **an eighth to a sixth of the peak rate, 35 to 40% more disk, and about a third more memory for the graph**. A steady 2 million records a second are still taken without a refusal, with about 18% more processor time. Some faults now cause a longer wait, and the upgrade takes a stop.
+These fixes put right answers before speed and availability. In short runs on one machine they cost **up to a sixth of the median peak rate, 35 to 40% more disk, and about a third more memory for the graph**. A steady 2 million records a second are still taken without a refusal, with 16 to 18% more processor time. Some faults now cause a longer wait, and the upgrade takes a stop.
 
 ## Speed
 
@@ -33,7 +33,9 @@ Disk grew by 35% at the steady rate and by 40% at the peak, and the memory of gr
 
 An earlier measurement at `65afd28b`, with the fourth replica but before the fixes of format 8, found 35 to 36% more disk and a peak rate of 3.20 against 3.86 million records a second, and the runs are too noisy to show that the peak rate has changed since. One at `eaa5dd99`, before the fourth replica, found 8% more disk and a peak rate of 3.74 against 3.81 million records a second, which was within the noise.
 
-**We did not measure** later commits, each fix by itself, separate machines, TLS, a graph beyond memory, long runs, or speed during faults, exports and backups. The figures below come from each fix's own page.
+We later repeated both commands with `789b7753` and `f7a6685a`, which has further fixes. Again all twelve runs were right. The peak rates were 2.28, 3.29 and 3.99 million records a second before, with 4,006, 500 and 153 refusals, and 2.61, 3.23 and 3.31 after, with 2,936, 1,297 and 748. The median fell by only 2%, but that does not show that the cost has shrunk: the host was busy in the first round, most of all for the old commit, and in the last round the rate fell by 17%. At the steady rate nothing was refused, and 18.7, 16.6 and 16.1 cores were busy before, against 21.3, 19.2 and 18.4 after, so the median grew by 16%. The median disk for each edge grew from 163.3 to 220.6 bytes (35%) at the steady rate, and from 144.1 to 198.7 (38%) at the peak. These runs show no further cost, but are too noisy to rule out a small one.
+
+**We did not measure** commits after `f7a6685a`, each fix by itself, separate machines, TLS, a graph beyond memory, long runs, or speed during faults, exports and backups. The figures below come from each fix's own page.
 
 ## Availability
 
