@@ -176,6 +176,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
 - [After an overload during an outage, a retirement left T stale for minutes](overload-during-an-outage.md)
 - [An overload after an outage kept T stale](overload-kept-t-stale.md)
+- [Batches that could have been buffered are sometimes refused as an outage begins](refusals-as-an-outage-begins.md) (**open**)
 - [A node that restarted while a stuck lane held T refused most batches for a minute](restarted-node-starves-its-lanes.md)
 - [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)

@@ -92,14 +92,23 @@ final class FakeScheduler implements Scheduler {
     /** The work takes no time itself. Other tasks run both before and after it, as they would beside it. */
     @Override
     public <T> T offload(Supplier<T> work) {
+        return offloadUntil(work, Long.MAX_VALUE);
+    }
+
+    @Override
+    public <T> T offload(Supplier<T> work, long timeoutMillis) {
+        return offloadUntil(work, loop.nowMicros() + Math.min(timeoutMillis, FOREVER / 4000) * 1000);
+    }
+
+    private <T> T offloadUntil(Supplier<T> work, long endMicros) {
         Task task = waitingTask();
         task.offloaded = true;
         try {
-            linger(task);
+            linger(task, endMicros);
             try {
                 return work.get();
             } finally {
-                linger(task);
+                linger(task, endMicros);
                 throwIfCancelled(task);
             }
         } finally {
@@ -145,13 +154,21 @@ final class FakeScheduler implements Scheduler {
         return new Cancelled();
     }
 
-    private void linger(Task task) {
+    private void linger(Task task, long endMicros) {
+        boolean isLate = false;
         if (alive) {
-            post(loop.skewedMicros(slowness * OFFLOAD_MICROS), task.waker());
+            long micros = loop.skewedMicros(slowness * OFFLOAD_MICROS);
+            long leftMicros = Math.max(1, endMicros - loop.nowMicros());
+            isLate = micros > leftMicros;
+            post(Math.min(micros, leftMicros), task.waker());
             task.giveWay();
         }
         if (!alive) {
             throw new Cancelled();
+        }
+        if (isLate) {
+            throwIfCancelled(task);
+            throw new TercetException(ErrorCode.NO_REPLY, "the work has not ended in time");
         }
     }
 

@@ -41,6 +41,9 @@ public interface Scheduler {
     /** Runs computation or disk I/O while other tasks go on. Cancellation waits for the work to end. */
     <T> T offload(Supplier<T> work);
 
+    /** For work that changes nothing, and so may be abandoned. It throws NO_REPLY if the work has not ended in time. */
+    <T> T offload(Supplier<T> work, long timeoutMillis);
+
     /** With which offloaded work may spread over up to so many threads. A simulation has only one. */
     default Workers workers(int threads) {
         return Workers.ONE;

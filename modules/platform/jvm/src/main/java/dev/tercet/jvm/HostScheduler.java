@@ -162,6 +162,11 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public <T> T offload(Supplier<T> work, long timeoutMillis) {
+        return await(root.async(() -> offload(work)), timeoutMillis);
+    }
+
+    @Override
     public Workers workers(int threads) {
         return new Workers(threads);
     }

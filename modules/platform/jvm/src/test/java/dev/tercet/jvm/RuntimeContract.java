@@ -142,6 +142,21 @@ abstract class RuntimeContract {
     }
 
     @Test
+    void offloadedWorkWithATimeoutBringsItsResultOrIsAbandoned() {
+        inTask(() -> {
+            assertThat(scheduler().offload(() -> 7, LONG_MILLIS)).isEqualTo(7);
+            assertThatThrownBy(() -> scheduler()
+                            .offload(
+                                    () -> {
+                                        scheduler().block(3_000);
+                                        return 7;
+                                    },
+                                    10))
+                    .isInstanceOf(TercetException.class);
+        });
+    }
+
+    @Test
     void aCallBringsTheReplyOrTheHandlersFailure() {
         far().network().serve(RPC, blob -> {
             if (blob.number() < 0) {

@@ -81,10 +81,8 @@ final class Scales {
     }
 
     private BatchSample sampleElsewhere(Edges records, long seed, Deadline deadline) {
-        CompletableFuture<BatchSample> sample =
-                platform.scope().async(() -> scheduler.offload(() -> new BatchSample(records, seed)));
         try {
-            return scheduler.await(sample, deadline.remainingMillis());
+            return scheduler.offload(() -> new BatchSample(records, seed), deadline.remainingMillis());
         } catch (TercetException tooSlow) {
             platform.counters().increment(Counter.NOT_READY_REFUSALS);
             throw new TercetException(ErrorCode.NOT_READY, "this node is too busy to weigh the batch");

@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -118,6 +119,22 @@ class AdmissionTest {
             offer(cluster, 40, 70, 1);
             assertThat(outcomes).containsOnlyKeys("saved");
             assertThat(cluster.lagMillis()).isLessThan(1_500);
+        }
+    }
+
+    @Test
+    @KnownBug(page = "refusals-as-an-outage-begins", failsWith = "the outcomes as the outage begins")
+    void norWithAnyOtherTimingOfTheOutage() {
+        for (int seed = 1; seed <= 24; seed++) {
+            try (Cluster cluster = new Cluster(seed, Topologies.of(3, 2))) {
+                cluster.millisPerBatch = 10;
+                offer(cluster, 40, 12, 1);
+                cluster.world.machine("b-2").losePower();
+                offer(cluster, 40, 12, 1);
+                cluster.world.machines(2).forEach(Machine::losePower);
+                offer(cluster, 40, 20, 1);
+                assertThat(outcomes).as("the outcomes as the outage begins").containsOnlyKeys("saved");
+            }
         }
     }
 
