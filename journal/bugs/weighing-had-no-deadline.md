@@ -10,4 +10,4 @@ The documents promise a reply within 5 s. The batch had 30,000 records, and was 
 
 **Test.** `DeadlineTest.aNodeThatIsTooSlowToWeighALargeBatchRefusesItInTime`. It was not tried on real processes.
 
-**Cost.** None. Such a batch was refused before too, only later.
+**Cost.** Each large batch takes one more task and a timer. A batch that is refused by this was refused before too, only later.

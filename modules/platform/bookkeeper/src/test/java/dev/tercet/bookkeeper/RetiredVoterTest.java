@@ -161,8 +161,11 @@ class RetiredVoterTest {
                 return !follower.retiredAtLeader().ignored().isEmpty() || follower.isMissed();
             });
             follower.assumeNotMissedEarly();
-            ErrorCode failure = failure(registry.read("key"));
             follower.assumeNoElection();
+            ErrorCode failure = failure(registry.read("key"));
+            if (failure == null) {
+                follower.assumeNoElection();
+            }
             assertThat(failure)
                     .as("the failure of a read beside the silent voter")
                     .isNull();

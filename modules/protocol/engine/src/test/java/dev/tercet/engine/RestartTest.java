@@ -130,6 +130,11 @@ class RestartTest {
         long loadedMillis = world.elapsedMillis() + LOAD_MILLIS + 10_000;
         Scheduler slow = new Scheduler() {
             @Override
+            public <T> T offload(Supplier<T> work, long timeoutMillis) {
+                return scheduler.offload(work, timeoutMillis);
+            }
+
+            @Override
             public <T> T offload(Supplier<T> work) {
                 if (world.whoRuns().contains(" " + HostedParts.GRAPHS + "/") && world.elapsedMillis() < loadedMillis) {
                     sleep(loadedMillis - world.elapsedMillis());
