@@ -11,7 +11,10 @@ The copy timed out, was discarded, and began again.
 **Fix.** A repair of receipts keeps only about 128 KB on its way in each direction. In the same case T stayed fresh once the new leader had read the receipts, and `redundant` returned after 73 s, with the links still narrow.
 
 **What is left.** A new leader's own read of the receipts is not paced, as before. In this case it held T up once, for about 30 s, in which T was up to 13 s old and the site acknowledged nothing.
+On the simulated runtime the same case is worse: T had not moved again when the run ended, four minutes later. By the code, a read that times out is asked for anew, with all that is read ahead, while the earlier replies still fill the link.
 
-**Test.** `GentleRepairTest`.
+As a trial, every reader of a log was limited to 128 KB ahead. In the simulated case T then stayed fresh, but the site still acknowledged nothing for nearly 30 s. The trial was not kept, since it slows every other read of a log too. A limit for receipts alone has not been tried.
+
+**Test.** `GentleRepairTest` tests the fix. `ReceiptsOverNarrowLinksTest.soAreFourMegabytesOfThem` shows what is left, and is expected to fail. It passed with that trial.
 
 **Cost.** Receipts are copied at roughly 128 KB for each round trip, so `redundant` returns later for a lane that has many.

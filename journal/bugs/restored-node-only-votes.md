@@ -11,4 +11,5 @@ If it had one, the voter [would exit too early](restored-voter-exits-while-neede
 **Still open.** No fix has been tried. The node would have to take up its work again without stopping its voter.
 Start the dead voter. The restored node then exits, and must be started again, which a supervisor that restarts nodes does by itself. In the tester's run, all three then wrote to the registry within seconds.
 
-**Test.** There is none. The tests with real voters run only a node's storage, where staying is the intended behaviour (`RetiredVoterTest.aRestoreDoesNotMakeItLeaveWhileItIsNeeded`).
+**Test.** There is none. The simulated runtime cannot show the cause, which lies in `Node` and `Storage`: it runs neither, and a simulated node always exits when it is retired. Its voters know nothing of retirements either.
+The tests with real voters run only a node's storage, where staying is the intended behaviour (`RetiredVoterTest.aRestoreDoesNotMakeItLeaveWhileItIsNeeded`).
