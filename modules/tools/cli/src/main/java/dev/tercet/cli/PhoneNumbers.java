@@ -1,11 +1,14 @@
 package dev.tercet.cli;
 
+import com.carrotsearch.hppc.LongHashSet;
 import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -18,6 +21,18 @@ final class PhoneNumbers {
      */
     private static final Pattern PLAINLY_WRITTEN = Pattern.compile("\\(?\\+?[0-9][0-9 ()-]*");
 
+    /** The library's name for no region. */
+    private static final String NOWHERE = "ZZ";
+
+    /** Reads only numbers that have their plus sign. */
+    static final PhoneNumbers INTERNATIONAL = new PhoneNumbers(NOWHERE, true);
+
+    /** Short codes have up to eight digits with their country code. Only a few small places have such subscribers. */
+    private static final long NINE_DIGITS = 100_000_000;
+
+    private static final long SEVEN_DIGITS = 1_000_000;
+    private static final LongHashSet PLACEHOLDERS = placeholders();
+
     private final PhoneNumberUtil library = PhoneNumberUtil.getInstance();
     private final String region;
     private final boolean onlyNational;
@@ -26,10 +41,25 @@ final class PhoneNumbers {
     PhoneNumbers(String region, boolean onlyNational) {
         this.region = region.toUpperCase(Locale.ROOT);
         this.onlyNational = onlyNational;
-        if (!library.getSupportedRegions().contains(this.region)) {
+        if (!region.equals(NOWHERE) && !library.getSupportedRegions().contains(this.region)) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST, region + " is not a region: give a country's two letters, such as NO or GB");
         }
+    }
+
+    /** Whether switches and databases write this where they have no number. */
+    static boolean isPlaceholder(long number) {
+        return PLACEHOLDERS.contains(number);
+    }
+
+    /** @param number with its country code */
+    static boolean isTooShort(long number) {
+        return number < SEVEN_DIGITS
+                || number < NINE_DIGITS
+                        && INTERNATIONAL
+                                .parse("+" + number)
+                                .filter(INTERNATIONAL.library::isValidNumber)
+                                .isEmpty();
     }
 
     /** Returns the country code and the national number, as digits alone. */
@@ -45,7 +75,10 @@ final class PhoneNumbers {
         if (withPlus.isEmpty()) {
             return digits(asDialled
                     .filter(library::isValidNumber)
-                    .orElseThrow(() -> new Rejected("not a valid number when dialled in " + region)));
+                    .orElseThrow(() -> new Rejected(
+                            region.equals(NOWHERE)
+                                    ? "not a valid international number"
+                                    : "not a valid number when dialled in " + region)));
         }
         // The right length is enough to raise a doubt, because the library may not know the newest number ranges.
         if (asDialled.filter(library::isPossibleNumber).isPresent() && !asDialled.equals(withPlus)) {
@@ -53,6 +86,29 @@ final class PhoneNumbers {
                     "may be a number in " + region + ", or an international one without its + (see --national)");
         }
         return digits(withPlus.get());
+    }
+
+    private static LongHashSet placeholders() {
+        // Counting along the keys, ten zeros or nines in North America, and a number that overflowed 32 bits.
+        LongHashSet all = LongHashSet.from(
+                123_456_789,
+                1_234_567_890,
+                11_234_567_890L,
+                10_000_000_000L,
+                19_999_999_999L,
+                Integer.MAX_VALUE,
+                0xFFFF_FFFFL);
+        for (String word :
+                List.of("ANONYMOUS", "RESTRICTED", "BLOCKED", "UNKNOWN", "UNAVAILABLE", "PRIVATE", "WITHHELD")) {
+            String keys = PhoneNumberUtil.convertAlphaCharactersInNumber(word);
+            all.addAll(Long.parseLong(keys), Long.parseLong("1" + keys));
+        }
+        for (long ones = 1_111_111; ones <= Numbers.MAX; ones = 10 * ones + 1) {
+            for (int digit = 1; digit <= 9; digit++) {
+                all.add(digit * ones);
+            }
+        }
+        return all;
     }
 
     private Optional<PhoneNumber> parse(String text) {

@@ -1,0 +1,93 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
+import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class SubscriberReaderTest {
+    @Test
+    void aNumberIsTheSameHoweverItIsStored() throws Rejected {
+        for (Object field : List.of(
+                " 4791234567 ",
+                "+4791234567",
+                "+47 912 34 567",
+                4_791_234_567L,
+                new BigDecimal("4791234567.00"),
+                "+4791234567".getBytes(StandardCharsets.UTF_8))) {
+            assertThat(reader().read(field)).isEqualTo(4_791_234_567L);
+        }
+        for (Object field :
+                List.of("", "+", "+047912345678", "4791234567.0", 4.79e9, "+4791234567 12", "4".repeat(30))) {
+            assertThatThrownBy(() -> reader().read(field)).as("%s", field).isInstanceOf(Rejected.class);
+        }
+    }
+
+    @Test
+    void aPlaceholderIsNoSubscriber() throws Rejected {
+        for (String field : List.of(
+                "+266696687", "+7378742833", "+17378742833", "+86282452253", "2562533", "9999999999", "2147483647")) {
+            assertThatThrownBy(() -> reader().read(field)).hasMessageContainingAll("placeholder", "--any-id");
+            assertThatThrownBy(() -> reader("--region=US", "--national").read(field))
+                    .hasMessageContaining("placeholder");
+            assertThat(reader("--any-id").read(field)).isEqualTo(Long.parseLong(field));
+        }
+    }
+
+    @Test
+    void norIsAShortCodeWithOrWithoutItsCountry() throws Rejected {
+        for (String field : List.of("1", "112", "2001", "262966", "+47112", "+1262966", "+4488600", "+47116117")) {
+            assertThatThrownBy(() -> reader("--international").read(field))
+                    .hasMessageContainingAll("too short", "--any-id");
+            assertThat(reader("--any-id").read(field)).isEqualTo(Long.parseLong(field));
+        }
+    }
+
+    @Test
+    void everyCountrysNumbersGoInAndSoDoTheReferenceTopologys() throws Rejected {
+        PhoneNumberUtil library = PhoneNumberUtil.getInstance();
+        List<String> fields = new ArrayList<>();
+        for (String region : library.getSupportedRegions()) {
+            for (PhoneNumberType type : List.of(PhoneNumberType.MOBILE, PhoneNumberType.FIXED_LINE)) {
+                PhoneNumber number = library.getExampleNumberForType(region, type);
+                if (number != null) {
+                    fields.add(library.format(number, PhoneNumberFormat.E164));
+                }
+            }
+        }
+        for (String prefix : List.of("47", "34", "12", "15", "65")) {
+            List.of("000000000", "222222222", "555555555", "345678901", "999999999")
+                    .forEach(rest -> fields.add(prefix + rest));
+        }
+        SubscriberReader reader = reader();
+        for (String field : fields) {
+            assertThat(reader.read(field)).isEqualTo(Long.parseLong(field));
+        }
+    }
+
+    @Test
+    void aLineHoldsTwoNumbersOrNothing() throws Rejected {
+        List<Long> read = new ArrayList<>();
+        for (String line : List.of("+4791234567, 4791234568\r", "", "# a, b", "4791234569\t+4791234560")) {
+            reader().readLine(line, (first, second) -> read.addAll(List.of(first, second)));
+        }
+        for (String line : List.of("4791234567", "#31#4791234567,4791234568", "4791234567,4791234568,4791234569")) {
+            assertThatThrownBy(() -> reader().readLine(line, (first, _) -> read.add(first)))
+                    .isInstanceOf(Rejected.class);
+        }
+        assertThat(read).containsExactly(4_791_234_567L, 4_791_234_568L, 4_791_234_569L, 4_791_234_560L);
+    }
+
+    private static SubscriberReader reader(String... options) {
+        return CommandLine.populateCommand(new NumberOptions(), options).reader(() -> SiteCountries.NONE);
+    }
+}
