@@ -273,7 +273,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [After a site was cut off for 150 s, no ring raised an alert any more](scans-never-caught-up.md)
 - [With a short history, no alert was raised](short-history-raises-no-alerts.md)
 - [Short pauses that kept coming made a node refuse notes for ever](short-pauses-refused-notes-for-ever.md)
-- [Surges name an erased number for up to 15 minutes](surges-name-an-erased-number.md) (**open**)
+- [Surges named an erased number for up to 15 minutes](surges-name-an-erased-number.md)
 - [T went backward in the list of alerts, and in a new watch](t-went-back-in-alerts.md)
 - [Questions got `site_unreachable` while all sites were up](unreachable-while-all-were-up.md)
 - [A verdict spread to numbers that no analyst had seen](verdict-spread-to-others.md)

@@ -31,6 +31,9 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
     private static final int STEPS = 2;
     private static final int SPARED = 3;
 
+    /** It follows the count in the row of steps. */
+    private static final long ENDS_SURGES = Erasure.MAX_STEPS + 1;
+
     /** Activity is noted for this many epochs ahead, so that its row seldom changes. */
     private static final long ACTIVE_EPOCHS = 64;
 
@@ -61,8 +64,8 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
     public static Agenda read(ShardGroup group) {
         List<Pending> erasures = new ArrayList<>();
         for (long slot : group.row(SLOTS)) {
-            Erasure erasure =
-                    new Erasure(group.row(Pending.row(slot, NUMBER))[0], (int) group.row(Pending.row(slot, STEPS))[0]);
+            long[] steps = group.row(Pending.row(slot, STEPS));
+            Erasure erasure = new Erasure(group.row(Pending.row(slot, NUMBER))[0], (int) steps[0], steps.length > 1);
             erasures.add(new Pending(slot, group.row(Pending.row(slot, EPOCH))[0], erasure));
         }
         return new Agenda(erasures, Arrays.stream(group.row(ACTIVE)).sum());
@@ -122,5 +125,8 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
         entries.add(sharding.key(Pending.row(pending.slot, NUMBER)), pending.number());
         entries.add(sharding.key(Pending.row(pending.slot, EPOCH)), pending.epoch);
         entries.add(sharding.key(Pending.row(pending.slot, STEPS)), pending.erasure.steps());
+        if (pending.erasure.endsSurges()) {
+            entries.add(sharding.key(Pending.row(pending.slot, STEPS)), ENDS_SURGES);
+        }
     }
 }

@@ -78,6 +78,14 @@ final class Erasures {
         return admitted;
     }
 
+    /** The numbers whose last step is in this epoch, and of which the tallies are told. */
+    List<Long> ending() {
+        return all.stream()
+                .filter(pending -> pending.erasure().endsSurges() && pending.lastEpoch(stepEpochs) == epoch)
+                .map(Pending::number)
+                .toList();
+    }
+
     /** Those that go on after this epoch. Its changes must have been applied. */
     List<Pending> unfinished(ShardGroup group) {
         if (all.isEmpty()) {

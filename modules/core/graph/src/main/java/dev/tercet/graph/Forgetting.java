@@ -142,6 +142,11 @@ public final class Forgetting {
         }));
     }
 
+    /** The numbers whose erasure is done in this epoch. What they closed before it shows in no later surge. */
+    public List<Long> erased() {
+        return erasures.ending();
+    }
+
     /** After {@link #finish}, that of the next epoch. */
     public Agenda agenda() {
         return agenda;

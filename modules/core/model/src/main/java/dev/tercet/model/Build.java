@@ -11,7 +11,7 @@ public final class Build {
      * Builds of one format can run side by side, and on each other's data folders. A node refuses a peer of any other.
      * Raise it with each change that an older build would misread, and say so in CHANGELOG.md.
      */
-    public static final int FORMAT = 8;
+    public static final int FORMAT = 9;
 
     /** A stopped cluster of this format or a later one can be started with this build. It cannot go back. */
     public static final int OLDEST_FORMAT = 5;

@@ -2,6 +2,9 @@ package dev.tercet.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -10,14 +13,16 @@ import java.util.stream.Stream;
  * a sum have the same format. Thread-safe.
  *
  * <pre>
- * body = version | triangles | edges | bytes of arrivals | arrivals | departures
+ * body = version | erased | triangles | edges | bytes of arrivals | arrivals | departures
+ * erased = count | number*        in version 3, which is used only if there are any
  * </pre>
  *
- * The first four are varints, and the totals are zigzag-coded. The rest are {@link CreditRows}. Arrivals and departures
+ * The last two are {@link CreditRows}. The rest are varints, and the totals are zigzag-coded. Arrivals and departures
  * are kept apart, because surges count only the triangles that were closed.
  */
 public final class CreditCodec {
     private static final int VERSION = 2;
+    private static final int VERSION_WITH_ERASED = 3;
 
     /** For each region, which is 4 MB. Few epochs credit more subscribers in one part. */
     private static final int LOOSE_ROWS = 1 << 19;
@@ -33,6 +38,9 @@ public final class CreditCodec {
          * @param contacts gained, or negative if lost
          */
         void row(long subscriber, long closed, long opened, long contacts);
+
+        /** The subscriber's erasure is done in this epoch. It may be told more than once. */
+        default void erased(long subscriber) {}
     }
 
     private final Homes homes;
@@ -45,12 +53,17 @@ public final class CreditCodec {
         this.parts = parts;
     }
 
+    public List<byte[]> split(Credits arrivals, Credits departures) {
+        return split(arrivals, departures, List.of());
+    }
+
     /**
      * One share for each part, each with the totals. A share is empty if it changes nothing.
      *
      * @param departures with no positive amounts
+     * @param erased the subscribers whose erasure is done in this epoch
      */
-    public List<byte[]> split(Credits arrivals, Credits departures) {
+    public List<byte[]> split(Credits arrivals, Credits departures, List<Long> erased) {
         List<Share> shares =
                 Stream.generate(() -> newShare(LOOSE_ROWS / parts)).limit(parts).toList();
         for (CreditRows rows : arrivals.rows()) {
@@ -61,6 +74,7 @@ public final class CreditCodec {
             rows.forEach((subscriber, opened, lost) ->
                     bodyOf(subscriber, shares).departures.add(subscriber, opened, lost));
         }
+        erased.forEach(subscriber -> bodyOf(subscriber, shares).erased.add(subscriber));
         for (Share share : shares) {
             for (Body body : share.byRegion) {
                 body.addTotals(arrivals.triangles() + departures.triangles(), arrivals.edges() + departures.edges());
@@ -83,6 +97,7 @@ public final class CreditCodec {
                 Body body = sum.byRegion.get(region);
                 read(
                         new PackedReader(bytes, offset, length),
+                        body.erased::add,
                         body::addTotals,
                         body.arrivals::add,
                         body.departures::add);
@@ -98,15 +113,28 @@ public final class CreditCodec {
                 1L << region,
                 (_, bytes, offset, length) -> read(
                         new PackedReader(bytes, offset, length),
+                        sink::erased,
                         sink::global,
                         (subscriber, triangles, contacts) -> sink.row(subscriber, triangles, 0, contacts),
                         (subscriber, triangles, contacts) -> sink.row(subscriber, 0, triangles, -contacts)));
     }
 
     private static void read(
-            PackedReader body, Totals totals, CreditRows.Visitor arrivals, CreditRows.Visitor departures) {
-        if (body.varint() != VERSION) {
+            PackedReader body,
+            LongConsumer erased,
+            Totals totals,
+            CreditRows.Visitor arrivals,
+            CreditRows.Visitor departures) {
+        long version = body.varint();
+        if (version != VERSION && version != VERSION_WITH_ERASED) {
             throw new TercetException(ErrorCode.CORRUPT, "credits are in an unknown format");
+        }
+        for (long left = version == VERSION ? 0 : body.varint(); left > 0; left--) {
+            long subscriber = body.varint();
+            if (!Numbers.isValid(subscriber)) {
+                throw new TercetException(ErrorCode.CORRUPT, "an erased number is out of range");
+            }
+            erased.accept(subscriber);
         }
         totals.add(unzigzag(body.varint()), unzigzag(body.varint()));
         CreditRows.unpack(body.slice(body.varint()), arrivals);
@@ -151,6 +179,7 @@ public final class CreditCodec {
     private static final class Body {
         private final CreditRows arrivals;
         private final CreditRows departures;
+        private final NavigableSet<Long> erased = new TreeSet<>();
         private long triangles;
         private long edges;
 
@@ -165,15 +194,20 @@ public final class CreditCodec {
         }
 
         boolean isEmpty() {
-            return triangles == 0 && edges == 0 && arrivals.isEmpty() && departures.isEmpty();
+            return triangles == 0 && edges == 0 && arrivals.isEmpty() && departures.isEmpty() && erased.isEmpty();
         }
 
         byte[] encode() {
             PackedWriter gained = arrivals.pack();
             PackedWriter lost = departures.pack();
-            return new PackedWriter(48 + gained.size() + lost.size())
-                    .varint(VERSION)
-                    .varint(zigzag(triangles))
+            PackedWriter out = new PackedWriter(48 + Long.BYTES * erased.size() + gained.size() + lost.size());
+            if (erased.isEmpty()) {
+                out.varint(VERSION);
+            } else {
+                out.varint(VERSION_WITH_ERASED).varint(erased.size());
+                erased.forEach(out::varint);
+            }
+            return out.varint(zigzag(triangles))
                     .varint(zigzag(edges))
                     .varint(gained.size())
                     .append(gained)

@@ -10,15 +10,23 @@ import java.util.List;
  * <pre>
  * body = version | count | (number | steps)*        all varints, in one of the {@link Sections}
  * </pre>
+ *
+ * @param endsSurges whether the tallies are told of its last step. Orders of version 1 did not do so, and an epoch that
+ *     is computed again must give the same credits.
  */
-public record Erasure(long number, int steps) {
+public record Erasure(long number, int steps, boolean endsSurges) {
     /** Of the section. No class of edges has it. */
     public static final int TAG = 62;
 
     public static final int MAX_STEPS = 7_200;
 
-    private static final int VERSION = 1;
+    private static final int OLD_VERSION = 1;
+    private static final int VERSION = 2;
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+    public Erasure(long number, int steps) {
+        this(number, steps, true);
+    }
 
     /** The step, from 0, in which the edge to this contact leaves. */
     public int stepOf(long contact) {
@@ -27,8 +35,9 @@ public record Erasure(long number, int steps) {
 
     /** Empty if the list is. */
     public static byte[] encode(List<Erasure> erasures) {
+        int version = erasures.stream().allMatch(Erasure::endsSurges) ? VERSION : OLD_VERSION;
         PackedWriter out =
-                new PackedWriter(8 + 12 * erasures.size()).varint(VERSION).varint(erasures.size());
+                new PackedWriter(8 + 12 * erasures.size()).varint(version).varint(erasures.size());
         erasures.forEach(erasure -> out.varint(erasure.number).varint(erasure.steps));
         return erasures.isEmpty() ? new byte[0] : Sections.of(TAG, out.toArray(), out.size());
     }
@@ -38,12 +47,13 @@ public record Erasure(long number, int steps) {
         List<Erasure> erasures = new ArrayList<>();
         Sections.forEach(payload, 1L << TAG, (_, bytes, offset, length) -> {
             PackedReader in = new PackedReader(bytes, offset, length);
-            require(in.varint() == VERSION);
+            long version = in.varint();
+            require(version == VERSION || version == OLD_VERSION);
             for (long left = in.varint(); left > 0; left--) {
                 long number = in.varint();
                 long steps = in.varint();
                 require(Numbers.isValid(number) && steps >= 1 && steps <= MAX_STEPS);
-                erasures.add(new Erasure(number, (int) steps));
+                erasures.add(new Erasure(number, (int) steps, version == VERSION));
             }
         });
         return erasures;

@@ -14,8 +14,10 @@ class ForgettingFormatsTest {
     @Test
     void erasuresKeepTheirBytes() {
         List<Erasure> erasures = List.of(new Erasure(47, 1), new Erasure(300, 200));
-        assertThat(HexFormat.of().formatHex(Erasure.encode(erasures))).isEqualTo("3e0000000801022f01ac02c801");
+        assertThat(HexFormat.of().formatHex(Erasure.encode(erasures))).isEqualTo("3e0000000802022f01ac02c801");
         assertThat(Erasure.decode(Erasure.encode(erasures))).isEqualTo(erasures);
+        assertThat(Erasure.decode(HexFormat.of().parseHex("3e0000000801022f01ac02c801")))
+                .containsExactly(new Erasure(47, 1, false), new Erasure(300, 200, false));
     }
 
     @Test

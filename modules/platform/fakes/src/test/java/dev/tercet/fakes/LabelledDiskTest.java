@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class LabelledDiskTest {
     private static final Owner OWNER = new Owner(0xc1, "a-1");
-    private static final String GOLDEN = "tercet 8 00000000000000c1 a-1 parts/0/log 7e2e8cc2\n";
+    private static final String GOLDEN = "tercet 9 00000000000000c1 a-1 parts/0/log 00da0713\n";
     private static final String FORMAT_5 = "tercet 5 00000000000000c1 a-1 parts/0/log 07749b3d\n";
     private static final String FORMAT_7 = "tercet 7 00000000000000c1 a-1 parts/0/log fa9d8c9f\n";
 

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
  * <pre>
  * share  = varint: count | erasure* | varint: load | varint: count | record*
  * load   = records in the largest part's share; a fraction of that unless some node has a {@link SmallHeap}
- * erasure = varint: number | varint: steps
+ * erasure = varint: number | varint: steps | varint: 1 if it ends surges
  * record = their lengths (4 bits each) | change of the smaller number, zigzag | larger number - smaller number
  * </pre>
  */
@@ -128,7 +128,7 @@ final class Dealer implements Share.Dealer {
     private static List<Erasure> readErasures(PackedReader in) {
         List<Erasure> erasures = new ArrayList<>();
         for (long left = in.varint(); left > 0; left--) {
-            erasures.add(new Erasure(in.varint(), (int) in.varint()));
+            erasures.add(new Erasure(in.varint(), (int) in.varint(), in.varint() == 1));
         }
         return erasures;
     }
@@ -193,7 +193,8 @@ final class Dealer implements Share.Dealer {
 
         byte[] pack(List<Erasure> erasures, int load) {
             PackedWriter out = new PackedWriter(32 + records.size()).varint(erasures.size());
-            erasures.forEach(erasure -> out.varint(erasure.number()).varint(erasure.steps()));
+            erasures.forEach(erasure ->
+                    out.varint(erasure.number()).varint(erasure.steps()).varint(erasure.endsSurges() ? 1 : 0));
             return out.varint(load).varint(count).append(records).toArray();
         }
     }

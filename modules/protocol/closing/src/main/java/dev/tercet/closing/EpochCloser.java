@@ -79,7 +79,7 @@ final class EpochCloser implements Forgetting.Team {
         Pass.Outcome arrivals = shares.isEmpty() && !hasTransfer
                 ? new Pass.Outcome(Credits.NONE, List.of())
                 : forgetting.arrive(passes, pass -> Dealer.unpack(shares, pass, passes));
-        Supplier<byte[]> credits = () -> sumOverParts(arrivals.credits(), departures);
+        Supplier<byte[]> credits = () -> sumOverParts(arrivals.credits(), departures, forgetting.erased());
         List<byte[]> sections = new ArrayList<>();
         if (hasTransfer || forgetting.takesRound(arrivals.changes())) {
             forgetting.finish(arrivals.changes());
@@ -130,8 +130,8 @@ final class EpochCloser implements Forgetting.Team {
     }
 
     /** Takes the epoch's last round. */
-    private byte[] sumOverParts(Credits arrivals, Credits departures) {
-        List<byte[]> own = scheduler.offload(() -> codec.split(arrivals, departures));
+    private byte[] sumOverParts(Credits arrivals, Credits departures, List<Long> erased) {
+        List<byte[]> own = scheduler.offload(() -> codec.split(arrivals, departures, erased));
         List<byte[]> all = exchange.swap(Round.lastOf(epoch), own);
         return all.size() == 1 ? all.getFirst() : scheduler.offload(() -> codec.sum(all));
     }

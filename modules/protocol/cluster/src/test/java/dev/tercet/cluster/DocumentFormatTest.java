@@ -36,7 +36,7 @@ class DocumentFormatTest {
                         new ClusterRecord.Pending(List.of(move), List.of("a-2"), List.of("b-2"), List.of()))
                 .revoking(List.of(new Revocation("id", null), new Revocation("nils", 5L)));
         assertFormat(record, """
-                {"format":8,"version":2,"seed":42,"first_epoch":0,
+                {"format":9,"version":2,"seed":42,"first_epoch":0,
                  "topology":{
                    "sites":[
                      {"name":"a","prefix":"1","subscribers":1000000,"records_per_s":10000,

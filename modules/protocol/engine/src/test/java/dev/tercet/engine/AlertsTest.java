@@ -11,7 +11,6 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -967,7 +966,6 @@ class AlertsTest {
     }
 
     @Test
-    @KnownBug(page = "surges-name-an-erased-number", failsWith = "those who surged")
     void surgesDoNotNameAnErasedNumber() {
         start(25);
         long number = ring(0, 8).getFirst();

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * What changed in one shard in one epoch: rows in the order of their ids, as columns of fixed bit width, so that they
@@ -11,7 +12,8 @@ import java.nio.ByteOrder;
  *
  * <pre>
  * rows (4) | newcomers (4) | ids in use before (4) | the width of each of the first five columns (5)
- * ids | closed | opened | contacts (zigzag) | back | the newcomers' numbers (50 bits each) | padding (4) | checksum (4)
+ * ids | closed | opened | contacts (zigzag) | back | the newcomers' numbers (50 bits each)
+ *   | the ids of those whose erasure is done (32 bits each, as many as the length says) | padding (4) | checksum (4)
  * </pre>
  *
  * A row's <i>back</i> is a pointer to the subscriber's previous change: that lies at least this many epochs earlier. It
@@ -42,6 +44,8 @@ final class Block {
     private final long contactsAt;
     private final long backsAt;
     private final long numbersAt;
+    private final long erasedAt;
+    private final int erased;
 
     Block(byte[] bytes, int offset, int length) {
         Checksums.verify(bytes, offset, length, "a block of the tally's log");
@@ -64,19 +68,22 @@ final class Block {
         contactsAt = openedAt + (long) rows * openedBits;
         backsAt = contactsAt + (long) rows * contactBits;
         numbersAt = backsAt + (long) rows * backBits;
-        if ((numbersAt + (long) newcomers * NUMBER_BITS + 7) / 8 + TRAILER_BYTES != offset + length) {
+        erasedAt = numbersAt + (long) newcomers * NUMBER_BITS;
+        long erasedBytes = offset + length - TRAILER_BYTES - (erasedAt + 7) / 8;
+        if (erasedBytes < 0 || erasedBytes % Integer.BYTES != 0 || erasedBytes / Integer.BYTES > rows) {
             throw Checksums.corrupt("a block of the tally's log does not match its header");
         }
+        erased = (int) (erasedBytes / Integer.BYTES);
     }
 
     /** Uses up the rows. */
-    static byte[] encode(Columns rows, int idsBefore, long[] newcomers) {
+    static byte[] encode(Columns rows, int idsBefore, long[] newcomers, int[] erased) {
         for (int row = 0; row < rows.size; row++) {
             rows.contacts[row] = rows.contacts[row] << 1 ^ rows.contacts[row] >> 63;
         }
         long[][] columns = {rows.ids, rows.closed, rows.opened, rows.contacts, rows.backs};
         byte[] widths = new byte[columns.length];
-        long bits = (long) newcomers.length * NUMBER_BITS;
+        long bits = (long) newcomers.length * NUMBER_BITS + (long) erased.length * Integer.SIZE;
         for (int column = 0; column < columns.length; column++) {
             widths[column] = width(columns[column], rows.size);
             bits += (long) rows.size * widths[column];
@@ -91,7 +98,8 @@ final class Block {
         for (int column = 0; column < columns.length; column++) {
             bit = pack(out, bit, columns[column], rows.size, widths[column]);
         }
-        pack(out, bit, newcomers, newcomers.length, NUMBER_BITS);
+        bit = pack(out, bit, newcomers, newcomers.length, NUMBER_BITS);
+        pack(out, bit, Arrays.stream(erased).asLongStream().toArray(), erased.length, Integer.SIZE);
         return Checksums.withChecksum(out);
     }
 
@@ -139,6 +147,15 @@ final class Block {
 
     long newcomer(int index) {
         return cell(numbersAt, NUMBER_BITS, index);
+    }
+
+    /** How many erasures are done in this epoch. Each of those subscribers has a row. */
+    int erased() {
+        return erased;
+    }
+
+    int erasedId(int index) {
+        return (int) cell(erasedAt, Integer.SIZE, index);
     }
 
     /** The row of this id, or -1. */

@@ -1,10 +1,15 @@
 package dev.tercet.tally;
 
 import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** A growable list of credits by subscriber. A row's amounts lie together, since rows are read in another order. */
 final class Rows {
     private static final int AMOUNTS = 3;
+
+    /** Those whose erasure is done in this epoch. */
+    final Set<Long> erased = new TreeSet<>();
 
     long[] numbers;
     int size;

@@ -13,7 +13,7 @@ enum Score {
     DENSITY;
 
     long of(long closed, Records records, int id) {
-        if (this == CLOSED) {
+        if (this == CLOSED || closed == 0) {
             return closed;
         }
         double contacts = records.get(id, Records.CONTACTS);

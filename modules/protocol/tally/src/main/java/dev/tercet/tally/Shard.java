@@ -4,6 +4,7 @@ import dev.tercet.model.KeyOrder;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -51,9 +52,14 @@ final class Shard {
     }
 
     /**
-     * Turns credits, keyed by number, into a {@link Block}, whose bytes do not depend on their order. Changes nothing.
+     * Turns credits, keyed by number, into a {@link Block}, whose bytes do not depend on their order. There are none
+     * if it would have no row. It does not change the shard.
      */
     byte[] prepare(long epoch, Rows credits) {
+        int[] erased = addRowsOfErased(credits);
+        if (credits.size == 0) {
+            return new byte[0];
+        }
         int[] ids = index.findAll(credits.numbers, credits.size);
         long[] newcomers = giveIds(credits, ids);
         long[] idsAndRows = new long[credits.size];
@@ -72,7 +78,7 @@ final class Shard {
             }
             columns.backs[row] = isNewcomer ? 0 : Math.min(Block.MAX_BACK, epoch - records.get(id, Records.CHANGED));
         }
-        return Block.encode(columns, records.size(), newcomers);
+        return Block.encode(columns, records.size(), newcomers, erased);
     }
 
     void commit(long epoch, Block block) {
@@ -149,6 +155,14 @@ final class Shard {
             vacate(id);
         }
         return Long.MAX_VALUE;
+    }
+
+    /** Returns their ids. Whoever is not in the table has closed nothing in any window, and is kept out of it. */
+    private int[] addRowsOfErased(Rows credits) {
+        List<Long> known =
+                credits.erased.stream().filter(number -> find(number) >= 0).toList();
+        known.forEach(number -> credits.add(number, 0, 0, 0));
+        return known.stream().mapToInt(this::find).toArray();
     }
 
     /** Fills in the ids that are missing: the free ones, in the order of the numbers. Returns those numbers. */

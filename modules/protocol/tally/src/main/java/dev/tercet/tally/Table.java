@@ -221,14 +221,29 @@ final class Table implements AutoCloseable {
 
         @Override
         public void row(long subscriber, long closed, long opened, long contacts) {
+            Rows rows = rowsOf(subscriber);
+            if (rows != null) {
+                rows.add(subscriber, closed, opened, contacts);
+            }
+        }
+
+        @Override
+        public void erased(long subscriber) {
+            Rows rows = rowsOf(subscriber);
+            if (rows != null) {
+                rows.erased.add(subscriber);
+            }
+        }
+
+        private @Nullable Rows rowsOf(long subscriber) {
             int shard = shardOf(subscriber);
             if (shard < firstShard || shard >= endShard) {
-                return;
+                return null;
             }
             if (byShard[shard] == null) {
                 byShard[shard] = new Rows(rowsGuessed);
             }
-            byShard[shard].add(subscriber, closed, opened, contacts);
+            return byShard[shard];
         }
     }
 }

@@ -14,6 +14,10 @@ import java.util.PriorityQueue;
 final class Window implements AutoCloseable {
     private static final long STEP_BYTES_PER_THREAD = 512 << 10;
 
+    private interface Change {
+        void apply(WindowShard shard, Block block, long epoch);
+    }
+
     private final Table table;
     private final WindowShard[] shards = new WindowShard[Table.SHARDS];
     private final List<Pool> pools;
@@ -41,10 +45,10 @@ final class Window implements AutoCloseable {
     List<Read.Job> slide(Span span, long newSince, long newThrough) {
         List<Read.Job> jobs = new ArrayList<>();
         // Entries are added before others are subtracted, so that no count is ever negative.
-        plan(span.between(through, newThrough), 1, jobs);
-        plan(span.between(newSince, since), 1, jobs);
-        plan(span.between(newThrough, through), -1, jobs);
-        plan(span.between(since, newSince), -1, jobs);
+        plan(span.between(through, newThrough), WindowShard::append, jobs);
+        plan(span.between(newSince, since).reversed(), WindowShard::prepend, jobs);
+        plan(span.between(newThrough, through), WindowShard::remove, jobs);
+        plan(span.between(since, newSince), WindowShard::remove, jobs);
         since = newSince;
         through = newThrough;
         return jobs;
@@ -65,7 +69,7 @@ final class Window implements AutoCloseable {
         table.free(pools);
     }
 
-    private void plan(List<Stored> entries, int sign, List<Read.Job> jobs) {
+    private void plan(List<Stored> entries, Change change, List<Read.Job> jobs) {
         if (entries.isEmpty()) {
             return;
         }
@@ -75,7 +79,7 @@ final class Window implements AutoCloseable {
             @Override
             public long step(int threads) {
                 List<Stored> some = Stored.firstBytes(left, STEP_BYTES_PER_THREAD * threads);
-                add(some, sign, threads);
+                apply(some, change, threads);
                 left = left.subList(some.size(), left.size());
                 return Stored.bytes(some);
             }
@@ -87,13 +91,13 @@ final class Window implements AutoCloseable {
         });
     }
 
-    private void add(List<Stored> entries, int sign, int threads) {
+    private void apply(List<Stored> entries, Change change, int threads) {
         Table.forEachGroup(Stored.bytes(entries), threads, first -> {
             for (Stored stored : entries) {
                 Block[] blocks = stored.read(first, Table.GROUP_SHARDS);
                 for (int i = 0; i < blocks.length; i++) {
                     if (blocks[i] != null) {
-                        shards[first + i].add(blocks[i], sign);
+                        change.apply(shards[first + i], blocks[i], stored.epoch());
                     }
                 }
             }

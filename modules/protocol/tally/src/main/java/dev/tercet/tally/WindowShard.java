@@ -19,6 +19,7 @@ final class WindowShard {
     private static final int BATCH = 256;
 
     private final Map<Integer, Long> large = new HashMap<>();
+    private final Restarts restarts = new Restarts();
     private final Pool memory;
     private Cells small = Cells.EMPTY;
     private long[] ceilings = {};
@@ -27,8 +28,25 @@ final class WindowShard {
         this.memory = memory;
     }
 
-    /** @param sign 1 as the block's epoch enters the window, -1 as it leaves */
-    void add(Block block, int sign) {
+    /** For an epoch that is later than all in the window. */
+    void append(Block block, long epoch) {
+        add(block, epoch, 1);
+        restarts.begin(block, epoch, id -> block.closed(block.find(id)));
+    }
+
+    /** For an epoch that is earlier than all in the window. */
+    void prepend(Block block, long epoch) {
+        add(block, epoch, 1);
+        restarts.begin(block, epoch, this::closed);
+    }
+
+    void remove(Block block, long epoch) {
+        add(block, epoch, -1);
+        restarts.end(block, epoch);
+    }
+
+    private void add(Block block, long epoch, int sign) {
+        restarts.add(block, epoch, sign);
         reserve(block.idsAfter());
         int[] ids = new int[Math.min(BATCH, block.rows())];
         char[] before = new char[ids.length];
@@ -67,7 +85,7 @@ final class WindowShard {
             for (int id = page << PAGE_BITS; id < (page + 1) << PAGE_BITS; id++) {
                 long closed = closed(id);
                 highest = Math.max(highest, closed);
-                long points = closed >= needed ? score.of(closed, shard.records(), id) : 0;
+                long points = closed >= needed ? score.of(restarts.counted(id, closed), shard.records(), id) : 0;
                 if (points >= needed) {
                     keep(new Rank(shard.owner(id, since), points), best, limit);
                     needed = best.size() < limit ? 1 : best.peek().closed();

@@ -11,10 +11,19 @@ import java.util.TreeMap;
 /** Keeps every credit, and adds them all up for each question. */
 final class NaiveTally {
     private final TreeMap<Long, List<Credits>> epochs = new TreeMap<>();
+    private final TreeMap<Long, List<Long>> erased = new TreeMap<>();
 
     /** @param credits arrivals and departures alike */
     void add(long epoch, List<Credits> credits) {
         epochs.put(epoch, credits);
+    }
+
+    void erase(long epoch, List<Long> numbers) {
+        erased.put(epoch, numbers);
+    }
+
+    List<Long> erasedIn(long epoch) {
+        return erased.getOrDefault(epoch, List.of());
     }
 
     NavigableMap<Long, List<Credits>> after(long epoch) {
@@ -46,9 +55,11 @@ final class NaiveTally {
 
     List<Rank> top(long since, long through, int limit) {
         Map<Long, Long> closed = new HashMap<>();
-        for (Credits credits : between(since, through)) {
-            credits.forEach((subscriber, triangles, _) -> closed.merge(subscriber, Math.max(0, triangles), Long::sum));
-        }
+        epochs.subMap(since, false, through, true).forEach((epoch, all) -> {
+            erasedIn(epoch).forEach(closed::remove);
+            all.forEach(credits -> credits.forEach(
+                    (subscriber, triangles, _) -> closed.merge(subscriber, Math.max(0, triangles), Long::sum)));
+        });
         return closed.entrySet().stream()
                 .map(sum -> new Rank(sum.getKey(), sum.getValue()))
                 .filter(rank -> rank.closed() > 0)

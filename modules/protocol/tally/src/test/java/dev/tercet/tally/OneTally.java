@@ -7,6 +7,7 @@ import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Platform;
+import java.util.List;
 
 /** A cluster whose only tally keeps every subscriber whose number begins with 1. */
 final class OneTally {
@@ -27,8 +28,12 @@ final class OneTally {
 
     /** The credits are departures if they take edges away. */
     static byte[] encode(Credits credits) {
+        return encode(credits, List.of());
+    }
+
+    static byte[] encode(Credits credits, List<Long> erased) {
         boolean depart = credits.edges() < 0;
-        return CODEC.split(depart ? Credits.NONE : credits, depart ? credits : Credits.NONE)
+        return CODEC.split(depart ? Credits.NONE : credits, depart ? credits : Credits.NONE, erased)
                 .getFirst();
     }
 }

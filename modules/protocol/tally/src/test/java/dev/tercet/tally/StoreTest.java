@@ -45,6 +45,18 @@ class StoreTest {
         }
     }
 
+    @Property(tries = 6, seed = "1", shrinking = ShrinkingMode.OFF)
+    void aSurgeStartsAgainAtEachErasure(@ForAll long seed) {
+        try (Run run = new Run(seed, 5 + Math.floorMod(seed, 100), 10)) {
+            run.erasedPerEpoch = 2;
+            for (int life = 0; life < 2; life++) {
+                run.boot();
+                run.work(100);
+                run.machine.losePower();
+            }
+        }
+    }
+
     @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
     void damageIsCorruptOrHarmless(@ForAll long seed) {
         try (Run run = new Run(seed, 50, 10)) {
@@ -146,6 +158,7 @@ class StoreTest {
         Lookup lookup;
         Ranker ranker;
         long durable;
+        int erasedPerEpoch;
 
         Run(long seed, int subscribers, int rowsPerSlice) {
             world = new World(seed, Topologies.of(2, 1));
@@ -209,13 +222,21 @@ class StoreTest {
         /** Repeats what a crash has undone before it makes up anything new. */
         void applyNext() {
             if (naive.after(store.applied()).isEmpty()) {
-                naive.add(store.applied() + gap(), List.of(departures(), credits(), credits()));
+                long epoch = store.applied() + gap();
+                naive.add(epoch, List.of(departures(), credits(), credits()));
+                naive.erase(
+                        epoch,
+                        IntStream.range(0, erasedPerEpoch)
+                                .mapToObj(_ -> numbers[random.nextInt(numbers.length)])
+                                .toList());
             }
             var next = naive.after(store.applied()).firstEntry();
             scheduler.sleep(random.nextInt(10));
             store.apply(
                     next.getKey(),
-                    next.getValue().stream().map(OneTally::encode).toList());
+                    next.getValue().stream()
+                            .map(credits -> OneTally.encode(credits, naive.erasedIn(next.getKey())))
+                            .toList());
         }
 
         /** Some gaps are about as long as a subscriber lingers, or as a back pointer reaches. */

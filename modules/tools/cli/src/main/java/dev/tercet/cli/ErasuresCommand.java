@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
         description = "Say whether erased numbers have left the disks, or export the list of erasures.")
 final class ErasuresCommand implements Callable<Integer> {
     static final String WHAT_STAYS =
-            "Surges and rings can name an erased number until their windows have passed its erasure, and so can questions about earlier times.\n"
+            "Surges still count what others closed with an erased number, and questions about earlier times can still name it.\n"
                     + "The audit logs, backups and exports keep the numbers. Notes lose them as they are usually written, but keep names.";
 
     /**

@@ -61,6 +61,14 @@ final class Departures {
         return erasures.isEmpty() ? expiry : Math.min(expiry, Math.min(erasure(a, b, stamp), erasure(b, a, stamp)));
     }
 
+    /** The stamp after which a subscriber's closings count in a surge: the window's start, unless it was erased since. */
+    long surgeStart(long number, long since, long watermark) {
+        return erasures.getOrDefault(number, List.of()).stream()
+                .filter(order -> order.done() <= watermark)
+                .mapToLong(order -> order.done() - 1)
+                .reduce(since, Math::max);
+    }
+
     private boolean isErasedAt(long number, long stamp) {
         return erasures.getOrDefault(number, List.of()).stream().anyMatch(order -> order.stamp() == stamp);
     }

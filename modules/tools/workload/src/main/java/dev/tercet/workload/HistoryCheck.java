@@ -39,6 +39,7 @@ public final class HistoryCheck {
     private final Set<Long> watch = new TreeSet<>();
     private final List<Answer> answers;
     private final History.@Nullable Forgetting forgetting;
+    private final @Nullable Departures ofSurgers;
     private final boolean full;
     private final Findings findings = new Findings();
 
@@ -62,6 +63,14 @@ public final class HistoryCheck {
                 .max(Comparator.comparingLong(History.End::atMs))
                 .map(History.End::forgetting)
                 .orElse(null);
+        Stream<Long> listed = answers.stream()
+                .filter(answer -> answer.kind() == History.Kind.SURGES)
+                .flatMap(answer -> answer.rows().stream().map(Row::subscriber));
+        ofSurgers = forgetting == null
+                ? null
+                : new Departures(
+                        forgetting,
+                        Stream.concat(listed, watch.stream()).distinct().mapToLong(number -> number));
         full = depth == Depth.FULL
                 || depth == Depth.AUTO
                         && records.size() * (FULL_BYTES_PER_RECORD + (forgetting == null ? 0 : Integer.BYTES))
@@ -145,13 +154,19 @@ public final class HistoryCheck {
         Map<Long, Set<Long>> questions = new HashMap<>();
         for (Answer answer : answers) {
             boolean surges = answer.kind() == History.Kind.SURGES;
-            List<Long> stamps = surges ? List.of(answer.since(), answer.watermark()) : List.of(answer.watermark());
             Stream.concat(answer.rows().stream().map(Row::subscriber), surges ? watch.stream() : Stream.empty())
                     .forEach(number -> questions
                             .computeIfAbsent(number, _ -> new HashSet<>())
-                            .addAll(stamps));
+                            .addAll(
+                                    surges
+                                            ? List.of(surgeStart(number, answer), answer.watermark())
+                                            : List.of(answer.watermark())));
         }
         return questions;
+    }
+
+    private long surgeStart(long number, Answer surges) {
+        return ofSurgers == null ? surges.since() : ofSurgers.surgeStart(number, surges.since(), surges.watermark());
     }
 
     private void checkCounts(long watermark, Row row, Recount truth) {
@@ -177,7 +192,8 @@ public final class HistoryCheck {
                 findings.skip();
                 return;
             }
-            long closed = truth.closedBy(number, answer.watermark()) - truth.closedBy(number, answer.since());
+            long closed =
+                    truth.closedBy(number, answer.watermark()) - truth.closedBy(number, surgeStart(number, answer));
             findings.check(
                     listed.containsKey(number) ? listed.get(number) == closed : closed <= floor,
                     () -> "exact: the surge of %d at %d is %d, listed as %s"

@@ -23,6 +23,7 @@ final class Departures {
     /** An edge is listed under every stamp at which it was ever due. */
     private final NavigableMap<Long, List<Edge>> due = new TreeMap<>();
 
+    private final List<Erasure> begun = new ArrayList<>();
     private Set<Integer> justErased = Set.of();
     private long departed;
 
@@ -36,6 +37,13 @@ final class Departures {
 
     long departed() {
         return departed;
+    }
+
+    /** By vertex, when its latest erasure was done, for those that are done by this stamp. */
+    Map<Integer, Long> erasedBy(long stamp) {
+        return begun.stream()
+                .filter(erasure -> erasure.done() <= stamp)
+                .collect(Collectors.toMap(erasure -> traffic.vertexOf(erasure.number()), Erasure::done, Math::max));
     }
 
     /** The departures of a stamp come before its records. */
@@ -67,6 +75,7 @@ final class Departures {
     }
 
     private void begin(Erasure erasure) {
+        begun.add(erasure);
         int erased = traffic.vertexOf(erasure.number());
         recount.forEachContact(erased, contact -> {
             long step = timetable.erasure(traffic.numberOf(contact), erasure.stamp(), erasure.done());

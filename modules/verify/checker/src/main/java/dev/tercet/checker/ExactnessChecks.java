@@ -168,7 +168,8 @@ final class ExactnessChecks {
                 Promise.ASKED_MOMENT_IS_HONOURED,
                 Math.abs(answer.watermark() - windowMs - since) <= Math.max(1000, windowMs / 50),
                 answer::toString);
-        long[] closed = recount.closedSince(since);
+        long[] closed =
+                recount.closedSince(since, departures == null ? Map.of() : departures.erasedBy(answer.watermark()));
         List<JsonNode> rows = body.path("subscribers").valueStream().toList();
         List<Long> given = rows.stream().map(row -> row.path("closed").asLong()).toList();
         long least = given.size() < answer.question().limit() ? 0 : given.getLast();

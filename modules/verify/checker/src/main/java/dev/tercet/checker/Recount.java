@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -126,12 +127,14 @@ final class Recount {
         return b >= 0 && vertex(a).contacts.contains(b);
     }
 
-    /** How many triangles each vertex has closed after the stamp. */
-    long[] closedSince(long since) {
+    /** How many triangles each vertex has closed after the stamp, and not before the stamp at which it was erased. */
+    long[] closedSince(long since, Map<Integer, Long> erased) {
         long[] sums = new long[vertices.size()];
         for (Closed closed : recent) {
             for (int i = 0; closed.stamp() > since && i < closed.vertices().length; i++) {
-                sums[closed.vertices()[i]] += closed.triangles()[i];
+                if (closed.stamp() >= erased.getOrDefault(closed.vertices()[i], 0L)) {
+                    sums[closed.vertices()[i]] += closed.triangles()[i];
+                }
             }
         }
         return sums;

@@ -65,6 +65,15 @@ final class Lifetimes {
         return lives;
     }
 
+    /** The stamp at which the number's latest erasure by this stamp was done, or 0. */
+    long erasedBy(long number, long stamp) {
+        return erasures.getOrDefault(number, List.of()).stream()
+                .mapToLong(order -> epochMs * (order.epoch + (order.steps - 1) * Math.max(1, 500 / epochMs)))
+                .filter(done -> done <= stamp)
+                .max()
+                .orElse(0);
+    }
+
     private boolean isErasedAt(long number, long epoch) {
         return erasures.getOrDefault(number, List.of()).stream().anyMatch(order -> order.epoch == epoch);
     }

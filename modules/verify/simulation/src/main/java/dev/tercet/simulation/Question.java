@@ -173,7 +173,7 @@ sealed interface Question {
         @Override
         public Optional<String> fault(Result result, Recount truth) {
             Answers.Surges surges = (Answers.Surges) result.value();
-            Map<Long, Long> closed = timesNamed(truth.closed(surges.since(), surges.watermark()));
+            Map<Long, Long> closed = truth.surges(surges.since(), surges.watermark());
             List<Long> top = closed.values().stream()
                     .sorted(Comparator.reverseOrder())
                     .limit(limit)

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The truth, found the slow and obvious way. It shares nothing with the kernel. */
@@ -23,12 +24,13 @@ final class Recount {
     private final Map<Long, Map<Long, List<Life>>> higher = new TreeMap<>();
 
     private final List<Triangle> triangles = new ArrayList<>();
+    private final Lifetimes lifetimes;
 
     /**
      * An acknowledged batch counts from the stamp that its producer was told; one in doubt, from whenever it turned up.
      */
     Recount(History history) {
-        Lifetimes lifetimes = new Lifetimes(history.published);
+        lifetimes = new Lifetimes(history.published);
         Map<Long, Map<Long, SortedSet<Long>>> stamps = new TreeMap<>();
         for (Batch batch : history.batches) {
             Long stamp = batch.acknowledgement().map(Batch.Attempt::stamp).orElse(batch.countedFrom);
@@ -88,6 +90,15 @@ final class Recount {
         return triangles.stream()
                 .filter(triangle -> triangle.life.from() > after && triangle.life.from() <= through)
                 .map(Triangle::members);
+    }
+
+    /** The same by subscriber, without what each closed before it was erased. */
+    Map<Long, Long> surges(long after, long through) {
+        return triangles.stream()
+                .filter(triangle -> triangle.life.from() > after && triangle.life.from() <= through)
+                .flatMap(triangle -> triangle.members.stream()
+                        .filter(member -> triangle.life.from() >= lifetimes.erasedBy(member, through)))
+                .collect(Collectors.groupingBy(member -> member, Collectors.counting()));
     }
 
     private static List<Life> overlap(List<Life> some, List<Life> others) {
