@@ -18,9 +18,11 @@ So it is gone from surges at every T from `done` on, on every replica alike, and
 | Answers at a T before the erasure | It still names the number, and T goes back or grows stale |
 | Refuses such windows | Surges are not served for up to 15 minutes after an erasure (promise 35) |
 
+A number that comes back can be in a ring, whose `closed` then counted its triangles twice: 77 for 8 members, who have 56. So a rank carries the epoch of the restart, and the ring leaves out the earlier closings. An alert needs no change, since it counts the triangles of the edges that are there.
+
 The list of erasures was not used, because it can trail T, and two answers at one T would then differ.
 
-**Test.** `AlertsTest.surgesDoNotNameAnErasedNumber` in `engine`, `StoreTest.aSurgeStartsAgainAtEachErasure` in `tally`, and the simulation's seeds with erasures.
+**Test.** `AlertsTest.surgesDoNotNameAnErasedNumber` and the test after it in `engine`, `StoreTest.aSurgeStartsAgainAtEachErasure` in `tally`, and the simulation's seeds with erasures.
 
 **Cost.** Erasures in lanes, credits and a tally's blocks each have a new form, which is used only for an erasure. The old forms are still read.
 An erasure that format 5 or 8 saved tells the tallies nothing, so that its epoch gives the same credits when it is computed again. A recount from outside must learn the rule.

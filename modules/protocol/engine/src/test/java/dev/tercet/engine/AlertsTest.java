@@ -984,6 +984,22 @@ class AlertsTest {
     }
 
     @Test
+    void aRingDoesNotCountWhatAMemberClosedBeforeItsErasure() {
+        start(25);
+        List<Long> members = ring(0, 8);
+        save(clique(members));
+        Engine engine = engines.get("b-2");
+        world.machine("b-2").call(() -> engine.privacy().erase(List.of(members.getFirst())));
+        world.runFor(1_000);
+        long stamp = save(clique(members));
+
+        assertThat(world.machine("b-2")
+                        .call(() -> engine.answers().rings(60, 20, Moment.atLeast(stamp)))
+                        .rings())
+                .containsExactly(new Answers.Ring(members, 8 * 7 * 6 / 6));
+    }
+
+    @Test
     void everyPageOfContactsIsAtOneWatermark() {
         start(12);
         long hub = 1_000_000_999;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class DenseGroups implements Read.Job {
 
     private final long[] numbers;
     private final long[] contacts;
+    private final long[] restarts;
     private final BitSet[] linked;
     private final BitSet[] recent;
     private final List<GraphCalls.Flip> newestFirst;
@@ -53,8 +55,13 @@ final class DenseGroups implements Read.Job {
     /** About how much the present step has gone through. */
     private long bytes;
 
-    /** @param numbers ascending, with each one's number of contacts beside it */
-    DenseGroups(long[] numbers, long[] contacts, List<GraphCalls.Edge> edges, List<GraphCalls.Flip> flips) {
+    /** @param numbers ascending, with each one's number of contacts beside it, and the epoch from which its closings count */
+    DenseGroups(
+            long[] numbers,
+            long[] contacts,
+            long[] restarts,
+            List<GraphCalls.Edge> edges,
+            List<GraphCalls.Flip> flips) {
         // An epoch's arrivals come after its departures.
         this.newestFirst = flips.stream()
                 .sorted(Comparator.comparingLong(GraphCalls.Flip::epoch)
@@ -63,6 +70,7 @@ final class DenseGroups implements Read.Job {
                 .toList();
         this.numbers = numbers;
         this.contacts = contacts;
+        this.restarts = restarts;
         this.linked = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
         this.recent = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
         for (GraphCalls.Edge edge : edges) {
@@ -98,7 +106,10 @@ final class DenseGroups implements Read.Job {
         return rings.stream().distinct().toList();
     }
 
-    /** The group's triangles that closed in the window, and that a departure has opened since. It undoes the window. */
+    /**
+     * The group's triangles that closed in the window, and that a departure has opened since, less all that a member
+     * closed before its erasure. It undoes the window.
+     */
     private long reopened(BitSet group) {
         BitSet[] then = Stream.of(linked).map(row -> both(row, group)).toArray(BitSet[]::new);
         BitSet[] lasting = Stream.of(then).map(BitSet::clone).toArray(BitSet[]::new);
@@ -109,7 +120,12 @@ final class DenseGroups implements Read.Job {
             int b = Arrays.binarySearch(numbers, flip.high());
             if (group.get(a) && group.get(b)) {
                 if (flip.arrived()) {
-                    reopened += both(then[a], then[b]).cardinality()
+                    IntPredicate counts = member -> restarts[member] <= flip.epoch();
+                    reopened += (counts.test(a) && counts.test(b)
+                                    ? both(then[a], then[b]).stream()
+                                            .filter(counts)
+                                            .count()
+                                    : 0)
                             - (lasting[a].get(b) ? both(lasting[a], lasting[b]).cardinality() : 0);
                     lasting[a].clear(b);
                     lasting[b].clear(a);

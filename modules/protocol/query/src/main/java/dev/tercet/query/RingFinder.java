@@ -75,6 +75,7 @@ final class RingFinder {
         }
         long[] numbers = found.stream().mapToLong(Suspects.Suspect::number).toArray();
         long[] contacts = found.stream().mapToLong(Suspects.Suspect::contacts).toArray();
+        long[] restarts = found.stream().mapToLong(Suspects.Suspect::restart).toArray();
         List<Integer> duties =
                 IntStream.range(0, state.record().layout().duties()).boxed().toList();
         List<GraphCalls.EdgeList> lists = new FanOut(platform)
@@ -86,7 +87,7 @@ final class RingFinder {
         List<GraphCalls.Flip> flips =
                 lists.stream().flatMap(list -> list.flips().stream()).toList();
         Read read = budget.begin(platform.tuning().query().graphTimeoutMillis);
-        DenseGroups groups = read.offload(() -> new DenseGroups(numbers, contacts, edges, flips));
+        DenseGroups groups = read.offload(() -> new DenseGroups(numbers, contacts, restarts, edges, flips));
         read.run(List.of(groups));
         return groups.rings();
     }

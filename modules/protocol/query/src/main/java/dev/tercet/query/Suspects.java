@@ -30,8 +30,9 @@ final class Suspects {
     private static final int DENSEST = 1_000;
     private static final int MAX_CONTACTS = 4_096;
 
+    /** @param restart as in its {@link Rank} */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Suspect(long number, long contacts, double score) {}
+    record Suspect(long number, long contacts, double score, long restart) {}
 
     record Ask(int duty, long epoch, long length) {}
 
@@ -89,8 +90,8 @@ final class Suspects {
         List<Rank> densest = tallies.densest(part, at, ask.length, Math.ceilDiv(DENSEST_PER_DUTY, parts));
         // Random variation grows with the square root of the contacts. Dividing by all would hide busier members.
         List<Suspect> mostClosed = lookUp(part, at, top).stream()
-                .map(suspect ->
-                        new Suspect(suspect.number, suspect.contacts, suspect.score / Math.sqrt(suspect.contacts)))
+                .map(suspect -> new Suspect(
+                        suspect.number, suspect.contacts, suspect.score / Math.sqrt(suspect.contacts), suspect.restart))
                 .toList();
         return new Candidates(mostClosed, lookUp(part, at, densest));
     }
@@ -107,7 +108,8 @@ final class Suspects {
                 .mapToObj(i -> new Suspect(
                         ranks.get(i).subscriber(),
                         counts.get(i).edges(),
-                        ranks.get(i).closed()))
+                        ranks.get(i).closed(),
+                        ranks.get(i).restart()))
                 .filter(suspect -> suspect.contacts > 0 && suspect.contacts <= MAX_CONTACTS)
                 .toList();
     }

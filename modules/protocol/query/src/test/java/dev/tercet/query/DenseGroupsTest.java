@@ -63,8 +63,8 @@ class DenseGroupsTest {
         for (int number = 0; number < town.length; number++) {
             link(true, number, Arrays.copyOfRange(town, Math.max(0, number - 12), number));
         }
-        DenseGroups groups =
-                new DenseGroups(town, LongStream.of(town).map(_ -> 24).toArray(), edges, List.of());
+        DenseGroups groups = new DenseGroups(
+                town, LongStream.of(town).map(_ -> 24).toArray(), new long[town.length], edges, List.of());
         LongSummaryStatistics steps = new LongSummaryStatistics();
         while (!groups.isDone()) {
             steps.accept(groups.step(1));
@@ -89,7 +89,8 @@ class DenseGroupsTest {
     }
 
     private List<Answers.Ring> rings() {
-        DenseGroups groups = new DenseGroups(LongStream.range(0, 40).toArray(), contacts, edges, List.of());
+        DenseGroups groups =
+                new DenseGroups(LongStream.range(0, 40).toArray(), contacts, new long[40], edges, List.of());
         while (!groups.isDone()) {
             groups.step(1);
         }

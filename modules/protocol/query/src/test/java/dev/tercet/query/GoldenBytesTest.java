@@ -25,7 +25,7 @@ class GoldenBytesTest {
     @Test
     void theQuestionsToAWholeDuty() {
         TallyCalls.Epochs epochs = new TallyCalls.Epochs(List.of(7L, 8L), 1);
-        List<Suspects.Suspect> suspects = List.of(new Suspects.Suspect(47, 5, 0.5));
+        List<Suspects.Suspect> suspects = List.of(new Suspects.Suspect(47, 5, 0.5, 6));
         assertThat(Stream.<Record>of(
                                 new DutyTallies.AskSubscribers(epochs, List.of(47L)),
                                 new DutyTallies.AskSurges(2, epochs, 600, 20),
@@ -36,6 +36,6 @@ class GoldenBytesTest {
                 .isEqualTo("bf6665706f636873bf69617363656e64696e6782070868726571756972656401ff676e756d6265727381182fff"
                         + "bf6464757479026665706f636873bf69617363656e64696e6782070868726571756972656401ff666c656e6774"
                         + "68190258656c696d697414ffbf6464757479026565706f636807666c656e677468190258ffbf6a6d6f7374436c"
-                        + "6f736564819f182f05fb3fe0000000000000ff6764656e73657374819f182f05fb3fe0000000000000ffff");
+                        + "6f736564819f182f05fb3fe000000000000006ff6764656e73657374819f182f05fb3fe000000000000006ffff");
     }
 }

@@ -52,6 +52,11 @@ final class Restarts {
         return erased.get(id) ? sumsOf(id).lastEntry().getValue() : closed;
     }
 
+    /** The epoch from which it counts, or 0 if all of it does. */
+    long restart(int id, long closed) {
+        return counted(id, closed) < closed ? sumsOf(id).lastKey() : 0;
+    }
+
     private NavigableMap<Long, Long> sumsOf(int id) {
         return sums.computeIfAbsent(id, _ -> new TreeMap<>());
     }

@@ -87,7 +87,7 @@ final class WindowShard {
                 highest = Math.max(highest, closed);
                 long points = closed >= needed ? score.of(restarts.counted(id, closed), shard.records(), id) : 0;
                 if (points >= needed) {
-                    keep(new Rank(shard.owner(id, since), points), best, limit);
+                    keep(new Rank(shard.owner(id, since), points, restarts.restart(id, closed)), best, limit);
                     needed = best.size() < limit ? 1 : best.peek().closed();
                 }
             }

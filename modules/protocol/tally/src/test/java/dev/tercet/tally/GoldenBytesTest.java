@@ -50,7 +50,7 @@ class GoldenBytesTest {
                                 new TallyCalls.AskSubscribers(part, epochs, List.of(47L)),
                                 new TallyCalls.Subscribers(List.of(List.of(counts))),
                                 new TallyCalls.AskSurges(part, epochs, 600, 20, true),
-                                new TallyCalls.Surges(List.of(List.of(new Rank(47, 4)))),
+                                new TallyCalls.Surges(List.of(List.of(new Rank(47, 4, 6)))),
                                 new TallyCalls.AskScan(part, 7, 1, 2, 20),
                                 new TallyCalls.Scanned(new long[] {47, 5, 3}, new long[] {1, 3}),
                                 new ReplicaCopy.AskEntries(part, 7, 8),

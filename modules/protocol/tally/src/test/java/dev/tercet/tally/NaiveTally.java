@@ -55,13 +55,19 @@ final class NaiveTally {
 
     List<Rank> top(long since, long through, int limit) {
         Map<Long, Long> closed = new HashMap<>();
+        Map<Long, Long> restarts = new HashMap<>();
         epochs.subMap(since, false, through, true).forEach((epoch, all) -> {
-            erasedIn(epoch).forEach(closed::remove);
+            for (long number : erasedIn(epoch)) {
+                if (closed.getOrDefault(number, 0L) > 0 || restarts.containsKey(number)) {
+                    restarts.put(number, epoch);
+                }
+                closed.remove(number);
+            }
             all.forEach(credits -> credits.forEach(
                     (subscriber, triangles, _) -> closed.merge(subscriber, Math.max(0, triangles), Long::sum)));
         });
         return closed.entrySet().stream()
-                .map(sum -> new Rank(sum.getKey(), sum.getValue()))
+                .map(sum -> new Rank(sum.getKey(), sum.getValue(), restarts.getOrDefault(sum.getKey(), 0L)))
                 .filter(rank -> rank.closed() > 0)
                 .sorted(Comparator.comparingLong(Rank::closed).reversed().thenComparingLong(Rank::subscriber))
                 .limit(limit)

@@ -92,7 +92,7 @@ class SpillTest {
         assertThat(new Lookup(platform, new ReadBudget(platform), store).subscribers(numbers, epochs))
                 .containsExactly(List.of(new Counts(7, 1), Counts.ZERO), List.of(new Counts(7, 1), last));
         assertThat(new Ranker(platform, new ReadBudget(platform), store).top(1, 1, List.of(store.applied())))
-                .containsExactly(List.of(new Rank(numbers.getLast(), last.triangles())));
+                .containsExactly(List.of(new Rank(numbers.getLast(), last.triangles(), 0)));
         assertThat(store.tableBytes()).isGreaterThan(4 * MEMORY_BYTES);
         assertThat(store.table().residentBytes()).isLessThan(MEMORY_BYTES);
     }

@@ -204,9 +204,7 @@ sealed interface Question {
         public Optional<String> fault(Result result, Recount truth) {
             Answers.Rings rings = (Answers.Rings) result.value();
             List<Long> expected = rings.rings().stream()
-                    .map(ring -> truth.closed(rings.since(), rings.watermark())
-                            .filter(ring.members()::containsAll)
-                            .count())
+                    .map(ring -> truth.closedAmong(ring.members(), rings.since(), rings.watermark()))
                     .toList();
             return unlessWindowFits(rings.since(), rings.watermark(), windowS)
                     .or(() -> unlessEqual(

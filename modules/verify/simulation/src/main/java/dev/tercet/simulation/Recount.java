@@ -85,19 +85,27 @@ final class Recount {
         return triangles.stream().filter(triangle -> triangle.life.covers(at)).map(Triangle::members);
     }
 
-    /** The members of each triangle that closed in (after, through], as often as it did. */
-    Stream<List<Long>> closed(long after, long through) {
-        return triangles.stream()
-                .filter(triangle -> triangle.life.from() > after && triangle.life.from() <= through)
-                .map(Triangle::members);
+    /** Each triangle that closed in (after, through], as often as it did. */
+    private Stream<Triangle> closings(long after, long through) {
+        return triangles.stream().filter(triangle -> triangle.life.from() > after && triangle.life.from() <= through);
+    }
+
+    /** How many of those are among a ring's members, without what any of them closed before it was erased. */
+    long closedAmong(List<Long> ring, long after, long through) {
+        return closings(after, through)
+                .filter(triangle -> ring.containsAll(triangle.members)
+                        && triangle.members.stream().allMatch(member -> counts(triangle, member, through)))
+                .count();
+    }
+
+    private boolean counts(Triangle triangle, long member, long at) {
+        return triangle.life.from() >= lifetimes.erasedBy(member, at);
     }
 
     /** The same by subscriber, without what each closed before it was erased. */
     Map<Long, Long> surges(long after, long through) {
-        return triangles.stream()
-                .filter(triangle -> triangle.life.from() > after && triangle.life.from() <= through)
-                .flatMap(triangle -> triangle.members.stream()
-                        .filter(member -> triangle.life.from() >= lifetimes.erasedBy(member, through)))
+        return closings(after, through)
+                .flatMap(triangle -> triangle.members.stream().filter(member -> counts(triangle, member, through)))
                 .collect(Collectors.groupingBy(member -> member, Collectors.counting()));
     }
 
