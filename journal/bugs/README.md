@@ -290,6 +290,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A job that rejected every line exited with 0](every-line-rejected-and-exit-0.md)
 - [`ingest --wait` saved a file and did not say so](failed-wait-hid-a-saved-file.md)
 - [A damaged gzip file was read in part, and the command succeeded](gzip-file-read-in-part.md)
+- [The Kafka source created a mistyped topic](kafka-created-a-mistyped-topic.md)
+- [The Kafka source read messages with another context's schema](kafka-used-another-contexts-schema.md)
+- [The Kafka source turned good topics into dead letters](kafka-threw-good-topics-away.md)
 - [The Kafka source read without a bound while it could send nothing](kafka-read-without-a-bound.md)
 - [The Kafka source did not start with a short timeout](kafka-refused-a-short-timeout.md)
 - [A replay from Kafka brought an erased number back](kafka-replay-undoes-an-erasure.md)

@@ -2,14 +2,16 @@ package dev.tercet.cli;
 
 import java.io.IOException;
 import java.util.stream.Stream;
+import org.apache.avro.Conversions;
 import org.apache.avro.Schema;
 import org.apache.avro.SystemLimitException;
+import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 
 /** Reads one Avro object that was written with a known schema. */
-final class AvroDecoder implements MappedFields.Decoder {
+final class AvroDecoder {
     /** Kafka's default limit for a whole message. */
     private static final int MAX_LENGTH = 1 << 20;
 
@@ -26,12 +28,14 @@ final class AvroDecoder implements MappedFields.Decoder {
     private final GenericDatumReader<Object> reader;
 
     AvroDecoder(Schema writtenWith) {
-        reader = new GenericDatumReader<>(writtenWith);
+        // A database's NUMERIC column arrives as a decimal.
+        GenericData model = new GenericData();
+        model.addLogicalTypeConversion(new Conversions.DecimalConversion());
+        reader = new GenericDatumReader<>(writtenWith, writtenWith, model);
     }
 
     /** Avro has no tags, so bytes that are left over are often the only sign that another schema wrote the message. */
-    @Override
-    public Object decode(byte[] value) throws Rejected {
+    Object decode(byte[] value) throws Rejected {
         BinaryDecoder bytes = DecoderFactory.get().binaryDecoder(value, null);
         try {
             Object message = reader.read(null, bytes);

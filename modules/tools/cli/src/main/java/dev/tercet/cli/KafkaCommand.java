@@ -56,6 +56,12 @@ final class KafkaCommand implements Callable<Void> {
             description = "Kafka client properties, such as those for TLS and SASL.")
     private @Nullable Path config;
 
+    // This lets the source pass a long run of bad messages, or read a topic in which most are of no use. It is off
+    // because a wrong option would send a whole good topic to the dead letters
+    // (journal/kafka-topics-as-they-come.md). Turn it on once you have looked at the messages that stop the source.
+    @Option(names = "--allow-mostly-bad", description = "Go on even when most of a topic's messages are dead letters.")
+    private boolean allowsMostlyBad;
+
     @Mixin
     private MessageOptions messages;
 
@@ -73,6 +79,7 @@ final class KafkaCommand implements Callable<Void> {
                 new KafkaSource.Options(
                         topics,
                         messages.format(() -> SiteCountries.of(target.client(STATUS_TIMEOUT))),
+                        allowsMostlyBad,
                         dead,
                         settings()));
         CompletableFuture<Void> stopped = new CompletableFuture<>();

@@ -11,13 +11,15 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.util.Utf8;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** A message that holds one object, two of whose fields are the numbers. A dot leads into a nested object. */
+/** A message that holds one object, two of whose fields are the numbers. A dot leads into a nested object or an array. */
 final class MappedFields implements MessageFormat {
     interface Decoder {
         @Nullable
-        Object decode(byte[] value) throws Rejected;
+        Object decode(ConsumerRecord<byte[], byte[]> message) throws Rejected;
     }
 
     /** A field that is given twice has two readings, and a second object would be lost unseen. */
@@ -28,14 +30,12 @@ final class MappedFields implements MessageFormat {
 
     private final Decoder decoder;
     private final List<String> fields;
-    private final @Nullable PhoneNumbers region;
-    private final SiteCountries countries;
+    private final SubscriberReader numbers;
 
-    MappedFields(Decoder decoder, List<String> fields, @Nullable PhoneNumbers region, SiteCountries countries) {
-        this.countries = countries;
+    MappedFields(Decoder decoder, List<String> fields, SubscriberReader numbers) {
         this.decoder = decoder;
         this.fields = fields;
-        this.region = region;
+        this.numbers = numbers;
     }
 
     static @Nullable Object json(byte[] value) throws Rejected {
@@ -47,28 +47,42 @@ final class MappedFields implements MessageFormat {
     }
 
     @Override
-    public void read(byte[] value, RecordSink sink) {
+    public void read(ConsumerRecord<byte[], byte[]> message, RecordSink sink) {
         try {
-            Object message = decoder.decode(value);
-            new RowParser(region, countries, sink)
-                    .addValues(find(message, fields.getFirst()), find(message, fields.getLast()));
+            Object object = decoder.decode(message);
+            sink.add(subscriber(object, fields.getFirst()), subscriber(object, fields.getLast()));
         } catch (Rejected e) {
             throw new BadRecord(1, null, e.reason());
         }
     }
 
-    private static Object find(@Nullable Object message, String field) throws Rejected {
-        Object found = message;
-        for (String name : field.split("\\.")) {
-            found = switch (found) {
-                case Map<?, ?> object -> object.get(name);
-                case GenericRecord record when record.hasField(name) -> record.get(name);
-                case null, default -> null;
-            };
-        }
+    private long subscriber(@Nullable Object object, String field) throws Rejected {
+        Object found = find(object, field);
         if (found == null) {
             throw new Rejected("the field " + field + " is missing");
         }
-        return found;
+        return numbers.read(found);
+    }
+
+    /** A name may itself have dots, as in logs that have been flattened. */
+    private static @Nullable Object find(@Nullable Object object, String path) {
+        for (int dot = path.indexOf('.'); dot >= 0 && object != null; dot = path.indexOf('.', dot + 1)) {
+            Object found = find(member(object, path.substring(0, dot)), path.substring(dot + 1));
+            if (found != null) {
+                return found;
+            }
+        }
+        return member(object, path);
+    }
+
+    private static @Nullable Object member(@Nullable Object object, String name) {
+        return switch (object) {
+            // The keys of an Avro map are Utf8, unless its schema asks for strings.
+            case Map<?, ?> map -> map.containsKey(name) ? map.get(name) : map.get(new Utf8(name));
+            case GenericRecord record when record.hasField(name) -> record.get(name);
+            case List<?> list
+            when name.matches("[0-9]{1,9}") && Integer.parseInt(name) < list.size() -> list.get(Integer.parseInt(name));
+            case null, default -> null;
+        };
     }
 }

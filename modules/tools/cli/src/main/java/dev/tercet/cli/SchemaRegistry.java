@@ -2,103 +2,167 @@ package dev.tercet.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
-import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.ByteBuffer;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.Base64;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.avro.NameValidator;
-import org.apache.avro.Schema;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
- * Reads Avro as Confluent's serializer frames it, and fetches each schema once from a registry with Confluent's API.
+ * Finds schemas in a registry with Confluent's API.
  *
- * <pre>
- * message = 0 | the schema's id (4 bytes, big-endian) | one Avro object
- * </pre>
+ * <p>A registry may have several contexts, each with its own ids and subjects. A subject of the context {@code .oslo}
+ * is written {@code :.oslo:calls-value}. The default context is {@code .}, and need not be written.
  */
-final class SchemaRegistry implements MappedFields.Decoder {
-    private static final int HEAD_BYTES = 1 + Integer.BYTES;
-    private static final int NO_SUCH_SCHEMA = 40403;
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+final class SchemaRegistry {
+    /**
+     * @param type AVRO, JSON or PROTOBUF
+     * @param texts the schema comes last, and each one comes after those that it refers to
+     */
+    record Definition(String type, List<String> texts) {}
 
-    private final HttpClient http =
-            HttpClient.newBuilder().connectTimeout(TIMEOUT).build();
-    private final Map<Integer, AvroDecoder> byId = new ConcurrentHashMap<>();
-    /** Without the password, so that it may be shown. */
-    private final String address;
+    private static final String DEFAULT_CONTEXT = ".";
 
-    private final @Nullable String credentials;
+    /** The registry's codes for a subject, a version and a schema that it does not have. */
+    private static final Set<Integer> ABSENT = Set.of(40401, 40402, 40403);
 
-    SchemaRegistry(URI url) {
-        if (url.getHost() == null || !String.valueOf(url.getScheme()).matches("https?")) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "--schema-registry is like https://HOST:PORT");
-        }
-        address = url.toString().replace(url.getRawUserInfo() + "@", "").replaceFirst("/$", "");
-        credentials = url.getUserInfo();
+    private final RegistryClient client;
+
+    SchemaRegistry(RegistryClient client) {
+        this.client = client;
     }
 
-    @Override
-    public Object decode(byte[] value) throws Rejected {
-        if (value.length < HEAD_BYTES || value[0] != 0) {
-            throw new Rejected("the message does not begin with the id of a schema");
+    /** Only the registry's own word is a rejection. If it is down, the message is not at fault. */
+    Definition find(SchemaId id) throws Rejected {
+        Map<String, JsonNode> byContext = switch (id) {
+            case SchemaId.Numbered numbered -> candidates(numbered);
+            case SchemaId.Guid guid -> candidates(guid);
+        };
+        Set<Definition> definitions = new HashSet<>();
+        for (Map.Entry<String, JsonNode> candidate : byContext.entrySet()) {
+            List<String> texts = new ArrayList<>();
+            collect(candidate.getValue(), candidate.getKey(), new HashSet<>(), texts);
+            definitions.add(
+                    new Definition(candidate.getValue().path("schemaType").asText("AVRO"), texts));
         }
-        int id = ByteBuffer.wrap(value).getInt(1);
-        AvroDecoder decoder = byId.get(id);
-        if (decoder == null) {
-            decoder = fetch(id);
-            byId.put(id, decoder);
+        if (definitions.size() > 1) {
+            // Another schema of the same shape would read the message without an error, and give other people's
+            // numbers.
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "a message's id names different schemas in the registry's contexts " + byContext.keySet()
+                            + ". Say which one wrote the topic, with --schema-registry " + client.address
+                            + "/contexts/NAME");
         }
-        return decoder.decode(Arrays.copyOfRange(value, HEAD_BYTES, value.length));
+        return definitions.stream()
+                .findAny()
+                .orElseThrow(() -> new Rejected("the registry does not have the message's schema"));
     }
 
-    /** Only the registry's own word makes a dead letter. If it is down, the message is not at fault. */
-    private AvroDecoder fetch(int id) throws Rejected {
-        JsonNode reply = get("/schemas/ids/" + id);
-        if (reply.path("error_code").asInt() == NO_SUCH_SCHEMA) {
-            throw new Rejected("the registry does not have the message's schema");
-        } else if (!reply.has("schema")) {
-            throw unavailable(reply.toString());
+    /**
+     * Given a subject, a registry picks a context by itself. But it falls back on the default one without a word, and
+     * older versions prefer that one. So its choice is taken only if it lists no others.
+     */
+    private Map<String, JsonNode> candidates(SchemaId.Numbered id) {
+        String path = "/schemas/ids/" + id.number();
+        List<String> contexts = client.context == null
+                ? list("/contexts").stream().map(JsonNode::asText).toList()
+                : List.of(client.context);
+        Map<String, JsonNode> byContext = new LinkedHashMap<>();
+        if (client.context == null && contexts.size() <= 1) {
+            schemaAt(path + "?subject=" + encode(id.topic() + "-value"))
+                    .ifPresent(schema ->
+                            byContext.put(contextOf(schema.path("subject").asText(), DEFAULT_CONTEXT), schema));
+            return byContext;
         }
-        try {
-            // The schema has already written the message, so its names and defaults need no checks.
-            Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-            return new AvroDecoder(parser.parse(reply.get("schema").asText()));
-        } catch (RuntimeException | StackOverflowError e) {
-            throw new Rejected("the message's schema is not Avro, or refers to other schemas");
+        for (String context : contexts) {
+            schemaAt(path + selecting(context)).ifPresent(schema -> byContext.put(context, schema));
         }
+        if (byContext.size() > 1) {
+            // A topic's subjects end in "value" or in the name of a record.
+            Pattern ofTopic = Pattern.compile("(:[^:]*:)?" + Pattern.quote(id.topic()) + "-(?!key$)[\\w.]+");
+            List<String> withTopic = byContext.keySet().stream()
+                    .filter(context -> list(path + "/subjects" + selecting(context) + "&deleted=true").stream()
+                            .anyMatch(
+                                    subject -> ofTopic.matcher(subject.asText()).matches()))
+                    .toList();
+            if (!withTopic.isEmpty()) {
+                byContext.keySet().retainAll(withTopic);
+            }
+        }
+        return byContext;
     }
 
-    private JsonNode get(String path) {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(URI.create(address + path)).timeout(TIMEOUT);
-        if (credentials != null) {
-            request.header(
-                    "Authorization",
-                    "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(StandardCharsets.UTF_8)));
-        }
-        try {
-            return Json.MAPPER.readTree(http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-                    .body());
-        } catch (IOException e) {
-            throw unavailable(e.toString());
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw unavailable("the source is stopping");
-        }
+    /** A GUID means the same in every context, but the subjects that its schema refers to do not. */
+    private Map<String, JsonNode> candidates(SchemaId.Guid id) {
+        String path = "/schemas/guids/" + id.guid();
+        Map<String, JsonNode> byContext = new LinkedHashMap<>();
+        schemaAt(path).ifPresent(schema -> {
+            if (client.context == null && !schema.path("references").isEmpty()) {
+                list(path + "/ids")
+                        .forEach(place -> byContext.put(place.path("context").asText(), schema));
+            }
+            if (byContext.isEmpty()) {
+                byContext.put(Objects.requireNonNullElse(client.context, DEFAULT_CONTEXT), schema);
+            }
+        });
+        return byContext;
     }
 
-    private TercetException unavailable(String why) {
-        return new TercetException(ErrorCode.NO_REPLY, "the schema registry at " + address + " gave no schema: " + why);
+    private void collect(JsonNode schema, String context, Set<String> names, List<String> texts) throws Rejected {
+        for (JsonNode reference : schema.path("references")) {
+            if (names.add(reference.path("name").asText())) {
+                String subject = reference.path("subject").asText();
+                String qualified = subject.startsWith(":.") || context.equals(DEFAULT_CONTEXT)
+                        ? subject
+                        : ":" + context + ":" + subject;
+                // A schema that has been deleted softly is still needed for the messages that it wrote.
+                JsonNode referred = schemaAt("/subjects/" + encode(qualified) + "/versions/"
+                                + reference.path("version").asInt() + "?deleted=true")
+                        .orElseThrow(
+                                () -> new Rejected("the registry lacks a schema that the message's schema refers to"));
+                collect(referred, contextOf(subject, context), names, texts);
+            }
+        }
+        texts.add(schema.path("schema").asText());
+    }
+
+    private Optional<JsonNode> schemaAt(String path) {
+        RegistryClient.Reply reply = client.get(path);
+        if (reply.body().has("schema")) {
+            return Optional.of(reply.body());
+        } else if (ABSENT.contains(reply.body().path("error_code").asInt())) {
+            return Optional.empty();
+        }
+        throw client.unexpected(reply);
+    }
+
+    /** It is empty if the registry has no such request, or does not allow it. */
+    private List<JsonNode> list(String path) {
+        JsonNode body = client.get(path).body();
+        List<JsonNode> items = new ArrayList<>();
+        if (body.isArray()) {
+            body.forEach(items::add);
+        }
+        return items;
+    }
+
+    private static String selecting(String context) {
+        return "?subject=" + encode(":" + context + ":");
+    }
+
+    private static String contextOf(String subject, String unlessQualified) {
+        return subject.startsWith(":.") ? subject.split(":", -1)[1] : unlessQualified;
+    }
+
+    private static String encode(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
     }
 }

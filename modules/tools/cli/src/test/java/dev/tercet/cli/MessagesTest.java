@@ -26,6 +26,7 @@ import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.avro.io.EncoderFactory;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
@@ -75,6 +76,33 @@ class MessagesTest {
     }
 
     @Test
+    void textMayHavePlusSignsAndAByteOrderMark() throws IOException {
+        for (MessageFormat text : List.of(format(), format("--international"))) {
+            assertThat(read(text, "\uFEFF+4791234567,+4791234568\r\n4791234567\t+47 912 34 569"))
+                    .isEqualTo("4791234567,4791234568 4791234567,4791234569");
+        }
+    }
+
+    @Test
+    void placeholdersAndShortCodesAreDeadLettersUnlessTheIdsAreNoTelephoneNumbers() throws IOException {
+        MessageFormat json = format("--format=json", "--fields=a,b");
+        assertThat(read(json, "{'a': '+266696687', 'b': '+4791234567'}")).contains("placeholder", "--any-id");
+        assertThat(read(json, "{'a': '+4791234567', 'b': 112}")).contains("too short", "--any-id");
+        assertThat(read(format(), "266696687,4791234567")).contains("placeholder");
+        assertThat(read(format(), "4791234567,2001")).contains("too short");
+        assertThat(read(format("--any-id"), "1,2\n266696687,112")).isEqualTo("1,2 266696687,112");
+    }
+
+    @Test
+    void aFieldMayBeInAnArrayOrHaveADotInItsName() throws IOException {
+        MessageFormat json = format("--format=json", "--fields=call.from.number,to.1");
+        assertThat(read(json, "{'call': {'from.number': 4791234567}, 'to': [0, 4791234568]}"))
+                .isEqualTo("4791234567,4791234568");
+        assertThat(read(json, "{'call.from.number': 4791234567, 'to': [4791234568]}"))
+                .isEqualTo("the field to.1 is missing");
+    }
+
+    @Test
     void bareAvroMustFitItsSchemaExactly() throws IOException {
         Path schema = Files.writeString(folder.resolve("call.avsc"), CALL.toString());
         MessageFormat avro =
@@ -99,9 +127,9 @@ class MessagesTest {
             byte[] body = Json.write(
                     id.equals("7")
                             ? Map.of("schema", CALL.toString())
-                            : Map.of("error_code", id.equals("8") ? 40403 : 50001));
+                            : Map.of("error_code", id.equals("8") ? 40403 : 40101));
             try (exchange) {
-                exchange.sendResponseHeaders(id.equals("7") ? 200 : id.equals("8") ? 404 : 500, body.length);
+                exchange.sendResponseHeaders(id.equals("7") ? 200 : id.equals("8") ? 404 : 401, body.length);
                 exchange.getResponseBody().write(body);
             }
         });
@@ -176,7 +204,7 @@ class MessagesTest {
                 .get("group.id");
     }
 
-    private static MessageFormat format(String... arguments) throws IOException {
+    static MessageFormat format(String... arguments) throws IOException {
         MessageOptions options = new MessageOptions();
         new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
         return options.format(() -> new SiteCountries(List.of(34)));
@@ -186,11 +214,15 @@ class MessagesTest {
         return read(format, text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
     }
 
-    /** The records, or why there are none. */
     private static String read(MessageFormat format, byte[] value) {
+        return read(format, new ConsumerRecord<>("calls", 0, 0, null, value));
+    }
+
+    /** The records, or why there are none. */
+    static String read(MessageFormat format, ConsumerRecord<byte[], byte[]> message) {
         List<String> records = new ArrayList<>();
         try {
-            format.read(value, (a, b) -> records.add(a + "," + b));
+            format.read(message, (a, b) -> records.add(a + "," + b));
             return String.join(" ", records);
         } catch (BadRecord e) {
             return e.reason();

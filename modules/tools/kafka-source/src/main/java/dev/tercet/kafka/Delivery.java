@@ -1,6 +1,5 @@
 package dev.tercet.kafka;
 
-import dev.tercet.api.BadRecord;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -11,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one slice, on their way to Tercet and the dead-letter topic in a thread of their own. */
@@ -26,9 +24,9 @@ final class Delivery {
 
     private boolean isStarted;
 
-    Delivery(Partition.Cut cut, MessageFormat format, Destination destination, DeadLetters deadLetters) {
+    Delivery(Partition.Cut cut, Destination destination, DeadLetters deadLetters) {
         this.cut = cut;
-        task = new FutureTask<>(() -> deliver(format, destination, deadLetters));
+        task = new FutureTask<>(() -> deliver(destination, deadLetters));
     }
 
     /** Only once its slice is committed. */
@@ -41,21 +39,18 @@ final class Delivery {
         return isStarted;
     }
 
-    private Totals deliver(MessageFormat format, Destination destination, DeadLetters deadLetters)
-            throws InterruptedException {
+    private Totals deliver(Destination destination, DeadLetters deadLetters) throws InterruptedException {
         List<DeadLetters.Sent> rejected = new ArrayList<>();
         Map<String, Long> reasons = new HashMap<>();
         Edges batch = new Edges(cut.messages().size());
         long records = 0;
-        for (ConsumerRecord<byte[], byte[]> message : cut.messages()) {
-            Edges parsed = new Edges(1);
-            try {
-                parse(format, message.value(), parsed);
-            } catch (BadRecord e) {
-                rejected.add(deadLetters.send(message, e.getMessage()));
-                reasons.merge(e.reason(), 1L, Long::sum);
+        for (Message message : cut.messages()) {
+            if (message instanceof Message.Bad(var original, var problem)) {
+                rejected.add(deadLetters.send(original, problem.getMessage()));
+                reasons.merge(problem.reason(), 1L, Long::sum);
                 continue;
             }
+            Edges parsed = ((Message.Good) message).records();
             for (int i = 0; i < parsed.size(); i++, records++) {
                 batch.add(parsed.first(i), parsed.second(i));
                 if (batch.size() == BATCH_RECORDS) {
@@ -71,15 +66,6 @@ final class Delivery {
             sent.await();
         }
         return new Totals(records, reasons);
-    }
-
-    private static void parse(MessageFormat format, byte @Nullable [] value, Edges into) {
-        if (value != null) {
-            format.read(value, into::add);
-        }
-        if (into.size() == 0) {
-            throw new BadRecord(1, null, "the message holds no record");
-        }
     }
 
     private void save(Destination destination, long first, Edges batch) {

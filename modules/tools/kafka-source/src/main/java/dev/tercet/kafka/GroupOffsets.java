@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -72,7 +73,9 @@ final class GroupOffsets {
         if (nanos.getAsLong() - nextCheckNanos < 0) {
             return true;
         }
-        if (!topics.areUnchanged(consumer.assignment())) {
+        Set<String> read = new HashSet<>(consumer.subscription());
+        read.addAll(topicsOf(consumer.assignment()));
+        if (!topics.areUnchanged(read)) {
             return false;
         }
         try {
@@ -150,7 +153,7 @@ final class GroupOffsets {
     /** @param onSuccess runs in a later call to the consumer, or at once */
     void commit(Map<TopicPartition, Position> positions, Runnable onSuccess) {
         // An old position would make the group skip the start of a new topic, also after a restart.
-        if (!topics.areUnchanged(positions.keySet())) {
+        if (!topics.areUnchanged(topicsOf(positions.keySet()))) {
             tryAgainLater("the brokers do not describe the topic");
             return;
         }
@@ -175,6 +178,10 @@ final class GroupOffsets {
     private void tryAgainLater(String problem) {
         nextCommitNanos = nanos.getAsLong() + RETRY_AFTER.toNanos();
         LOG.warn("Nothing more is sent until offsets can be committed: {}", problem);
+    }
+
+    private static Set<String> topicsOf(Set<TopicPartition> partitions) {
+        return partitions.stream().map(TopicPartition::topic).collect(Collectors.toSet());
     }
 
     private Set<TopicPartition> allPartitions() {

@@ -23,9 +23,16 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 public final class KafkaSource {
     private static final Duration FOR_EVER = Duration.ofDays(365_000);
 
-    /** @param kafka client settings, which must name {@code bootstrap.servers} and {@code group.id} */
+    /**
+     * @param allowsMostlyBad whether to go on when most of a topic's messages are dead letters
+     * @param kafka client settings, which must name {@code bootstrap.servers} and {@code group.id}
+     */
     public record Options(
-            List<String> topics, MessageFormat format, String deadLetterTopic, Map<String, String> kafka) {}
+            List<String> topics,
+            MessageFormat format,
+            boolean allowsMostlyBad,
+            String deadLetterTopic,
+            Map<String, String> kafka) {}
 
     /**
      * What is acknowledged so far.
@@ -77,7 +84,7 @@ public final class KafkaSource {
                 PollLoop loop = new PollLoop(
                         consumer,
                         new GroupOffsets(consumer, TopicIds.askedOf(admin), cluster, mayBeginLate, System::nanoTime),
-                        options.format,
+                        new MessageReader(options.format, options.allowsMostlyBad, System::nanoTime),
                         destination,
                         deadLetters)) {
             consumer.subscribe(options.topics, loop);
@@ -122,6 +129,7 @@ public final class KafkaSource {
         settings.putAll(options.kafka);
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
         return settings;
     }
 }

@@ -2,12 +2,13 @@ package dev.tercet.kafka;
 
 import dev.tercet.api.BadRecord;
 import dev.tercet.api.RecordSink;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** Finds the records in a message's value. Several threads use it at once. */
+/** Finds the records in a message that has a value. Several threads use it at once. */
 public interface MessageFormat {
     /**
      * Fails with a {@link BadRecord} if the message belongs with the dead letters. Its reason is counted, so it must not
      * quote the message. Any other failure ends the source, and the message is read again at the next start.
      */
-    void read(byte[] value, RecordSink sink);
+    void read(ConsumerRecord<byte[], byte[]> message, RecordSink sink);
 }

@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +20,10 @@ final class Partition {
     private static final int LARGE_BYTES = 1 << 20;
 
     /** @param next the offset to commit once it is acknowledged */
-    record Cut(
-            Partition partition, Slice slice, List<ConsumerRecord<byte[], byte[]>> messages, OffsetAndMetadata next) {}
+    record Cut(Partition partition, Slice slice, List<Message> messages, OffsetAndMetadata next) {}
 
     final TopicPartition name;
-    private final Deque<ConsumerRecord<byte[], byte[]>> waiting = new ArrayDeque<>();
+    private final Deque<Message> waiting = new ArrayDeque<>();
     private final Deque<Slice> inFlight = new ArrayDeque<>();
 
     /** The slices that an earlier consumer may have sent, or null until they are known. */
@@ -44,7 +42,7 @@ final class Partition {
         cutThrough = -1;
     }
 
-    void add(List<ConsumerRecord<byte[], byte[]>> messages, OffsetAndMetadata next) {
+    void add(List<Message> messages, OffsetAndMetadata next) {
         waiting.addAll(messages);
         waitingBytes += messages.stream().mapToLong(Partition::bytesOf).sum();
         read = next;
@@ -74,15 +72,16 @@ final class Partition {
     Cut cut(LongFunction<Slice> newSlice) {
         Deque<Slice> earlier = Objects.requireNonNull(inherited);
         Slice slice = earlier.isEmpty() ? newSlice.apply(read.offset()) : earlier.removeFirst();
-        List<ConsumerRecord<byte[], byte[]>> messages = new ArrayList<>();
-        while (!waiting.isEmpty() && waiting.getFirst().offset() < slice.end()) {
+        List<Message> messages = new ArrayList<>();
+        while (!waiting.isEmpty() && waiting.getFirst().original().offset() < slice.end()) {
             messages.add(waiting.removeFirst());
             waitingBytes -= bytesOf(messages.getLast());
         }
         inFlight.add(slice);
         cutThrough = slice.end();
-        Optional<Integer> leaderEpoch =
-                messages.isEmpty() ? Optional.empty() : messages.getLast().leaderEpoch();
+        Optional<Integer> leaderEpoch = messages.isEmpty()
+                ? Optional.empty()
+                : messages.getLast().original().leaderEpoch();
         return new Cut(
                 this,
                 slice,
@@ -103,7 +102,8 @@ final class Partition {
                         .toList());
     }
 
-    private static long bytesOf(ConsumerRecord<byte[], byte[]> message) {
-        return MESSAGE_BYTES + (message.value() == null ? 0 : message.value().length);
+    private static long bytesOf(Message message) {
+        byte[] value = message.original().value();
+        return MESSAGE_BYTES + (value == null ? 0 : value.length);
     }
 }

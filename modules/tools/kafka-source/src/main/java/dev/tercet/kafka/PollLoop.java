@@ -1,5 +1,6 @@
 package dev.tercet.kafka;
 
+import dev.tercet.model.TercetException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,7 +40,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
 
     private final Consumer<byte[], byte[]> consumer;
     private final GroupOffsets group;
-    private final MessageFormat format;
+    private final MessageReader reader;
     private final Destination destination;
     private final DeadLetters deadLetters;
     private final Deque<Delivery> deliveries = new ArrayDeque<>();
@@ -65,20 +66,30 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     PollLoop(
             Consumer<byte[], byte[]> consumer,
             GroupOffsets group,
-            MessageFormat format,
+            MessageReader reader,
             Destination destination,
             DeadLetters deadLetters) {
         this.consumer = consumer;
         this.group = group;
-        this.format = format;
+        this.reader = reader;
         this.destination = destination;
         this.deadLetters = deadLetters;
     }
 
-    /** One round. Throws if a delivery has failed for good. */
+    /** One round. Throws if a delivery has failed for good, or a topic cannot be read. */
     KafkaSource.Progress step() {
         // A paused consumer still polls, so it keeps its partitions however long Tercet refuses.
-        take(poll());
+        ConsumerRecords<byte[], byte[]> polled = poll();
+        if (!isFinishing) {
+            try {
+                take(polled);
+                reader.requireMostlyGood();
+            } catch (TercetException e) {
+                // The remedy may take days, and the site forgets within hours whether it saved what is in flight.
+                finish();
+                throw e;
+            }
+        }
         waitsForBrokers = !group.areOurs();
         if (!waitsForBrokers) {
             acknowledge();
@@ -153,7 +164,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             var messages = polled.records(name);
             long first =
                     messages.isEmpty() ? next.offset() : messages.getFirst().offset();
-            partitions.computeIfAbsent(name, _ -> new Partition(name, first)).add(messages, next);
+            partitions.computeIfAbsent(name, _ -> new Partition(name, first)).add(reader.read(messages), next);
         });
     }
 
@@ -178,10 +189,11 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             }
             while (deliveries.size() < SLICES_IN_FLIGHT
                     && partition.canBeCut()
+                    && reader.trusts(partition.name.topic())
                     && (partition.isLarge() || takeTurn())) {
                 Partition.Cut cut =
                         partition.cut(end -> new Slice(producer, nextSequence++, end, System.currentTimeMillis()));
-                deliveries.add(new Delivery(cut, format, destination, deadLetters));
+                deliveries.add(new Delivery(cut, destination, deadLetters));
                 noteChange(partition);
                 partitions.remove(partition.name);
                 partitions.put(partition.name, partition);

@@ -1,5 +1,7 @@
 package dev.tercet.kafka;
 
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -8,51 +10,67 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** Notices a topic that has been deleted and created again. A consumer would go on in the new one at its old position. */
+/**
+ * Notices a topic that does not exist, or has been deleted and created again. A consumer would wait for the first for
+ * ever, and go on in the second at its old position.
+ */
 final class TopicIds {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
+    /** A broker may hear of a new topic a moment after the others. */
+    private static final Duration MISSING_FOR = Duration.ofSeconds(3);
+
     private final Function<String, Optional<Uuid>> brokers;
     private final Map<String, Uuid> firstSeen = new HashMap<>();
+    private final Map<String, Long> missingSinceNanos = new HashMap<>();
+    private final LongSupplier nanos;
 
-    /** @param brokers gives nothing while they cannot say, or have no such topic */
-    TopicIds(Function<String, Optional<Uuid>> brokers) {
+    /** @param brokers gives nothing while they cannot say, and throws {@link UnknownTopicOrPartitionException} */
+    TopicIds(Function<String, Optional<Uuid>> brokers, LongSupplier nanos) {
         this.brokers = brokers;
+        this.nanos = nanos;
     }
 
     static TopicIds askedOf(Admin admin) {
         DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs((int) TIMEOUT.toMillis());
-        return new TopicIds(topic -> {
-            try {
-                return Optional.ofNullable(admin.describeTopics(List.of(topic), options)
-                                .allTopicNames()
-                                .get()
-                                .get(topic))
-                        .map(found -> found.topicId());
-            } catch (ExecutionException e) {
-                if (e.getCause() instanceof RetriableException) {
-                    return Optional.empty();
-                }
-                throw new KafkaException("cannot describe the topic " + topic, e.getCause());
-            } catch (InterruptedException e) {
-                throw new InterruptException(e);
-            }
-        });
+        return new TopicIds(
+                topic -> {
+                    try {
+                        return Optional.ofNullable(admin.describeTopics(List.of(topic), options)
+                                        .allTopicNames()
+                                        .get()
+                                        .get(topic))
+                                .map(found -> found.topicId());
+                    } catch (ExecutionException e) {
+                        if (e.getCause() instanceof UnknownTopicOrPartitionException unknown) {
+                            throw unknown;
+                        } else if (e.getCause() instanceof RetriableException) {
+                            return Optional.empty();
+                        }
+                        throw new KafkaException("cannot describe the topic " + topic, e.getCause());
+                    } catch (InterruptedException e) {
+                        throw new InterruptException(e);
+                    }
+                },
+                System::nanoTime);
     }
 
-    /** Fails with HISTORY_GONE if one is not the topic that first had its name. Returns false while the brokers cannot say. */
-    boolean areUnchanged(Collection<TopicPartition> partitions) {
-        for (String topic :
-                partitions.stream().map(TopicPartition::topic).distinct().toList()) {
-            Optional<Uuid> id = brokers.apply(topic);
+    /**
+     * Fails with NOT_FOUND if one does not exist, and with HISTORY_GONE if it is not the topic that first had its name.
+     * Returns false while the brokers cannot say.
+     */
+    boolean areUnchanged(Collection<String> topics) {
+        for (String topic : topics) {
+            Optional<Uuid> id = idOf(topic);
             if (id.isEmpty()) {
                 return false;
             }
@@ -64,5 +82,22 @@ final class TopicIds {
             }
         }
         return true;
+    }
+
+    private Optional<Uuid> idOf(String topic) {
+        try {
+            Optional<Uuid> id = brokers.apply(topic);
+            missingSinceNanos.remove(topic);
+            return id;
+        } catch (UnknownTopicOrPartitionException e) {
+            long now = nanos.getAsLong();
+            if (now - missingSinceNanos.computeIfAbsent(topic, _ -> now) < MISSING_FOR.toNanos()) {
+                return Optional.empty();
+            } else if (firstSeen.containsKey(topic)) {
+                throw GroupOffsets.lost(
+                        "the topic " + topic + " has been deleted, so any messages after the last commit are gone");
+            }
+            throw new TercetException(ErrorCode.NOT_FOUND, "the brokers have no topic " + topic);
+        }
     }
 }

@@ -8,10 +8,12 @@ import dev.tercet.api.CsvRecords;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,7 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.StaleMemberEpochException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +55,8 @@ class PollLoopTest {
     private static final long SLOW = 100;
 
     private static final long REFUSED = 200;
+
+    private static final MessageFormat TEXT = (message, sink) -> CsvRecords.read(message.value(), sink);
 
     private final MockConsumer<byte[], byte[]> consumer =
             new MockConsumer<>(
@@ -93,6 +98,9 @@ class PollLoopTest {
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final List<String> saved = new CopyOnWriteArrayList<>();
     private final Set<String> receipts = new HashSet<>();
+    private MessageFormat format = TEXT;
+    private boolean allowsMostlyBad;
+    private boolean topicIsMissing;
     private PollLoop loop = loop("production");
     private long nextOffset;
 
@@ -153,7 +161,7 @@ class PollLoopTest {
 
     @Test
     void aDeadLetterThatCannotBeWrittenEndsTheSourceUncommitted() throws InterruptedException {
-        poll("three,four");
+        poll("three,four", "1,2");
         stepUntil(_ -> !dead.history().isEmpty());
         dead.errorNext(new KafkaException("no such topic"));
         assertThatThrownBy(() -> stepUntil(_ -> false)).hasMessageContaining("dead-letter topic");
@@ -169,7 +177,7 @@ class PollLoopTest {
             return CompletableFuture.failedFuture(new KafkaException("no such topic"));
         };
         assertThatThrownBy(() -> {
-                    poll("x", "y", "z");
+                    poll("x", "y", "z", "1,2");
                     stepUntil(_ -> false);
                 })
                 .hasMessageContaining("dead-letter topic");
@@ -245,7 +253,7 @@ class PollLoopTest {
         consumer.updateBeginningOffsets(Map.of(old, 50L));
         assertThatThrownBy(loop::step).hasMessageContaining("dropped its messages before 50");
 
-        new GroupOffsets(consumer, new TopicIds(_ -> topicId), "production", true, System::nanoTime).begin(Set.of(old));
+        new GroupOffsets(consumer, topicIds(), "production", true, System::nanoTime).begin(Set.of(old));
         assertThat(consumer.position(old)).isEqualTo(50);
     }
 
@@ -274,8 +282,7 @@ class PollLoopTest {
 
     private static KafkaSource sourceWith(Map<String, String> given) {
         TercetClient client = TercetClient.of(List.of(URI.create("http://127.0.0.1:1")), null, null);
-        return new KafkaSource(
-                client, new KafkaSource.Options(List.of("calls"), CsvRecords::read, "calls.dead", given));
+        return new KafkaSource(client, new KafkaSource.Options(List.of("calls"), TEXT, false, "calls.dead", given));
     }
 
     @Test
@@ -404,13 +411,136 @@ class PollLoopTest {
         assertThat(committed()).isEqualTo(1);
     }
 
+    @Test
+    void aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted() {
+        nanos = () -> 0;
+        loop = loop("production");
+        for (int i = 0; i < 8; i++) {
+            poll("+4791234567;+4791234568");
+        }
+        nanos = () -> Duration.ofSeconds(5).toNanos();
+        assertThatThrownBy(loop::step)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_RECORD)
+                .hasMessageContainingAll("in calls", "expected two numbers", "--allow-mostly-bad");
+        assertThat(consumer.committed(Set.of(CALLS))).isEmpty();
+        assertThat(dead.history()).isEmpty();
+    }
+
+    @Test
+    void aFewBadMessagesAtTheStartWaitForAGoodOne() throws InterruptedException {
+        deadTopic = _ -> CompletableFuture.completedFuture(null);
+        nanos = () -> 0;
+        loop = loop("production");
+        poll("a test", "another");
+        nanos = () -> Duration.ofDays(1).toNanos();
+        loop.step();
+        assertThat(consumer.committed(Set.of(CALLS))).isEmpty();
+        poll("1,2");
+        stepUntil(progress -> progress.records() == 1 && progress.deadLetters() == 2);
+        assertThat(committed()).isEqualTo(3);
+    }
+
+    @Test
+    void goodMessagesThatComeAMomentAfterManyBadOnesEndTheDoubt() throws InterruptedException {
+        deadTopic = _ -> CompletableFuture.completedFuture(null);
+        nanos = () -> 0;
+        loop = loop("production");
+        poll(copies(100, "x"));
+        poll(copies(101, "1,2"));
+        nanos = () -> Duration.ofDays(1).toNanos();
+        stepUntil(_ -> committed() == 201);
+    }
+
+    @Test
+    void aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted() throws InterruptedException {
+        poll(copies(5_000, REFUSED + ",1"));
+        stepUntil(KafkaSource.Progress::paused);
+        consumer.resume(List.of(CALLS));
+        release.complete(null);
+        assertThatThrownBy(() -> poll(copies(2_100, "{}"))).hasMessageContaining("most of the latest messages");
+        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS))
+                .isEqualTo(new OffsetAndMetadata(5_000, "tercet cluster production"));
+        assertThat(dead.history()).isEmpty();
+    }
+
+    @Test
+    void aTopicMayBeAllowedToBeMostlyBad() throws InterruptedException {
+        deadTopic = _ -> CompletableFuture.completedFuture(null);
+        allowsMostlyBad = true;
+        loop = loop("production");
+        poll(copies(2_000, "x"));
+        stepUntil(_ -> committed() == 2_000);
+    }
+
+    @Test
+    void tombstonesAreNoSignOfAWrongFormat() throws InterruptedException {
+        deadTopic = _ -> CompletableFuture.completedFuture(null);
+        while (nextOffset < 2_000) {
+            consumer.addRecord(new ConsumerRecord<>("calls", 0, nextOffset++, null, null));
+        }
+        stepUntil(_ -> committed() == 2_000);
+    }
+
+    @Test
+    void messagesWhoseSchemaIsOutOfReachAreNotNamedAsSent() {
+        format = (_, _) -> {
+            throw new TercetException(ErrorCode.NO_REPLY, "the registry is down");
+        };
+        loop = loop("production");
+        assertThatThrownBy(() -> poll("1,2", "3,4")).hasMessage("the registry is down");
+        assertThat(consumer.committed(Set.of(CALLS))).isEmpty();
+    }
+
+    @Test
+    void aMistypedTopicIsNotCreatedAndEndsTheSource() {
+        assertThat(consumerSettings(Map.of("allow.auto.create.topics", "true")))
+                .containsEntry("allow.auto.create.topics", "false");
+        consumer.unsubscribe();
+        consumer.subscribe(List.of("cals"));
+        topicIsMissing = true;
+        nanos = () -> 0;
+        loop = loop("production");
+        loop.step();
+        nanos = () -> Duration.ofSeconds(3).toNanos();
+        assertThatThrownBy(loop::step)
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND)
+                .hasMessageContaining("no topic cals");
+    }
+
+    @Test
+    void aTopicThatIsDeletedEndsTheSource() {
+        nanos = () -> 0;
+        loop = loop("production");
+        loop.step();
+        topicIsMissing = true;
+        nanos = () -> Duration.ofSeconds(10).toNanos();
+        loop.step();
+        nanos = () -> Duration.ofSeconds(13).toNanos();
+        assertThatThrownBy(loop::step).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+    }
+
+    private static String[] copies(int count, String message) {
+        return Collections.nCopies(count, message).toArray(String[]::new);
+    }
+
     private PollLoop loop(String cluster) {
         return new PollLoop(
                 consumer,
-                new GroupOffsets(consumer, new TopicIds(_ -> topicId), cluster, false, () -> nanos.getAsLong()),
-                CsvRecords::read,
+                new GroupOffsets(consumer, topicIds(), cluster, false, () -> nanos.getAsLong()),
+                new MessageReader(format, allowsMostlyBad, () -> nanos.getAsLong()),
                 this::save,
                 new DeadLetters(dead, "calls.dead"));
+    }
+
+    private TopicIds topicIds() {
+        return new TopicIds(
+                _ -> {
+                    if (topicIsMissing) {
+                        throw new UnknownTopicOrPartitionException();
+                    }
+                    return topicId;
+                },
+                () -> nanos.getAsLong());
     }
 
     private void save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {

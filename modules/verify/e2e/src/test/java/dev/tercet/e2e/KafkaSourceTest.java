@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -55,7 +56,7 @@ class KafkaSourceTest {
                         folder.resolve("cluster"), Clique.threeSites(), ClusterOptions.OWNED.withNodesPerSite(2));
                 Admin admin = Admin.create(broker.settings())) {
             publish(broker, lines.subList(0, third));
-            try (Program source = source(broker, cluster)) {
+            try (Program source = source(broker, cluster, "--topic=calls")) {
                 await("the first third is committed", () -> committed(admin) == third);
 
                 // Alone, the site can acknowledge nothing, so the source reads messages that it must not commit.
@@ -68,7 +69,7 @@ class KafkaSourceTest {
             }
             cluster.heal();
             publish(broker, lines.subList(2 * third, lines.size()));
-            try (Program _ = source(broker, cluster)) {
+            try (Program _ = source(broker, cluster, "--topic=calls")) {
                 await("everything is committed", () -> committed(admin) == lines.size() + MALFORMED.size());
             }
 
@@ -79,6 +80,7 @@ class KafkaSourceTest {
             assertThat(deadLetters(broker)).containsExactlyInAnyOrderElementsOf(MALFORMED);
 
             jsonIsMappedAndNormalisedAndItsRejectsAreCounted(broker, cluster);
+            aMistypedOrMisreadTopicEndsTheSourceAndChangesNothing(broker, cluster, admin);
             alertsReachATopicOnceAcrossARestartAndAWebhook(broker, cluster);
         }
     }
@@ -90,17 +92,8 @@ class KafkaSourceTest {
                 producer.send(new ProducerRecord<>("json", "{\"from\": \"+47 91234567\", \"to\": " + callee + "}"));
             }
         }
-        try (Program source = Program.tercet(
-                folder,
-                "kafka",
-                "--bootstrap-server=" + broker.address(),
-                "--topic=json",
-                "--group=json",
-                "--format=json",
-                "--fields=from,to",
-                "--region=NO",
-                "--cluster=" + cluster.directory(),
-                "--site=oslo")) {
+        try (Program source = source(
+                broker, cluster, "--topic=json", "--group=json", "--format=json", "--fields=from,to", "--region=NO")) {
             source.awaitOutput("2 records acknowledged, 1 dead letters");
             source.awaitOutput("the field to is missing");
         }
@@ -111,6 +104,21 @@ class KafkaSourceTest {
                         .subscribers())
                 .extracting(Answers.Subscriber::contacts)
                 .containsExactly(2L, 1L);
+    }
+
+    private void aMistypedOrMisreadTopicEndsTheSourceAndChangesNothing(Broker broker, LocalCluster cluster, Admin admin)
+            throws Exception {
+        try (Program mistyped = source(broker, cluster, "--topic=cals", "--group=mistyped");
+                Program misread =
+                        source(broker, cluster, "--topic=calls", "--group=misread", "--format=json", "--fields=a,b")) {
+            assertThat(mistyped.exitsWith(5).err()).contains("no topic cals");
+            assertThat(misread.exitsWith(2).err()).contains("not one JSON object");
+        }
+        assertThat(admin.listTopics().names().get()).doesNotContain("cals", "cals.dead");
+        assertThat(admin.listConsumerGroupOffsets("misread")
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .isEmpty();
     }
 
     /** The rings are far larger than anything that the network's pace could explain, however slow the machine is. */
@@ -149,18 +157,10 @@ class KafkaSourceTest {
         }
     }
 
-    private Program source(Broker broker, LocalCluster cluster) throws IOException {
-        return Program.tercet(
-                folder,
-                "kafka",
-                "--bootstrap-server",
-                broker.address(),
-                "--topic",
-                "calls",
-                "--cluster",
-                cluster.directory(),
-                "--site",
-                "oslo");
+    private Program source(Broker broker, LocalCluster cluster, String... options) throws IOException {
+        Stream<String> common = Stream.of(
+                "kafka", "--bootstrap-server=" + broker.address(), "--cluster=" + cluster.directory(), "--site=oslo");
+        return Program.tercet(folder, Stream.concat(common, Stream.of(options)).toArray());
     }
 
     private static void publish(Broker broker, List<String> values) {

@@ -1,0 +1,19 @@
+# The Kafka source turned good topics into dead letters
+
+Of five ordinary topics, every message became a dead letter. The offsets were committed, and the source ran on.
+
+**Found by** giving the source messages that Confluent's own client had written.
+
+| The topic | Cause |
+|---|---|
+| The numbers are in an Avro map | Its keys are `Utf8`, and a `String` was looked up |
+| JSON with a schema | The id before it was not skipped |
+| The schema's id is in a header, or is a GUID | Only a number in the value was looked for |
+| The schema refers to others | They were not fetched. The failure was not kept either, so 1,000 messages made 1,000 requests |
+| Text with `+4791234567` | It went to the parser of the HTTP API, which takes only digits |
+
+The common cause is that nothing limited the share of dead letters. Besides, one reply of 429 from the registry ended the source.
+
+**Fix.** All five are read, and so are decimals, arrays, names with dots and a byte order mark. For the kinds that nobody has thought of, the source [stops when most messages are bad](../kafka-topics-as-they-come.md#when-to-stop).
+
+**Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted` and `aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted`.
