@@ -35,8 +35,8 @@ The folders look like those of a cluster that got its graph long ago and has tri
 
 ## Ages
 
-The first backups had no ages, so after a restore an edge could stay for two windows. An age at T would need every change of age undone, as the edges' are. But a *later* age does as well, since it never makes an edge leave early.
-So the ages are read after everything else, as they stand, and joined to the sorted edges. An edge that this reading misses counts as seen at the watermark.
+The first backups had no ages, so after a restore an edge could stay for two windows. An age at T needs every change of age undone, as the edges' are. It seemed that a *later* age would do as well, since it never makes an edge leave early, so the ages were read last, as they stood.
+That was a wrong guess: [an edge that has left by then has no age](bugs/expired-edges-got-another-window.md). They are now read as of T, in one reading with the edges, which does not move along.
 
 An age is stored as one more byte of the edge's pair: a time, and not the cluster's own byte, which depends on its seed. A table of its own would have repeated every edge.
 An edge that is seen again is in the next increment twice, going and coming. So increments are larger with retention. In [one run](erasure.md#under-load) with a window of 60 s, a full backup of 0.9M edges took 8.8 MB, and an increment 36 s later took 10.9 MB.

@@ -328,7 +328,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A restore took a drill's backup for the newest](drill-backup-is-newest-for-a-while.md)
 - [A drill's backups could hide the real cluster's](drill-backup-passed-for-the-newest.md)
 - [Applying the erasures after a restore took later records too](erase-again-took-later-records.md)
-- [Edges that expired during a backup got another whole window](expired-edges-got-another-window.md) (**open**)
+- [Edges that expired during a backup got another whole window](expired-edges-got-another-window.md)
 - [A loss of power could leave a short export under its final name](export-renamed-without-a-sync.md)
 - [While T was frozen, a backup kept a list entry that had been removed](frozen-backup-kept-old-alerts.md)
 - [A large graph could be neither backed up nor exported](jobs-had-to-end-within-the-history.md)

@@ -4,28 +4,23 @@ With a window of 400 s, a backup was taken while edges were leaving. In the rest
 
 **Found by** a check of ages through two backups and restores, on real processes. No edge left early in it.
 
-**Cause.** A backup reads the edges at its watermark, and their ages afterwards. An edge that had left by then had no age, and counted as last seen at the watermark.
+**Cause.** A backup read the edges at its watermark, and their ages afterwards, as each replica had them then. An edge that had left by then had no age, and counted as last seen at the watermark.
 
-**Fix.** An age can also be missing because its edge was being moved, so that alone proves nothing. If any is missing, the command reads the edges again, at a later watermark.
-An edge that is gone then, and was not erased, has expired. It was thus last seen at least a window before that watermark, and the backup says so. No edge can leave early by this.
+**The first fix, which was the wrong kind.** If an age was missing, the command read the edges again at a later watermark, and dated those that had gone by the window. That needed a case for edges that had only moved, one for erased ones, one for changed windows and one for failed readings, and read the graph up to six times.
+It still could not date anything at a frozen T, where no later watermark exists, nor under a shorter window, nor once retention was off. Such a backup was marked, and its command failed. So it failed during every outage, when a backup is most wanted.
 
-That first fix left four gaps, in which the backup was stored as before, and mostly without a word. They were found by reading the code.
+**Fix.** Ages are read as of T, as rows are. The change log has the old and the new byte of every age, so a page takes the ages as they stand, and flips the bits of every change between the replica's position and T. It reads the result by the settings that were in force at T.
+That table has every edge exactly once, so a backup reads it in place of the edges. The graph is read once, and the later readings, the join, the doubts and the writing of marks are gone. A page that fails is asked for again, of any replica, like any other.
 
-| What happened | What happens now |
+In the middle of an epoch an entry can be gone while its age is not, or have an age before it is there. So the staged changes are undone first, and the ages are then read for the entries that remain, all in one turn at the lock.
+
+| Option | Why not |
 |---|---|
-| The window was changed meanwhile | The edge is dated by the windows that were in force. If one was shorter than the backup's own, the edge may have had any age, and gets none. |
-| The later reading failed | It is tried once more. |
-| The edge had only moved to another part | The ages are read again. |
-| T was held back, and the graphs had run ahead of it | No later watermark exists, so the edge gets no age. |
+| Date an edge by the epoch of its departure in the log | It needs the window of that epoch, and says nothing about an erased edge, or about any edge once retention is off |
+| Take the present age, and the logged one only for edges that have left | The index would hold only departures. But an age from after T may belong to a setting that has since been dropped, and none counts once retention has been off |
+| Move the reading to a newer T in rounds, as without retention | Each move would list every change of an age again, and those are about 70% of all changes. One process may never catch up |
 
-**Still open.** At a frozen T, under a shorter window, or when both later readings fail, some edges get no age. A backup in which some edge has no age is no longer reported as good. It is still stored, since it has every edge, and is most wanted during an outage. But its command fails, and says to take another.
-Its folder gets a file `lacks-ages`, and a restore refuses it unless `--watermark` names it. Only after that choice do those edges stay for another window.
+**Cost.** With retention on, the whole reading stays at one T, so it must end within a quarter of `erasure_s`, which is 6 hours by default. Before, only the subscribers had to. A frozen T has no such limit.
+A part that is read more than about a minute behind its graph indexes its changes, at 18 bytes each in scratch files. That index is apart from the one for listings, which so stays as small as it was.
 
-Two ways to date edges at a frozen T were considered, and not built. Taking an edge for expired when two readings of the ages have missed it could delete a live one, since replicas that stand at different epochs can both lack an edge that is moving.
-Reading the ages as of T would be exact, but needs an index of every change of an age during the outage, and those can be as many as the records.
-
-**Test.** In `RestoreTest`, `edgesThatExpireDuringABackupDoNotGetAnotherWindow` and the tests after it, of which `aBackupAtAFrozenTDatesItsEdges` is expected to fail; `ExpiriesTest` and `BackupCommandTest`. On real processes, the old and the new command took a backup at one watermark. After a restore, 4,356 of its 9,608 edges overstayed with the old one, and none with the first fix.
-Of the four gaps, only the frozen T was tried on real processes.
-
-**Cost.** With retention on, a backup usually reads the graph three or four times instead of twice, and at worst six times. It needs about 6 more bytes an edge of scratch space.
-While a site is away and edges expire, every backup's command fails, though the backup can be restored. The manifest's format is the same, and earlier releases ignore the new file.
+**Test.** In `RestoreTest`, `edgesThatExpireDuringABackupDoNotGetAnotherWindow` and the four tests after it; `BackupCommandTest`, which also restores a marked backup.

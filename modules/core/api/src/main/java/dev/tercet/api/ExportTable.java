@@ -9,10 +9,7 @@ public enum ExportTable {
     SUBSCRIBERS("subscriber", "triangles", "contacts"),
     /** Each edge once, with the smaller number first. */
     EDGES("a", "b"),
-    /**
-     * For backups: edges with a stamp by which they were last seen. Each page is as of the moment that it is read, so an
-     * edge may be missed or listed twice.
-     */
+    /** For backups: the same edges, each with a stamp by which it was last seen. */
     AGES("a", "b", "last_seen");
 
     private final List<String> columns;

@@ -1,6 +1,14 @@
 package dev.tercet.graph;
 
-/** A copy of a stretch of one shard's entries with their {@link Ages}, as they stand. */
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A copy of a stretch of one shard's entries with their {@link Ages}. Like its {@link Excerpt}, it can be moved to another
+ * epoch without the shard: {@link #flip} every change of an age that lies in between, in any order.
+ */
 public final class AgeExcerpt {
     public interface Visitor {
         /** @param lastSeen the latest epoch that the edge's last record may have */
@@ -10,6 +18,7 @@ public final class AgeExcerpt {
     private final Excerpt excerpt;
     private final Entries entries = new Entries();
     private final byte[] ages;
+    private final Map<Excerpt.Place, Integer> flipped = new HashMap<>();
 
     public AgeExcerpt(Shard shard, Excerpt.Place after, int limit) {
         this(shard, Excerpt.ofRows(shard, after, limit));
@@ -26,6 +35,23 @@ public final class AgeExcerpt {
             new FileRow(shard.stored(), key).readAges(entries.neighbours.values, start, end, scratch, ages);
             shard.adjustAges(key, entries.neighbours.values, start, end, ages);
         }
+    }
+
+    /**
+     * The ages as they were before some changes of the shard. In the middle of an epoch an entry may be gone although its
+     * age is not, or the other way round, so they are read for the entries that were there before it.
+     *
+     * @param excerpt has already been moved back over those changes
+     */
+    public static AgeExcerpt before(List<Changes> staged, Shard shard, Excerpt excerpt) {
+        AgeExcerpt taken = new AgeExcerpt(shard, excerpt);
+        staged.forEach(changes -> changes.forEachAge((key, neighbour, bits) -> {
+            int index = taken.indexOf(key, neighbour);
+            if (index >= 0) {
+                taken.ages[index] ^= (byte) bits;
+            }
+        }));
+        return taken;
     }
 
     /** One in every {@code gap} entries of a row. */
@@ -45,18 +71,37 @@ public final class AgeExcerpt {
         return excerpt;
     }
 
-    /**
-     * Visits the entries of smaller ends, since only those have ages.
-     *
-     * @param now no age may be from after this epoch
-     */
-    public void forEach(Calendar calendar, long now, Visitor visitor) {
-        for (int i = 0; i < entries.size(); i++) {
-            long key = entries.key(i);
-            long neighbour = entries.neighbour(i);
-            if (calendar.sharding().number(key) < neighbour) {
-                visitor.edge(key, neighbour, calendar.lastSeen(key, neighbour, ages[i] & Ages.MASK, now));
-            }
+    /** Changes some bits of an entry's age, if the excerpt covers it. An entry that is absent has none set. */
+    public void flip(long key, long neighbour, int bits) {
+        if (excerpt.covers(key, neighbour)) {
+            flipped.merge(
+                    new Excerpt.Place(key, neighbour), bits, (some, more) -> some.equals(more) ? null : some ^ more);
         }
+    }
+
+    /**
+     * The latest epoch that the last record of an edge may have.
+     *
+     * @param now the epoch at which the excerpt stands, whose calendar this is
+     */
+    public long lastSeen(Calendar calendar, long now, long key, long larger) {
+        int index = indexOf(key, larger);
+        int taken = index < 0 ? Ages.NONE : ages[index] & Ages.MASK;
+        return calendar.lastSeen(key, larger, taken ^ flipped.getOrDefault(new Excerpt.Place(key, larger), 0), now);
+    }
+
+    /** Visits the entries of smaller ends, since only those have ages. */
+    public void forEach(Calendar calendar, long now, Visitor visitor) {
+        excerpt.forEach((key, neighbour) -> {
+            if (calendar.sharding().number(key) < neighbour) {
+                visitor.edge(key, neighbour, lastSeen(calendar, now, key, neighbour));
+            }
+        });
+    }
+
+    /** Negative if it was not among the entries that were taken. */
+    private int indexOf(long key, long neighbour) {
+        int start = entries.rowStart(0, key);
+        return Arrays.binarySearch(entries.neighbours.values, start, entries.rowStart(start, key + 1), neighbour);
     }
 }

@@ -22,6 +22,11 @@ public final class Changes {
         AGES
     }
 
+    public interface AgeVisitor {
+        /** @param bits those in which the entry's age has changed, which are never none */
+        void age(long key, long neighbour, int bits);
+    }
+
     private final int shard;
     private final HalfEpoch half;
     private final Cause cause;
@@ -113,6 +118,14 @@ public final class Changes {
         Entries flipped = entries();
         for (int i = 0; i < flipped.size(); i++) {
             visitor.entry(flipped.key(i), flipped.neighbour(i));
+        }
+    }
+
+    /** Visits the entries that get another age. */
+    public void forEachAge(AgeVisitor visitor) {
+        Entries cells = isOfAges() ? ageCells() : new Entries();
+        for (int i = 0; i < cells.size(); i++) {
+            visitor.age(cells.key(i), cells.neighbour(i) >>> Ages.BITS, (int) cells.neighbour(i) & Ages.MASK);
         }
     }
 

@@ -88,15 +88,19 @@ public final class ClusterState {
      * For reading the graph at an epoch that has been computed. It waits for a moment if this node has not heard of the
      * epoch's rules yet.
      */
-    public Assignment assignmentAt(long epoch) {
+    public Rules pastRules(long epoch) {
         long first = Math.max(epoch, record.firstEpoch());
         changed.await(() -> rulesAt(first).isPresent() || first < progress.archived(), lateMillis);
         return rulesAt(first)
                 .orElseThrow(() -> new TercetException(
                         first < progress.archived() ? ErrorCode.HISTORY_GONE : ErrorCode.NOT_READY,
                         self + " does not know the plan of epoch " + epoch))
-                .rules()
-                .assignment();
+                .rules();
+    }
+
+    /** That of the {@link #pastRules}. */
+    public Assignment assignmentAt(long epoch) {
+        return pastRules(epoch).assignment();
     }
 
     /** The same as a plan, which then says who counted what at that epoch. */

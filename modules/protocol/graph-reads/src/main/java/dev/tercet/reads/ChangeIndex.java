@@ -34,6 +34,7 @@ final class ChangeIndex {
     private final long spareDiskBytes;
     private final long blockEpochs;
     private final long idleMillis;
+    private final boolean withAges;
 
     /** Held while runs are built, read or dropped. */
     private final Mutex mutex;
@@ -52,7 +53,9 @@ final class ChangeIndex {
     /** After an index did not fit the disk, none is built before this time. */
     private long noRoomUntilMillis = Long.MIN_VALUE;
 
-    ChangeIndex(Platform platform, ReadBudget budget) {
+    /** @param withAges whether its visits have ages, whose changes are most of the log */
+    ChangeIndex(Platform platform, ReadBudget budget, boolean withAges) {
+        this.withAges = withAges;
         this.indexing = new SharedWork(platform, budget);
         this.scheduler = platform.scheduler();
         this.scope = platform.scope();
@@ -158,6 +161,7 @@ final class ChangeIndex {
         SortedRun.Builder builder = new SortedRun.Builder(
                 bytes -> disk.scratch(bytes, spareDiskBytes),
                 blockEpochs,
+                withAges,
                 (end, run) -> listOf(built, end).add(run));
         Read read = indexing.begin();
         try {

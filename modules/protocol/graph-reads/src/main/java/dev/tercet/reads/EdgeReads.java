@@ -9,7 +9,9 @@ import dev.tercet.model.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The excerpts that make one page of a part's edges. An edge is listed where its smaller end has the entry, by the duty
@@ -72,15 +74,20 @@ final class EdgeReads {
         });
     }
 
-    GraphCalls.ScannedEdges reply() {
+    /** @param lastSeen gives a third column, if there is to be one */
+    GraphCalls.ScannedEdges reply(@Nullable ToLongBiFunction<Visit, Excerpt.Place> lastSeen) {
         LongStream.Builder ends = LongStream.builder();
         int left = ask.limit();
         for (Stretch stretch : stretches) {
             Excerpt excerpt = stretch.visit.excerpt();
             List<Excerpt.Place> counted = counted(excerpt);
             List<Excerpt.Place> listed = counted.subList(0, Math.min(left, counted.size()));
-            listed.forEach(
-                    entry -> ends.add(grouping.sharding().number(entry.key())).add(entry.neighbour()));
+            for (Excerpt.Place entry : listed) {
+                ends.add(grouping.sharding().number(entry.key())).add(entry.neighbour());
+                if (lastSeen != null) {
+                    ends.add(lastSeen.applyAsLong(stretch.visit, entry));
+                }
+            }
             left -= listed.size();
             Excerpt.Place reached = left == 0 ? listed.getLast() : excerpt.through();
             moveTo(stretch.shard, reached);

@@ -53,9 +53,6 @@ public final class GraphCalls {
     /** @param next the shard, counted within the part, the key and the neighbour to go on from; null at the end */
     public record ScannedEdges(long[] ends, long @Nullable [] next) {}
 
-    /** Like {@link ScannedEdges}, in rows of both ends and the stamp by which the edge was last seen. */
-    public record ScannedAges(long[] rows, long @Nullable [] next) {}
-
     /** For the edges that a scan up to that place has listed, or would list now, and that changed after {@code since}. */
     public record ScanChanges(ScanEdges upTo, long since) {}
 
@@ -72,8 +69,9 @@ public final class GraphCalls {
     public static final Rpc<ScanEdges, ScannedEdges> SCAN =
             new Rpc<>("graph.scan", ScanEdges.class, ScannedEdges.class);
 
-    public static final Rpc<ScanEdges, ScannedAges> AGES =
-            new Rpc<>("graph.scan-ages", ScanEdges.class, ScannedAges.class);
+    /** Like {@link #SCAN}, but the ends of each edge are followed by the stamp by which it was last seen. */
+    public static final Rpc<ScanEdges, ScannedEdges> AGES =
+            new Rpc<>("graph.scan-ages", ScanEdges.class, ScannedEdges.class);
 
     private GraphCalls() {}
 }

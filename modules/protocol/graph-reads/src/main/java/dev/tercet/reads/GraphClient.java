@@ -47,7 +47,7 @@ public final class GraphClient {
         return hedge.call(nearest.graphs(ask.part(), ask.epoch()), GraphCalls.SCAN, _ -> ask, withPart);
     }
 
-    public GraphCalls.ScannedAges ages(GraphCalls.ScanEdges ask) {
+    public GraphCalls.ScannedEdges ages(GraphCalls.ScanEdges ask) {
         return hedge.call(nearest.graphs(ask.part(), ask.epoch()), GraphCalls.AGES, _ -> ask, withPart);
     }
 

@@ -44,7 +44,7 @@ public final class GraphReads {
     public void start() {
         network.serve(RowQuestion.RPC, ask -> reader(ask.part()).rows(ask.question()));
         network.serve(GraphCalls.SCAN, ask -> reader(ask.part()).edges(ask));
-        network.serve(GraphCalls.AGES, ask -> reader(ask.part()).ages(ask));
+        network.serve(GraphCalls.AGES, ask -> reader(ask.part()).edgesWithAges(ask));
         network.serve(GraphCalls.CHANGES, ask -> reader(ask.upTo().part()).changes(ask));
         network.serve(GraphCalls.TRIANGLES, this::triangles);
         network.serve(GraphCalls.EDGES, this::edges);

@@ -1,11 +1,14 @@
 package dev.tercet.reads;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.graph.Calendar;
+import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Shard;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
@@ -42,6 +45,7 @@ final class PartReader {
     private final Function<Part, PartStore> stores;
     private final Mutex turns;
     private final ChangeIndex changes;
+    private final ChangeIndex changesWithAges;
     private int readers;
 
     PartReader(Platform platform, ReadBudget budget, ClusterState state, Part part, Function<Part, PartStore> stores) {
@@ -54,7 +58,8 @@ final class PartReader {
         this.part = part;
         this.stores = stores;
         this.turns = new Mutex(scheduler);
-        this.changes = new ChangeIndex(platform, budget);
+        this.changes = new ChangeIndex(platform, budget, false);
+        this.changesWithAges = new ChangeIndex(platform, budget, true);
     }
 
     RowQuestion.Reply rows(RowQuestion question) {
@@ -70,7 +75,7 @@ final class PartReader {
             for (int first = 0; first < question.numbers().length; first += tuning.rowsPerTurn) {
                 int from = first;
                 int to = Math.min(question.numbers().length, from + tuning.rowsPerTurn);
-                visits.addAll(take(store, read, shards -> reads.take(shards, from, to)));
+                visits.addAll(take(store, read, (shards, _) -> reads.take(shards, from, to)));
             }
             changes.show(store, read, visits);
             return read.offload(reads::reply);
@@ -78,27 +83,36 @@ final class PartReader {
     }
 
     GraphCalls.ScannedEdges edges(GraphCalls.ScanEdges ask) {
+        return scan(ask, false);
+    }
+
+    /** Ages are moved to the epoch as entries are, and read by the settings that were in force then. */
+    GraphCalls.ScannedEdges edgesWithAges(GraphCalls.ScanEdges ask) {
+        return scan(ask, true);
+    }
+
+    private GraphCalls.ScannedEdges scan(GraphCalls.ScanEdges ask, boolean withAges) {
         long epoch = Math.max(ask.epoch(), state.record().origin());
         return admit(epoch, (store, read) -> {
             EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask, epoch);
             List<Visit> visits = new ArrayList<>();
             long endMillis = scheduler.monotonicMillis() + tuning.searchMillis;
             while (reads.wantsMore() && (visits.isEmpty() || scheduler.monotonicMillis() < endMillis)) {
-                visits.addAll(take(store, read, shards -> List.of(reads.take(shards, tuning.entriesPerTurn))));
+                visits.addAll(take(store, read, (shards, staged) -> {
+                    Visit visit = reads.take(shards, tuning.entriesPerTurn);
+                    if (withAges) {
+                        visit.takeAges(shards.apply(visit.shard()), staged);
+                    }
+                    return List.of(visit);
+                }));
             }
-            changes.show(store, read, visits);
-            return read.offload(reads::reply);
-        });
-    }
-
-    GraphCalls.ScannedAges ages(GraphCalls.ScanEdges ask) {
-        return admit(ask.epoch(), (store, read) -> {
-            AgeReads reads = new AgeReads(read, state, store.grouping(), ask);
-            while (reads.wantsMore()) {
-                read.awaitTurn();
-                reads.add(turns.get(() -> reads.take(store, tuning.entriesPerTurn)));
+            (withAges ? changesWithAges : changes).show(store, read, visits);
+            if (!withAges) {
+                return read.offload(() -> reads.reply(null));
             }
-            return reads.reply();
+            Settings settings = state.record().settings();
+            Calendar calendar = new Calendar(state.pastRules(epoch).retention(), settings, store.grouping());
+            return read.offload(() -> reads.reply((visit, entry) -> settings.stampOf(visit.lastSeen(calendar, entry))));
         });
     }
 
@@ -145,9 +159,10 @@ final class PartReader {
         }
     }
 
-    private List<Visit> take(PartStore store, Read read, Function<IntFunction<Shard>, List<Visit>> work) {
+    private List<Visit> take(
+            PartStore store, Read read, BiFunction<IntFunction<Shard>, List<Changes>, List<Visit>> work) {
         read.awaitTurn();
-        PartStore.Reading<List<Visit>> reading = turns.get(() -> store.read(work));
+        PartStore.Reading<List<Visit>> reading = turns.get(() -> store.readWithStaged(work));
         if (reading.staged().isEmpty()) {
             reading.value().forEach(visit -> visit.takenAt(reading));
         } else {

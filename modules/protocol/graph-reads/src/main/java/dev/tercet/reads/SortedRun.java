@@ -21,6 +21,9 @@ import java.util.function.LongFunction;
  * <pre>
  * entry = shard (bits 50-61), key (0-49) | epochs after the base (52-63), its sign plus one (50-51), neighbour (0-49)
  * </pre>
+ *
+ * A run that has changes of ages ends with two more bytes for each entry: the bits of its age that change, or 0 if the
+ * entry itself comes or goes.
  */
 final class SortedRun implements AutoCloseable {
     private static final int NUMBER_BITS = 50;
@@ -40,10 +43,12 @@ final class SortedRun implements AutoCloseable {
 
         private final LongFunction<Optional<Disk.Scratch>> files;
         private final long blockEpochs;
+        private final boolean withAges;
         private final BiConsumer<Long, SortedRun> out;
         private long base;
         private long[] keys = new long[16];
         private long[] values = new long[16];
+        private char[] ageBits = new char[16];
         private int size;
 
         /**
@@ -51,9 +56,14 @@ final class SortedRun implements AutoCloseable {
          * @param blockEpochs less than 4,096
          * @param out is given each run with the last epoch of its block
          */
-        Builder(LongFunction<Optional<Disk.Scratch>> files, long blockEpochs, BiConsumer<Long, SortedRun> out) {
+        Builder(
+                LongFunction<Optional<Disk.Scratch>> files,
+                long blockEpochs,
+                boolean withAges,
+                BiConsumer<Long, SortedRun> out) {
             this.files = files;
             this.blockEpochs = blockEpochs;
+            this.withAges = withAges;
             this.out = out;
         }
 
@@ -65,25 +75,35 @@ final class SortedRun implements AutoCloseable {
             }
             long shard = (long) changes.shard() << NUMBER_BITS;
             long when = (epoch - base << 2 | Visit.signOf(changes) + 1) << NUMBER_BITS;
-            changes.forEach((key, neighbour) -> {
-                if (size == MAX_ENTRIES) {
-                    flush();
-                } else if (size == keys.length) {
-                    keys = Arrays.copyOf(keys, 2 * size);
-                    values = Arrays.copyOf(values, 2 * size);
-                }
-                keys[size] = shard | key;
-                values[size++] = when | neighbour;
-            });
+            changes.forEach((key, neighbour) -> add(shard | key, when | neighbour, 0));
+            if (withAges) {
+                changes.forEachAge((key, neighbour, bits) -> add(shard | key, when | neighbour, bits));
+            }
+        }
+
+        private void add(long key, long value, int bits) {
+            if (size == MAX_ENTRIES) {
+                flush();
+            } else if (size == keys.length) {
+                keys = Arrays.copyOf(keys, 2 * size);
+                values = Arrays.copyOf(values, 2 * size);
+                ageBits = Arrays.copyOf(ageBits, 2 * size);
+            }
+            keys[size] = key;
+            values[size] = value;
+            ageBits[size++] = (char) bits;
         }
 
         void flush() {
             if (size > 0) {
                 int[] order = KeyOrder.sort(keys, size);
-                SortedRun run = new SortedRun(files, base, size);
+                SortedRun run = new SortedRun(files, base, size, withAges);
                 for (int i = 0; i < size; i++) {
                     run.entries.setLong(2L * i, keys[i]);
                     run.entries.setLong(2L * i + 1, values[order[i]]);
+                    if (withAges) {
+                        run.entries.setChar(run.placeOfAge(i), ageBits[order[i]]);
+                    }
                 }
                 out.accept(base + blockEpochs, run);
                 size = 0;
@@ -93,12 +113,14 @@ final class SortedRun implements AutoCloseable {
 
     private final long base;
     private final int size;
+    private final boolean withAges;
     private final Optional<Disk.Scratch> scratch;
     private final Optional<NativePool> checksums;
     private final Cells entries;
 
-    private SortedRun(LongFunction<Optional<Disk.Scratch>> files, long base, int size) {
-        long bytes = Cells.wholeLines((long) size * ENTRY_BYTES);
+    private SortedRun(LongFunction<Optional<Disk.Scratch>> files, long base, int size, boolean withAges) {
+        long bytes = Cells.wholeLines((long) size * (ENTRY_BYTES + (withAges ? Character.BYTES : 0)));
+        this.withAges = withAges;
         this.base = base;
         this.size = size;
         this.scratch = bytes < SCRATCH_FROM_BYTES ? Optional.empty() : files.apply(bytes);
@@ -109,7 +131,7 @@ final class SortedRun implements AutoCloseable {
         this.entries = scratch.isPresent()
                 ? Cells.inFile(
                         scratch.get().bytes(), checksums.orElseThrow().allocate(Cells.checksumBytes(bytes)), () -> {})
-                : Cells.inMemory(MemorySegment.ofArray(new long[2 * size]));
+                : Cells.inMemory(MemorySegment.ofArray(new long[(int) (bytes / Long.BYTES)]));
     }
 
     /** Returns about how many bytes it has gone through. Fails with CORRUPT if the scratch file is damaged. */
@@ -125,7 +147,10 @@ final class SortedRun implements AutoCloseable {
             }
             long value = entries.getLong(2L * i + 1);
             long when = value >>> NUMBER_BITS;
-            if (excerpt.covers(key, value & NUMBER_MASK)) {
+            int ageBits = withAges ? entries.getChar(placeOfAge(i)) : 0;
+            if (ageBits != 0) {
+                visit.seeAge(base + (when >>> 2), key, value & NUMBER_MASK, ageBits);
+            } else if (excerpt.covers(key, value & NUMBER_MASK)) {
                 visit.see(base + (when >>> 2), (int) (when & 3) - 1, key, value & NUMBER_MASK);
             }
         }
@@ -136,6 +161,10 @@ final class SortedRun implements AutoCloseable {
     public void close() {
         scratch.ifPresent(Disk.Scratch::close);
         checksums.ifPresent(NativePool::close);
+    }
+
+    private long placeOfAge(int entry) {
+        return (long) size * ENTRY_BYTES / Character.BYTES + entry;
     }
 
     private int lowerBound(long key) {

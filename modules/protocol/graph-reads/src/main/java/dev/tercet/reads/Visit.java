@@ -1,9 +1,15 @@
 package dev.tercet.reads;
 
+import dev.tercet.graph.AgeExcerpt;
+import dev.tercet.graph.Calendar;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
+import dev.tercet.graph.Shard;
 import dev.tercet.store.PartStore;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One {@link Excerpt}, on its way from the moment at which it was taken to the epoch that was asked about. */
 final class Visit {
@@ -13,6 +19,7 @@ final class Visit {
     private final long epoch;
     private final boolean notesAll;
     private final LongStream.Builder events = LongStream.builder();
+    private @Nullable AgeExcerpt ages;
     private long position;
 
     /**
@@ -40,12 +47,25 @@ final class Visit {
         return excerpt;
     }
 
+    /** Takes the entries' ages too, while the shard is still locked. They then go to the epoch with the entries. */
+    void takeAges(Shard from, List<Changes> staged) {
+        ages = AgeExcerpt.before(undo(staged), from, excerpt);
+    }
+
     /** Says where the shard stood when the excerpt was taken. That may be before the epoch, if it had been rewound. */
     void takenAt(PartStore.Reading<?> reading) {
         position = reading.position();
-        reading.staged().stream()
-                .filter(changes -> changes.shard() == shard)
-                .forEach(changes -> excerpt.forEachIn(changes, excerpt::flip));
+        if (ages == null) {
+            undo(reading.staged());
+        }
+    }
+
+    /** Returns those that are of this shard. */
+    private List<Changes> undo(List<Changes> staged) {
+        List<Changes> own =
+                staged.stream().filter(changes -> changes.shard() == shard).toList();
+        own.forEach(changes -> excerpt.forEachIn(changes, excerpt::flip));
+        return own;
     }
 
     /** It must {@link #see} the logged changes after this epoch, and {@link #through} the next. */
@@ -59,11 +79,30 @@ final class Visit {
 
     void see(Changes changes) {
         excerpt.forEachIn(changes, (key, neighbour) -> see(changes.half().epoch(), signOf(changes), key, neighbour));
+        if (ages != null) {
+            changes.forEachAge((key, neighbour, bits) -> seeAge(changes.half().epoch(), key, neighbour, bits));
+        }
+    }
+
+    /** One change of an age. It must have {@link #takeAges taken} them. */
+    void seeAge(long at, long key, long neighbour, int bits) {
+        if (isOnTheWay(at)) {
+            Objects.requireNonNull(ages).flip(key, neighbour, bits);
+        }
+    }
+
+    /** Once it has seen all changes. The calendar is that of the epoch asked about. */
+    long lastSeen(Calendar calendar, Excerpt.Place entry) {
+        return Objects.requireNonNull(ages).lastSeen(calendar, epoch, entry.key(), entry.neighbour());
+    }
+
+    private boolean isOnTheWay(long at) {
+        return at > Math.min(epoch, position) && at <= through();
     }
 
     /** One change to an entry that the excerpt covers. */
     void see(long at, int sign, long key, long neighbour) {
-        if (at > Math.min(epoch, position) && at <= through()) {
+        if (isOnTheWay(at)) {
             excerpt.flip(key, neighbour);
         }
         if (at > since && at <= epoch && (sign != 0 || notesAll)) {

@@ -33,6 +33,6 @@ interface ExportSource {
     /** Rows of smaller and larger number. */
     Page edges(long epoch, long[] after, int limit);
 
-    /** Rows of {@link ExportTable#AGES}, as of the epoch or later. */
+    /** Rows of {@link ExportTable#AGES}. */
     Page ages(long epoch, long[] after, int limit);
 }

@@ -77,9 +77,7 @@ final class Exporter {
             mark = resolve(cursor, moment);
             after = cursor.position;
         }
-        if (table != ExportTable.AGES) {
-            hold(mark, share.matches());
-        }
+        hold(mark, share.matches());
         ExportSource.Page page = switch (table) {
             case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, limit);
             case EDGES -> source.edges(mark.epoch(), after, limit);

@@ -74,8 +74,8 @@ final class PartScan implements ExportSource {
     @Override
     public Page ages(long epoch, long[] after, int limit) {
         return page(after, EDGE_FIELDS, (part, from) -> {
-            GraphCalls.ScannedAges found = graphs.ages(scanFrom(part, epoch, from, limit));
-            return new Page(found.rows(), found.next());
+            GraphCalls.ScannedEdges found = graphs.ages(scanFrom(part, epoch, from, limit));
+            return new Page(found.ends(), found.next());
         });
     }
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -247,8 +248,16 @@ public final class PartStore implements AutoCloseable {
      * @throws TercetException NOT_READY unless the store is whole
      */
     public <T> Reading<T> read(Function<IntFunction<Shard>, T> work) {
-        return forVisitor(() -> exclusively(replica -> new Reading<>(
-                scheduler.offload(() -> work.apply(replica.shards::shard)), position(), replica.shards.staged())));
+        return readWithStaged((shards, _) -> work.apply(shards));
+    }
+
+    /** The same for work that also needs the changes which the shards have beyond the reading's position. */
+    public <T> Reading<T> readWithStaged(BiFunction<IntFunction<Shard>, List<Changes>, T> work) {
+        return forVisitor(() -> exclusively(replica -> {
+            long position = position();
+            List<Changes> staged = replica.shards.staged();
+            return new Reading<>(scheduler.offload(() -> work.apply(replica.shards::shard, staged)), position, staged);
+        }));
     }
 
     /**

@@ -4,7 +4,6 @@ import dev.tercet.api.AlertArchive;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * and the name of the first that is damaged or missing.
  */
 public final class Backup {
-    /** A file that is written before the manifest. Only its presence matters. */
+    /** Earlier releases wrote this file if they could not date every edge. Only its presence matters. */
     private static final String LACKS_AGES = "/lacks-ages";
 
     private final Location location;
@@ -63,11 +62,6 @@ public final class Backup {
             }
         }
         return backup;
-    }
-
-    static void markAsLackingAges(Location location, long watermark) {
-        location.write(
-                watermark + LACKS_AGES, "Some edges of this backup have no age.\n".getBytes(StandardCharsets.UTF_8));
     }
 
     /** Whether some edges count as seen at the watermark only because their ages could not be found. */

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,17 +29,14 @@ public final class BackupWriter implements AutoCloseable {
 
     private final Location location;
     private final Catalogue catalogue;
-    private final Path scratch;
     private final Progress progress;
     private final Sorter edges;
     private final Sorter counts;
-    private final Sorter ages;
     private final List<byte[]> alerts = new ArrayList<>();
     /** False if the alerts were left out, which is not the same as there being none. */
     private boolean hasAlerts;
 
     private AgeCode ageCode = new AgeCode(0, 0);
-    private boolean agesAreInDoubt;
     private long subscribers;
     private long corners;
     private long ends;
@@ -59,11 +55,9 @@ public final class BackupWriter implements AutoCloseable {
         this.location = location;
         this.catalogue = new Catalogue(location, cluster);
         catalogue.requireNoStranger();
-        this.scratch = scratch;
         this.progress = progress;
         this.edges = new Sorter(scratch);
         this.counts = new Sorter(scratch);
-        this.ages = new Sorter(scratch);
     }
 
     /** Adds the edge, or removes it if it has been added. */
@@ -71,53 +65,13 @@ public final class BackupWriter implements AutoCloseable {
         edges.add(smaller, larger);
     }
 
-    /** Must come before {@link #addAge}. */
+    /** Must come before any edge. They then all come through {@link #addEdge}. */
     void keepAges(long watermark, long retentionS) {
         ageCode = new AgeCode(watermark, retentionS);
     }
 
-    void addAge(long smaller, long larger, long lastSeen) {
-        ages.add(smaller, ageCode.pack(larger, lastSeen));
-    }
-
-    /** The ages are stored, since none is too early, but the backup is marked as lacking them. */
-    void doubtAges() {
-        agesAreInDoubt = true;
-    }
-
-    AgeCode ageCode() {
-        return ageCode;
-    }
-
-    /** For a later reading. The caller closes it. */
-    Sorter newSorter() {
-        return new Sorter(scratch);
-    }
-
-    /** Whether retention is on, and some edge had left or moved before its age was read, and has not been dated since. */
-    public boolean lacksAges() {
-        return ageCode.retentionS() > 0 && dateMissing((_, _) -> AgeCode.UNKNOWN);
-    }
-
-    /**
-     * Returns whether some edge still has no age.
-     *
-     * @param lastSeen is asked about each edge without one, in ascending order, and may say {@link AgeCode#UNKNOWN}
-     */
-    boolean dateMissing(LongBinaryOperator lastSeen) {
-        boolean lacks = false;
-        LongBinaryOperator known = ageCode.lookUp(ages.sorted());
-        for (Pairs edge = edges.sorted(); edge.next(); ) {
-            if (known.applyAsLong(edge.first, edge.second) == AgeCode.UNKNOWN) {
-                long stamp = lastSeen.applyAsLong(edge.first, edge.second);
-                if (stamp == AgeCode.UNKNOWN) {
-                    lacks = true;
-                } else {
-                    addAge(edge.first, edge.second, stamp);
-                }
-            }
-        }
-        return lacks;
+    void addEdge(long smaller, long larger, long lastSeen) {
+        edges.add(smaller, ageCode.pack(larger, lastSeen));
     }
 
     void addSubscriber(long number, long triangles, long contacts) {
@@ -163,7 +117,6 @@ public final class BackupWriter implements AutoCloseable {
     public void close() {
         edges.close();
         counts.close();
-        ages.close();
     }
 
     /** The graph and the tallies are kept apart, so each subscriber's edges are a check of the whole reading. */
@@ -171,7 +124,7 @@ public final class BackupWriter implements AutoCloseable {
         progress.begin("checking the edges", ends / 2);
         long sum = 0;
         for (Pairs sorted = counting(edges.sorted()); sorted.next(); ) {
-            sum += hash(sorted.first) + hash(sorted.second);
+            sum += hash(sorted.first) + hash(ageCode.number(sorted.second));
         }
         require(sum == endHashes, "the edges do not match the subscribers' contacts");
     }
@@ -218,7 +171,7 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     /**
-     * The stored edges are kept, since a second reading can give them other ages, and a later backup may build on them.
+     * The stored edges are kept, since a later backup may build on them.
      * The alerts are new, since analysts go on working while T is frozen.
      */
     private Manifest storeAgain(Backup stored, boolean full) {
@@ -244,22 +197,14 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     private Manifest store(long watermark, Optional<Backup> base) {
-        if (agesAreInDoubt || lacksAges()) {
-            Backup.markAsLackingAges(location, watermark);
-        }
         progress.begin("storing the backup", ends / 2 + 2 * subscribers);
         return manifest(
                 watermark,
                 base.map(earlier -> earlier.manifest().watermark()).orElse(null),
                 ageCode.retentionS(),
-                store(watermark, "edges", edgesWithAges(), Manifest::edgeTable, base),
+                store(watermark, "edges", edges.sorted(), Manifest::edgeTable, base),
                 store(watermark, "counts", counts.sorted(), Manifest::countTable, base),
                 storeAlerts(watermark));
-    }
-
-    /** An edge of which nothing more is known counts as seen at the watermark, so it never leaves early. */
-    private Pairs edgesWithAges() {
-        return ageCode.join(edges.sorted(), ages.sorted(), (_, _) -> ageCode.watermark());
     }
 
     private Manifest manifest(

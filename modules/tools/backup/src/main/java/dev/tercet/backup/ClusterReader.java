@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -22,13 +21,13 @@ import java.util.stream.IntStream;
  *
  * <p>A large graph takes too long to read at one T, since each page must undo all changes since. So the edges are read in rounds, and each
  * round moves the export to the newest T: the cluster then first sends those of the edges so far that have changed.
- * The subscribers are far fewer, and are read after that. The ages of edges need no history, and come last.
+ * The subscribers are far fewer, and are read after that.
+ *
+ * <p>With retention on, the edges come with their ages, and all are read at the first T. Most records change an age, so
+ * a round would have about as much to send again as the cluster has counted.
  */
 public final class ClusterReader {
     private static final int PAGES_A_ROUND = 100;
-
-    /** An edge that has moved during the first attempt to date it may expire before the second. */
-    private static final int DATING_ATTEMPTS = 2;
 
     private final List<Answers> clients;
     private final Executor executor;
@@ -52,87 +51,41 @@ public final class ClusterReader {
     /**
      * Returns the watermark at which the writer now has everything. It is not before {@code start}, nor after its {@code at}.
      *
-     * @param retentionS the cluster's, or 0 if its edges have no ages
+     * @param retention the cluster's, as it was at about the start
      */
-    public long into(BackupWriter writer, Moment start, long retentionS) {
-        Answers.Count whole = readEdges(clients.getFirst().count(start), start.at() != null, writer::toggleEdge);
-
+    public long into(BackupWriter writer, Moment start, Privacy.Retention retention) {
+        Answers.Count whole = clients.getFirst().count(start);
+        long retentionS = windowAt(whole.watermark(), retention);
+        if (retentionS == 0) {
+            whole = readEdges(whole, start.at() != null, writer::toggleEdge);
+        }
         progress.begin("reading subscribers", 2 * whole.edges());
-        List<Share> subscribers = shares(ExportTable.SUBSCRIBERS, row -> {
+        readAt(whole.watermark(), ExportTable.SUBSCRIBERS, row -> {
             writer.addSubscriber(row[0], row[1], row[2]);
             progress.advance(row[2]);
         });
-        round(subscribers, whole.watermark(), Integer.MAX_VALUE);
-        subscribers.forEach(Share::finish);
         writer.requireTotals(whole.triangles(), whole.edges());
         if (retentionS > 0) {
             writer.keepAges(whole.watermark(), retentionS);
-            readAges(whole.watermark(), whole.edges(), row -> writer.addAge(row[0], row[1], row[2]));
+            progress.begin("reading edges", whole.edges());
+            readAt(whole.watermark(), ExportTable.AGES, row -> {
+                writer.addEdge(row[0], row[1], row[2]);
+                progress.advance(1);
+            });
         }
         return whole.watermark();
     }
 
     /**
-     * Dates the edges whose ages {@link #into} has missed. One that is gone from a later reading of the edges has expired.
-     * Any other has moved or come back, and is in another reading of the ages.
-     *
-     * @param now should not be before the moment at which it is asked, unless T is held back
-     * @param warnings is told if a reading fails. The backup has every edge without it, and must not be lost for it.
+     * The seconds that were in force at a watermark, which a frozen T may have kept far behind the present setting. The
+     * first era also holds before its start, since a restored cluster has ages before its first epoch.
      */
-    public void findMissingAges(
-            BackupWriter writer,
-            Supplier<Moment> now,
-            Supplier<Privacy.Retention> retention,
-            Supplier<Privacy.OrderPage> erasures,
-            Consumer<String> warnings) {
-        AgeCode code = writer.ageCode();
-        boolean mayFindMore = writer.lacksAges();
-        for (int attempt = 0; attempt < DATING_ATTEMPTS && mayFindMore; attempt++) {
-            hasFailed = false;
-            try {
-                Answers.Count later = clients.getFirst().count(now.get());
-                boolean hasMoved = later.watermark() > code.watermark();
-                try (Sorter left = writer.newSorter()) {
-                    long goneBy = (hasMoved ? readEdges(later, false, left) : later).watermark();
-                    Expiries expiries = new Expiries(code, goneBy, retention.get(), erasures.get());
-                    mayFindMore = writer.dateMissing(expiries.lastSeen(left.sorted()));
-                }
-                mayFindMore = mayFindMore && lacksAgesAfterAnotherReading(writer, later.edges()) && hasMoved;
-            } catch (TercetException e) {
-                warnings.accept(
-                        "An attempt to find the edges that expired during this backup failed: " + e.getMessage());
-            }
-        }
-        if (code.retentionS() > 0 && !hasStayedOn(retention, code.watermark(), warnings)) {
-            writer.doubtAges();
-        }
-    }
-
-    /** Turning retention off makes every edge seem new, so no age seems to be missing. This must follow the last reading of ages. */
-    private static boolean hasStayedOn(
-            Supplier<Privacy.Retention> retention, long watermark, Consumer<String> warnings) {
-        try {
-            Privacy.Retention now = retention.get();
-            for (RetentionPolicy.Era era : now.eras().reversed()) {
-                if (era.seconds() == 0) {
-                    return false;
-                } else if (era.from() >= 0 && era.from() * now.epochMs() < watermark) {
-                    break;
-                }
-            }
-            return now.retentionS() > 0;
-        } catch (TercetException e) {
-            warnings.accept("The check that retention has stayed on failed: " + e.getMessage());
-            return false;
-        }
-    }
-
-    private boolean lacksAgesAfterAnotherReading(BackupWriter writer, long edges) {
-        AgeCode code = writer.ageCode();
-        try (Sorter ages = writer.newSorter()) {
-            readAges(code.watermark(), edges, row -> ages.add(row[0], code.pack(row[1], row[2])));
-            return writer.dateMissing(code.lookUp(ages.sorted()));
-        }
+    private static long windowAt(long watermark, Privacy.Retention retention) {
+        return retention.eras().stream()
+                .reduce((earlier, era) ->
+                        era.from() >= 0 && era.from() * retention.epochMs() <= watermark ? era : earlier)
+                .map(RetentionPolicy.Era::seconds)
+                .orElse(0L);
     }
 
     /**
@@ -171,14 +124,10 @@ public final class ClusterReader {
         return whole;
     }
 
-    private void readAges(long watermark, long edges, Consumer<long[]> sink) {
-        progress.begin("reading ages", edges);
-        List<Share> ages = shares(ExportTable.AGES, row -> {
-            sink.accept(row);
-            progress.advance(1);
-        });
-        round(ages, watermark, Integer.MAX_VALUE);
-        ages.forEach(Share::finish);
+    private void readAt(long watermark, ExportTable table, Consumer<long[]> sink) {
+        List<Share> shares = shares(table, sink);
+        round(shares, watermark, Integer.MAX_VALUE);
+        shares.forEach(Share::finish);
     }
 
     private List<Share> shares(ExportTable table, Consumer<long[]> sink) {

@@ -78,12 +78,10 @@ final class Model {
 
     Manifest backUp(Location location, long watermark, Path scratch, boolean full) {
         try (BackupWriter writer = new BackupWriter(location, cluster, scratch, new Progress())) {
-            edges().reversed().forEach(edge -> writer.toggleEdge(edge.getFirst(), edge.getLast()));
+            writer.keepAges(watermark, retentionS);
+            edges().reversed()
+                    .forEach(edge -> writer.addEdge(edge.getFirst(), edge.getLast(), Math.min(lastSeen, watermark)));
             rows.forEach((number, row) -> writer.addSubscriber(number, triangles(number), row.size()));
-            if (retentionS > 0) {
-                writer.keepAges(watermark, retentionS);
-                edges().forEach(edge -> writer.addAge(edge.getFirst(), edge.getLast(), Math.min(lastSeen, watermark)));
-            }
             writer.addAlerts(alerts::forEach);
             return writer.finish(watermark, full, warnings::add);
         }

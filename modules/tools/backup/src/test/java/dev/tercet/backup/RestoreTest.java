@@ -14,7 +14,6 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.engine.Engine;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -22,7 +21,6 @@ import dev.tercet.jvm.FileDisk;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
-import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
@@ -33,21 +31,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole engines on the simulated runtime, whose disks were each filled by a restore of their own. */
 @Tag("slow")
@@ -150,7 +150,10 @@ class RestoreTest {
         Progress progress = new Progress();
         try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, progress)) {
             long taken = new ClusterReader(List.of(growing, growing), Runnable::run, 4, () -> {}, progress)
-                    .into(writer, moment, 0);
+                    .into(
+                            writer,
+                            moment,
+                            world.machine("b-2").call(engines.get("b-2").privacy()::retention));
             writer.finish(taken, false, _ -> {});
             assertThat(taken - beganMillis).isGreaterThan(1_000L * HISTORY_S);
             assertThat(Model.edgesOf(Backup.open(location, taken)))
@@ -196,14 +199,14 @@ class RestoreTest {
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
         world.runFor(60_000);
-        backUpWithAges(200);
+        backUpWithAges(_ -> {});
         Model later = new Model();
         Edges repeats = later.grow(1_000);
         ingest(repeats);
         long seenAgain = moment.minWatermark();
         world.runFor(80_000);
 
-        Manifest second = backUpWithAges(200);
+        Manifest second = backUpWithAges(_ -> {});
         long nowMillis = world.nowMillis();
         world.close();
         world = new World(2, topology);
@@ -224,172 +227,8 @@ class RestoreTest {
 
     @Test
     void edgesThatExpireDuringABackupDoNotGetAnotherWindow() {
-        assertExactAt(restoreEdgesThatExpiredDuringTheBackup(_ -> {}) + 22_000);
-    }
-
-    @Test
-    void norIfTheWindowIsChangedDuringTheBackup() {
-        long stamp = restoreEdgesThatExpiredDuringTheBackup(privacy -> privacy.setRetention(199, true)) + 22_000;
-        world.runFor(Math.max(0, stamp + 2_000 - world.nowMillis()));
-        assertThat(ask(answers -> answers.count(Moment.asOf(stamp))).edges())
-                .as("the edges that have outstayed their window")
-                .isZero();
-    }
-
-    @Test
-    void norIfAReadingFailsOnce() {
-        assertExactAt(restoreEdgesThatExpiredDuringTheBackup(_ -> pagesToFail = 1) + 22_000);
-    }
-
-    @Test
-    void aBackupWhoseLaterReadingsAllFailIsRestoredOnlyByName() {
         startJustBeforeAllEdgesExpire();
-        assertRestoredOnlyByName(backUpWhileAllEdgesExpire(_ -> pagesToFail = Integer.MAX_VALUE));
-    }
-
-    @Test
-    void soIsOneDuringWhichAShorterWindowHasTakenEffect() {
-        startJustBeforeAllEdgesExpire();
-        assertRestoredOnlyByName(backUpWhileAllEdgesExpire(privacy -> {
-            privacy.setRetention(20, true);
-            world.machine("a-1").platform().scheduler().sleep(15_000);
-        }));
-    }
-
-    /** The graphs run ahead of a frozen T, and have dropped the ages of edges that are still there at T. */
-    @Test
-    void soIsOneAtAFrozenTButNotTheNext() {
-        startJustBeforeAllEdgesExpire();
-        List<Machine> site = List.of(world.machine("c-1"), world.machine("c-2"));
-        site.forEach(Machine::kill);
-        world.runFor(50_000);
-        long frozen = backUpWhileAllEdgesExpire(_ -> {});
-        assertThat(backUpWhileAllEdgesExpire(_ -> {})).isEqualTo(frozen);
-        assertRestoredOnlyByName(frozen);
-
-        site.forEach(this::start);
-        awaitWhole();
-        long fresh = backUpWithAges(200).watermark();
-        assertThat(Backup.toRestore(location, null).manifest().watermark()).isEqualTo(fresh);
-    }
-
-    @Test
-    @KnownBug(page = "expired-edges-got-another-window", failsWith = "when the edges were last seen")
-    void aBackupAtAFrozenTDatesItsEdges() {
-        startJustBeforeAllEdgesExpire();
-        List.of(world.machine("c-1"), world.machine("c-2")).forEach(Machine::kill);
-        world.runFor(50_000);
-        Backup backup = Backup.toRestore(location, backUpWhileAllEdgesExpire(_ -> {}));
-        assertThat(Collections.max(lastSeenIn(backup)))
-                .as("when the edges were last seen")
-                .isLessThanOrEqualTo(watermark + 22_000);
-    }
-
-    @Test
-    void aBackupThatCannotTellWhetherRetentionHasStayedOnIsRestoredOnlyByName() {
-        startJustBeforeAllEdgesExpire();
-        Answers cluster = (Answers) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Answers.class},
-                (_, method, arguments) -> ask(answers -> invoke(method, answers, arguments)));
-        try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, new Progress())) {
-            ClusterReader reader = new ClusterReader(List.of(cluster), Runnable::run, 3_000, () -> {}, new Progress());
-            long taken = reader.into(writer, moment, 200);
-            reader.findMissingAges(writer, () -> Moment.LATEST, noReply(), noReply(), _ -> {});
-            assertThat(writer.lacksAges()).isFalse();
-            writer.finish(taken, false, _ -> {});
-            assertThatThrownBy(() -> Backup.toRestore(location, null)).hasMessageContaining("--watermark " + taken);
-        }
-    }
-
-    private static <T> Supplier<T> noReply() {
-        return () -> {
-            throw new TercetException(ErrorCode.NO_REPLY, "no node replies");
-        };
-    }
-
-    private void assertRestoredOnlyByName(long taken) {
-        assertThatThrownBy(() -> Backup.toRestore(location, null)).hasMessageContaining("--watermark " + taken);
-        assertThat(lastSeenIn(Backup.toRestore(location, taken)))
-                .hasSameSizeAs(graph.edges())
-                .containsOnly(taken);
-    }
-
-    private static List<Long> lastSeenIn(Backup backup) {
-        AgeCode code = backup.manifest().ageCode();
-        List<Long> lastSeen = new ArrayList<>();
-        backup.read(new Progress(), (_, packed) -> lastSeen.add(code.lastSeen(packed)), (_, _) -> {});
-        return lastSeen;
-    }
-
-    /** As when they move to another part during the first reading. */
-    @Test
-    void agesThatOneReadingMissesAreTakenFromTheNext() {
-        startJustBeforeAllEdgesExpire();
-        boolean[] misses = {true};
-        Answers cluster = (Answers) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Answers.class}, (_, method, arguments) -> {
-                    Object reply = ask(answers -> invoke(method, answers, arguments));
-                    return misses[0] && arguments[0] == ExportTable.AGES && reply instanceof Answers.ExportPage page
-                            ? new Answers.ExportPage(page.watermark(), page.columns(), new long[0][], page.next())
-                            : reply;
-                });
-        backUp(cluster, _ -> misses[0] = false);
-
-        Backup backup = Backup.toRestore(location, null);
-        AgeCode code = backup.manifest().ageCode();
-        backup.read(
-                new Progress(),
-                (_, packed) -> assertThat(code.lastSeen(packed)).isBetween(watermark, watermark + 22_000),
-                (_, _) -> {});
-    }
-
-    private void startJustBeforeAllEdgesExpire() {
-        topology = topology.with(topology.settings().withForgetting(200, 86_400));
-        world.machines().forEach(machine -> restore(machine, 7));
-        startAll();
-        world.runFor(watermark + 190_000 - world.nowMillis());
-    }
-
-    /** All edges are there at the watermark, which it returns, and have left by the time that their ages are read. */
-    private long backUpWhileAllEdgesExpire(Consumer<Privacy> afterTheAges) {
-        Answers cluster = (Answers) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Answers.class}, (_, method, arguments) -> {
-                    if (arguments[0] == ExportTable.AGES) {
-                        world.runFor(Math.max(0, watermark + 225_000 - world.nowMillis()));
-                    } else if (arguments[0] == ExportTable.EDGES && pagesToFail-- > 0) {
-                        throw new TercetException(ErrorCode.NO_REPLY, "no node replies");
-                    }
-                    return ask(answers -> invoke(method, answers, arguments));
-                });
-        return backUp(cluster, afterTheAges);
-    }
-
-    private long backUp(Answers cluster, Consumer<Privacy> afterTheAges) {
-        try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, new Progress())) {
-            ClusterReader reader = new ClusterReader(List.of(cluster), Runnable::run, 3_000, () -> {}, new Progress());
-            long taken = reader.into(writer, moment, 200);
-            assertThat(writer.lacksAges()).isTrue();
-            Machine machine = world.machine("a-1");
-            Privacy privacy = engines.get("a-1").privacy();
-            machine.run(() -> afterTheAges.accept(privacy));
-            reader.findMissingAges(
-                    writer,
-                    () -> Moment.LATEST,
-                    () -> machine.call(privacy::retention),
-                    () -> machine.call(() -> privacy.erasures(0, null)),
-                    _ -> {});
-            assertThat(writer.finish(taken, false, _ -> {}).edges())
-                    .isEqualTo(graph.edges().size());
-            return taken;
-        }
-    }
-
-    /** Returns the time at which the backup ended. */
-    private long restoreEdgesThatExpiredDuringTheBackup(Consumer<Privacy> afterTheAges) {
-        startJustBeforeAllEdgesExpire();
-        backUpWhileAllEdgesExpire(afterTheAges);
-        assertThat(Backup.open(location, null).lacksAges()).isFalse();
+        backUpWhileAllEdgesExpire(() -> {});
         long nowMillis = world.nowMillis();
         world.close();
         world = new World(2, topology);
@@ -399,18 +238,125 @@ class RestoreTest {
 
         assertExactAt(watermark + 200_000);
         graph.rows.clear();
-        return nowMillis;
+        assertExactAt(nowMillis + 22_000);
     }
 
-    private Manifest backUpWithAges(long retentionS) {
+    @ParameterizedTest
+    @ValueSource(strings = {"20", "199", "2000", "0", "0 200"})
+    void aBackupDatesItsEdgesWhateverTheWindowBecomesMeanwhile(String windows) {
+        startJustBeforeAllEdgesExpire();
+        backUpWhileAllEdgesExpire(() -> {
+            for (String seconds : windows.split(" ", -1)) {
+                setRetention(Long.parseLong(seconds));
+                world.runFor(12_000);
+                ingest(someRepeats());
+            }
+        });
+    }
+
+    /** The graphs run ahead of a frozen T, and have dropped the ages of edges that are still there at T. */
+    @Test
+    void aBackupAtAFrozenTDatesItsEdges() {
+        startJustBeforeAllEdgesExpire();
+        List.of(world.machine("c-1"), world.machine("c-2")).forEach(Machine::kill);
+        world.runFor(50_000);
+        long frozen = backUpWhileAllEdgesExpire(() -> {});
+
+        setRetention(0);
+        world.runFor(15_000);
+        location = Location.of(folder.resolve("other backups").toString());
+        assertThat(backUpWhileAllEdgesExpire(() -> {})).isEqualTo(frozen);
+    }
+
+    @Test
+    void soDoesOneDuringWhichANodeDies() {
+        startJustBeforeAllEdgesExpire();
+        backUpWhileAllEdgesExpire(world.machine("a-1")::kill);
+    }
+
+    /** The reads fall into all stages of the later epochs, in which edges are seen again, leave and come back. */
+    @Test
+    void theAgesAtAWatermarkStayTheSameWhileTheGraphChanges() {
+        topology = topology.with(topology.settings().withForgetting(20, 86_400));
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        Model traffic = new Model();
+        List<Edges> batches = Stream.generate(() -> traffic.grow(100)).limit(30).toList();
+        Random random = new Random(1);
+        Machine producer = world.machine("a-2");
+        producer.platform().scope().spawn("produce", () -> {
+            while (true) {
+                engines.get("a-2")
+                        .ingest()
+                        .save(new Ingest.Batch(null, 0, batches.get(random.nextInt(batches.size()))));
+                producer.platform().scheduler().sleep(random.nextInt(1_500));
+            }
+        });
+        world.runFor(30_000);
+        moment = Moment.asOf(ask(answers -> answers.count(Moment.LATEST)).watermark());
+        List<List<Long>> first = export(ExportTable.AGES);
+        assertThat(first.stream().map(row -> row.subList(0, 2))).isEqualTo(export(ExportTable.EDGES));
+        assertThat(first.stream().map(List::getLast).distinct()).hasSizeGreaterThan(10);
+
+        for (long end = world.nowMillis() + 2_000L * HISTORY_S; world.nowMillis() < end; ) {
+            world.runFor(random.nextInt(400));
+            assertThat(export(ExportTable.AGES)).isEqualTo(first);
+        }
+    }
+
+    private void startJustBeforeAllEdgesExpire() {
+        topology = topology.with(topology.settings().withForgetting(200, 86_400));
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        world.runFor(watermark + 190_000 - world.nowMillis());
+    }
+
+    private void setRetention(long seconds) {
+        world.machine("b-2").call(() -> engines.get("b-2").privacy().setRetention(seconds, true));
+    }
+
+    private Edges someRepeats() {
+        Edges repeats = new Edges(0);
+        graph.edges().stream().limit(500).forEach(edge -> repeats.add(edge.getFirst(), edge.getLast()));
+        return repeats;
+    }
+
+    /**
+     * All edges are there at the backup's watermark, which it returns, and their window has ended by the time that they
+     * are read. Each must have the age that it was restored with, to within a grain.
+     */
+    private long backUpWhileAllEdgesExpire(Runnable beforeTheEdges) {
+        boolean[] hasBegun = {false};
+        Manifest taken = backUpWithAges(arguments -> {
+            if (arguments[0] == ExportTable.AGES && !hasBegun[0]) {
+                hasBegun[0] = true;
+                beforeTheEdges.run();
+                world.runFor(Math.max(0, watermark + 225_000 - world.nowMillis()));
+            }
+        });
+        AgeCode code = taken.ageCode();
+        List<Long> lastSeen = new ArrayList<>();
+        Backup.toRestore(location, null)
+                .read(new Progress(), (_, packed) -> lastSeen.add(code.lastSeen(packed)), (_, _) -> {});
+        assertThat(lastSeen)
+                .as("when the edges were last seen")
+                .hasSameSizeAs(graph.edges())
+                .allMatch(stamp -> stamp >= watermark && stamp <= watermark + 2_000);
+        return taken.watermark();
+    }
+
+    private Manifest backUpWithAges(Consumer<Object[]> beforeEachCall) {
         Answers cluster = (Answers) Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {Answers.class},
-                (_, method, arguments) -> ask(answers -> invoke(method, answers, arguments)));
+                getClass().getClassLoader(), new Class<?>[] {Answers.class}, (_, method, arguments) -> {
+                    beforeEachCall.accept(arguments);
+                    return ask(answers -> invoke(method, answers, arguments));
+                });
+        Privacy.Retention retention =
+                world.machine("b-2").call(engines.get("b-2").privacy()::retention);
         try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, new Progress())) {
             ClusterReader reader =
                     new ClusterReader(List.of(cluster, cluster), Runnable::run, 300, () -> {}, new Progress());
-            return writer.finish(reader.into(writer, moment, retentionS), false, _ -> {});
+            return writer.finish(reader.into(writer, moment, retention), false, _ -> {});
         }
     }
 

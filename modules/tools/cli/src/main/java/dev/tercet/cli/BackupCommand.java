@@ -98,7 +98,6 @@ final class BackupCommand implements Callable<Void> {
         try (Location location = Location.of(to)) {
             Backup backup = Backup.open(location, take(location));
             requireClocksToAgree(backup.manifest());
-            requireAges(backup);
             Result result = Result.of(backup);
             output.print(result, () -> "The " + result.text());
         }
@@ -126,18 +125,6 @@ final class BackupCommand implements Callable<Void> {
                     "the cluster's T is over five minutes ahead of this machine's clock, so one of them is wrong. The"
                             + " backup is stored, but a restore passes over it unless it is given --watermark "
                             + stored.watermark() + ". Set the clocks right, and take another");
-        }
-    }
-
-    private static void requireAges(Backup stored) {
-        if (stored.lacksAges()) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT,
-                    "the ages of some edges could not be found, because T was held back, a reading failed, or the"
-                            + " window of retention was shortened, lengthened or turned off during this backup. It is"
-                            + " stored with every edge, but those would stay for another window, so a restore refuses"
-                            + " it unless it is given --watermark "
-                            + stored.manifest().watermark() + ". Take another once T is fresh");
         }
     }
 
@@ -187,18 +174,14 @@ final class BackupCommand implements Callable<Void> {
         }
     }
 
-    private Moment now(Consumer<String> ifHeldBack) {
-        return BackupStart.choose(
-                target.client()::status,
-                () -> LockSupport.parkNanos(
-                        Duration.ofMillis(BackupStart.POLL_MILLIS).toNanos()),
-                ifHeldBack);
-    }
-
     private long take(Location location) {
         TercetClient watcher = target.client(TIMEOUT);
 
-        Moment start = now(output::note);
+        Moment start = BackupStart.choose(
+                target.client()::status,
+                () -> LockSupport.parkNanos(
+                        Duration.ofMillis(BackupStart.POLL_MILLIS).toNanos()),
+                output::note);
         Progress progress = new Progress();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                 BackupWriter writer = new BackupWriter(location, watcher.identity(), scratch.folder(), progress);
@@ -208,13 +191,7 @@ final class BackupCommand implements Callable<Void> {
             List<Answers> clients = List.copyOf(target.clients(streams, TIMEOUT));
             ClusterReader reader =
                     new ClusterReader(clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress);
-            long watermark = reader.into(writer, start, watcher.retention().retentionS());
-            reader.findMissingAges(
-                    writer,
-                    () -> start.at() == null ? now(_ -> {}) : start,
-                    watcher::retention,
-                    watcher::allErasures,
-                    output::note);
+            long watermark = reader.into(writer, start, watcher.retention());
             if (!withoutAlerts) {
                 // Any earlier, and they could name somebody who was erased before the watermark.
                 writer.addAlerts(new AlertCopy(watcher)::into);
