@@ -39,7 +39,7 @@ final class AnalystOptions {
             List<Integer> sites,
             long fromRecord,
             long untilRecord,
-            long rate,
+            StreamOptions stream,
             long startMs,
             Duration timeout) {
         if (producers < 1) {
@@ -48,7 +48,19 @@ final class AnalystOptions {
         int count = analysts != null
                 ? analysts
                 : Math.ceilDiv(USUAL_ANALYSTS * sites.size(), spec.sites().size());
-        return new Load(spec, sites, fromRecord, untilRecord, rate, startMs, timeout, producers, count, surges, rings);
+        return new Load(
+                spec,
+                sites,
+                fromRecord,
+                untilRecord,
+                stream.rate(),
+                startMs,
+                timeout,
+                producers,
+                count,
+                surges,
+                rings,
+                stream.pressure());
     }
 
     Figures figures(Report report) {

@@ -103,7 +103,7 @@ final class BenchmarkCommand implements Callable<Integer> {
                     sites,
                     0,
                     stream.untilRecord(spec, 0),
-                    stream.rate(),
+                    stream,
                     System.currentTimeMillis() + 500,
                     LoadCommand.DEFAULT_TIMEOUT);
             history = load.drive(

@@ -135,8 +135,7 @@ final class LoadCommand implements Callable<Integer> {
         // Fail on a wrong address or token now, before the first batch is due.
         new TercetClient(nodes).status();
         long start = Objects.requireNonNullElse(startMs, System.currentTimeMillis() + 200);
-        Load load = analysts.load(
-                spec, sites(spec), fromRecord, until, stream.rate(), start, target.timeout(DEFAULT_TIMEOUT));
+        Load load = analysts.load(spec, sites(spec), fromRecord, until, stream, start, target.timeout(DEFAULT_TIMEOUT));
         Path file = historyFile != null ? historyFile : Files.createTempFile("tercet-load", History.SUFFIX);
         if (historyFile == null) {
             file.toFile().deleteOnExit();

@@ -118,6 +118,12 @@ final class LoadText {
         if (verdict.shape() != null) {
             lines.add(shape(verdict.shape()));
         }
+        if (verdict.turnover() != null) {
+            lines.add("%s edges arrived, and %s departed"
+                    .formatted(
+                            Words.number(verdict.turnover().arrived()),
+                            Words.number(verdict.turnover().departed())));
+        }
         if (verdict.rings() != null) {
             RingScore rings = verdict.rings();
             lines.add("Rings: precision %s of %d returned, recall %s of %d expected"

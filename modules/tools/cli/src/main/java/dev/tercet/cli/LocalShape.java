@@ -70,10 +70,17 @@ final class LocalShape {
 
     Topology topology() {
         Topology sites = topology == null ? Topology.halvard() : TopologyFile.read(topology);
-        return retentionS == null
-                ? sites
-                : sites.with(sites.settings()
-                        .withForgetting(retentionS, sites.settings().erasureS()));
+        return retentionS == null ? sites : withRetention(sites, retentionS);
+    }
+
+    /** @param usualRetentionS unless the options give another */
+    Topology topology(long usualRetentionS) {
+        return retentionS == null ? withRetention(topology(), usualRetentionS) : topology();
+    }
+
+    private static Topology withRetention(Topology sites, long seconds) {
+        return sites.with(
+                sites.settings().withForgetting(seconds, sites.settings().erasureS()));
     }
 
     LocalCluster up(Path directory, boolean owned) {

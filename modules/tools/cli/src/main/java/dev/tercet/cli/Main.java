@@ -33,6 +33,7 @@ import picocli.CommandLine.HelpCommand;
             EndDisputeCommand.class,
             AcceptLossCommand.class,
             PlanCommand.class,
+            PreloadCommand.class,
             LoadCommand.class,
             VerifyCommand.class,
             BenchmarkCommand.class,

@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.workload.Load;
 import dev.tercet.workload.Spec;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +21,8 @@ final class StreamOptions {
             paramLabel = "NAME",
             description = "carrier (the default); warm, a carrier with 200 contacts each and 95%% repeats; kronecker;"
                     + " hubs; storm, in which a third of the records bring a hub a new contact; one-region; steady, for a"
-                    + " retention of 60 s; lattice, whose counts are known in closed form; sorted, the same graph by caller; or aged,"
-                    + " which is like warm, but for a cluster that was founded on its graph.")
+                    + " retention of 60 s; lattice, whose counts are known in closed form; sorted, the same graph by caller; or settled,"
+                    + " for a cluster that tercet preload has founded on its graph.")
     private Spec.Kind kind = Spec.Kind.CARRIER;
 
     @Option(
@@ -30,6 +31,15 @@ final class StreamOptions {
             paramLabel = "N",
             description = "Records a second over all sites, or max. Default: 100k.")
     private long rate = Spec.DEFAULT_PACE;
+
+    @Option(
+            names = "--offer",
+            converter = Amount.class,
+            paramLabel = "N",
+            description =
+                    "With --rate max: try this many records a second, counting those that are sent again after a refusal."
+                            + " Default: as many as 24 batches in flight at each site allow.")
+    private long offeredPerS;
 
     @Option(
             names = "--seconds",
@@ -77,7 +87,7 @@ final class StreamOptions {
     @Option(
             names = "--density",
             paramLabel = "N",
-            description = "Makes circles and degrees N times larger. Default: 1, or 10 for warm.")
+            description = "Makes circles and degrees N times larger. Default: 1, or 10 for warm, steady and settled.")
     private @Nullable Integer density;
 
     /** 0 for as fast as possible. */
@@ -85,8 +95,15 @@ final class StreamOptions {
         return rate;
     }
 
+    Load.Pressure pressure() {
+        if (rate != 0 && offeredPerS != 0) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "--offer goes with --rate max");
+        }
+        return new Load.Pressure(offeredPerS, rate == 0 && seconds != null ? 1_000L * seconds : Long.MAX_VALUE);
+    }
+
     Spec spec(Topology topology, long fromRecord) {
-        List<Spec.Site> sites = new ArrayList<>(Spec.sitesOf(topology));
+        List<Spec.Site> sites = new ArrayList<>(Spec.sitesOf(topology, kind));
         if (weights != null && weights.length != sites.size()) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST, "--weights needs one number for each of the " + sites.size() + " sites");
@@ -110,12 +127,12 @@ final class StreamOptions {
     }
 
     long untilRecord(Spec spec, long fromRecord) {
-        return seconds == null ? spec.records() : fromRecord + recordsIn(seconds);
+        return seconds == null || rate == 0 ? spec.records() : fromRecord + recordsIn(seconds);
     }
 
     private long recordsIn(int runSeconds) {
         if (rate == 0) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "with --rate max, give --records and not --seconds");
+            throw new TercetException(ErrorCode.BAD_REQUEST, "with --rate max, give --records");
         }
         return rate * runSeconds;
     }

@@ -69,6 +69,12 @@ final class Departures {
                 .reduce(since, Math::max);
     }
 
+    /** The same for an edge that was already overdue when the cluster was founded on it, and has had no record since. */
+    long endOfOverdue(long a, long b) {
+        Era first = eras.getFirst();
+        return expiry(Math.min(a, b), Math.max(a, b), first.from, first.from - 1 - first.window);
+    }
+
     private boolean isErasedAt(long number, long stamp) {
         return erasures.getOrDefault(number, List.of()).stream().anyMatch(order -> order.stamp() == stamp);
     }
@@ -86,7 +92,12 @@ final class Departures {
     }
 
     private long expiry(long smaller, long larger, long epoch) {
-        long seen = eras.isEmpty() ? epoch : Math.max(epoch, eras.getFirst().from - 1);
+        return expiry(smaller, larger, epoch, eras.isEmpty() ? epoch : Math.max(epoch, eras.getFirst().from - 1));
+    }
+
+    /** @param epoch in which the edge got its age */
+    private long expiry(long smaller, long larger, long epoch, long lastSeen) {
+        long seen = lastSeen;
         for (Era era : eras) {
             if (era.through < epoch) {
                 continue;

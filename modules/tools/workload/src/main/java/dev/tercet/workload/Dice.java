@@ -38,4 +38,19 @@ final class Dice {
         } while (value >= size);
         return value;
     }
+
+    /** The index that {@link #shuffle} takes to the value. */
+    static long unshuffle(long key, long value, long size) {
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(size - 1 | 1);
+        long mask = (1L << bits) - 1;
+        int half = bits / 2 + 1;
+        long index = value;
+        // The factors are the inverses of those above, modulo any power of two.
+        do {
+            index = (index ^ index >>> half) * 0xf1de83e19937733dL - (key >>> 42) & mask;
+            index = (index ^ index >>> half) * 0x319642b2d24d8ec3L - (key >>> 21) & mask;
+            index = (index ^ index >>> half) * 0x96de1b173f119089L - key & mask;
+        } while (index >= size);
+        return index;
+    }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -39,6 +40,8 @@ final class Feed {
     private final String runId =
             HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     private final AtomicLong firstUnsaved = new AtomicLong(Long.MAX_VALUE);
+    private final long offeredPerS;
+    private final AtomicLong lastTurnNanos = new AtomicLong(System.nanoTime());
     private volatile boolean retired;
 
     Feed(Load load, Workload workload, int site, List<NodeClient> cluster, Recorder recorder) {
@@ -46,6 +49,7 @@ final class Feed {
         this.workload = workload;
         this.site = site;
         this.recorder = recorder;
+        offeredPerS = load.spec().partOf(site, load.pressure().offeredPerS());
         siteName = load.spec().sites().get(site).name();
         nodes = cluster.stream().filter(node -> siteName.equals(node.site())).toList();
         others = cluster.stream().filter(node -> !siteName.equals(node.site())).toList();
@@ -74,9 +78,10 @@ final class Feed {
         long until = load.spec().partOf(site, load.untilRecord());
         long perS = load.recordsPerS() == 0 ? 0 : Math.max(1, load.spec().partOf(site, load.recordsPerS()));
         int size = perS == 0 ? MAX_BATCH_RECORDS : Math.clamp(perS / BATCHES_PER_S, 1, MAX_BATCH_RECORDS);
-        Semaphore room = new Semaphore(perS == 0 ? MAX_IN_FLIGHT_UNPACED : MAX_IN_FLIGHT);
+        Semaphore room = new Semaphore(perS == 0 && offeredPerS == 0 ? MAX_IN_FLIGHT_UNPACED : MAX_IN_FLIGHT);
         Deque<Future<?>> sending = new ArrayDeque<>();
         long next = first;
+        boolean isOver = false;
         try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
             for (long sequence = 0; next < until; sequence++, next += size) {
                 room.acquire();
@@ -85,7 +90,10 @@ final class Feed {
                 while (!sending.isEmpty() && sending.peek().isDone()) {
                     Driver.resultOf(sending.remove());
                 }
-                if (retired || firstUnsaved.get() < until) {
+                awaitTurn(size);
+                isOver = System.currentTimeMillis() - load.startMs()
+                        > load.pressure().forMs();
+                if (isOver || retired || firstUnsaved.get() < until) {
                     break;
                 }
                 Delivery delivery = new Delivery(sequence, next, (int) Math.min(size, until - next), dueMs);
@@ -96,11 +104,21 @@ final class Feed {
             }
         }
         long saved = Math.min(next, firstUnsaved.get());
-        if (saved < until && !retired) {
+        if (saved < (isOver ? next : until) && !retired) {
             recorder.problem("liveness: %s did not acknowledge a batch in %d s"
                     .formatted(siteName, load.patience().toSeconds()));
         }
         return saved >= until ? load.untilRecord() : (long) ((double) saved / until * load.untilRecord());
+    }
+
+    /** Keeps the attempts to the offered rate, if there is one. */
+    private void awaitTurn(int records) throws InterruptedException {
+        if (offeredPerS > 0) {
+            long now = System.nanoTime();
+            long turnNanos = TimeUnit.SECONDS.toNanos(records) / offeredPerS;
+            long turn = lastTurnNanos.updateAndGet(last -> Math.max(now, last + turnNanos));
+            TimeUnit.NANOSECONDS.sleep(turn - now);
+        }
     }
 
     private final class Delivery {
@@ -127,6 +145,7 @@ final class Feed {
                 long deadlineMs = System.currentTimeMillis() + load.patience().toMillis();
                 while (!(retired ? lookUp() : send(body)) && System.currentTimeMillis() < deadlineMs) {
                     Thread.sleep(RETRY_MS);
+                    awaitTurn(records);
                 }
                 recorder.add(new History.Batch(
                         site, firstRecord, records, dueMs, outcome, stamp, System.currentTimeMillis(), refusals));

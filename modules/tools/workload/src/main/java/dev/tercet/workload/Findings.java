@@ -16,6 +16,7 @@ final class Findings {
     private long problemCount;
     private long checked;
     private long unchecked;
+    private Verdict.@Nullable Turnover turnover;
 
     synchronized void used(String method) {
         methods.add(method);
@@ -48,6 +49,10 @@ final class Findings {
         }
     }
 
+    synchronized void found(Verdict.Turnover ofEdges) {
+        turnover = ofEdges;
+    }
+
     synchronized void skip() {
         unchecked++;
     }
@@ -64,6 +69,7 @@ final class Findings {
                 problemCount,
                 List.copyOf(problems),
                 shape,
-                rings);
+                rings,
+                turnover);
     }
 }

@@ -2,6 +2,7 @@ package dev.tercet.workload;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.model.RetentionPolicy;
 import dev.tercet.workload.History.Answer;
 import dev.tercet.workload.History.Batch;
 import dev.tercet.workload.History.Row;
@@ -10,11 +11,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,8 +86,8 @@ public final class HistoryCheck {
      */
     public Verdict run(long clockErrorMs, @Nullable Answers cluster) {
         checkTimes(clockErrorMs);
-        if (histories.getFirst().run().spec().workload() instanceof Aged aged) {
-            checkFormula(aged);
+        if (histories.getFirst().run().spec().workload() instanceof Settled settled) {
+            checkSettled(settled);
             return findings.verdict(null, RingScore.of(histories));
         }
         findings.used(full ? "full recount" : "recount of the watched subscribers");
@@ -201,10 +204,25 @@ public final class HistoryCheck {
         });
     }
 
-    /** The graph was never sent, so the counts come from its formula and the new edges. Surges are not checked. */
-    private void checkFormula(Aged aged) {
-        findings.used("closed form");
-        AgedCounts truth = new AgedCounts(aged, batches().filter(Batch::isSaved).toList());
+    /** The graph was never sent, so the counts come from its base and the edges that changed. Surges are not checked. */
+    private void checkSettled(Settled settled) {
+        findings.used("the graph and the watched subscribers, from the base of a lift");
+        LongSummaryStatistics stamps =
+                answers.stream().mapToLong(Answer::watermark).summaryStatistics();
+        if (answers.isEmpty() || !canFollowSettled(stamps.getMax())) {
+            return;
+        }
+        Departures departures = null;
+        if (forgetting != null) {
+            findings.used("with departures");
+            departures = new Departures(forgetting, LongStream.empty());
+        }
+        SettledCounts truth = new SettledCounts(
+                settled,
+                batches().filter(Batch::isSaved).toList(),
+                departures,
+                answers.stream().mapToLong(Answer::watermark));
+        findings.found(truth.turnover(stamps.getMin(), stamps.getMax()));
         for (Answer answer : answers) {
             for (Row row : answer.rows()) {
                 if (answer.kind() == History.Kind.COUNTS) {
@@ -216,6 +234,27 @@ public final class HistoryCheck {
                 }
             }
         }
+    }
+
+    /** Only the silent edges may have departed. */
+    private boolean canFollowSettled(long lastStamp) {
+        if (forgetting == null) {
+            return true;
+        }
+        List<RetentionPolicy.Era> eras = forgetting.retention().eras();
+        if (!forgetting.erasures().isEmpty()
+                || eras.stream().map(RetentionPolicy.Era::seconds).distinct().count() > 1) {
+            findings.problem("history: settled cannot be checked after an erasure, or a change of retention");
+            return false;
+        }
+        long ranS = (lastStamp - eras.getFirst().from() * forgetting.retention().epochMs()) / 1_000;
+        long mostS = eras.getFirst().seconds()
+                * (Settled.PERIODS_PER_WINDOW - Settled.OLDEST_ACTIVE_PERIODS)
+                / Settled.PERIODS_PER_WINDOW;
+        if (ranS >= mostS) {
+            findings.problem("history: with this retention, settled can be checked for only %d s".formatted(mostS));
+        }
+        return ranS < mostS;
     }
 
     private void checkClosedForm() {

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  * @param recordsPerS over all sites, driven here or not; 0 for as fast as the cluster takes them
  * @param patience how long a batch is retried, and the last answer is waited for
  * @param producers how many names each site sends under
+ * @param pressure only matters without a rate
  */
 public record Load(
         Spec spec,
@@ -27,9 +28,21 @@ public record Load(
         int producers,
         int analysts,
         boolean surges,
-        boolean rings) {
+        boolean rings,
+        Pressure pressure) {
     /** Enough to use all the lanes of a site. */
     public static final int USUAL_PRODUCERS = 64;
+
+    /**
+     * How hard and how long a load without a rate presses.
+     *
+     * @param offeredPerS the records in all attempts of a second, repeated ones included, over all sites; 0 for a fixed
+     *     number of batches in flight
+     * @param forMs no batch is begun later than this after the start
+     */
+    public record Pressure(long offeredPerS, long forMs) {
+        public static final Pressure USUAL = new Pressure(0, Long.MAX_VALUE);
+    }
 
     /** @param slowestAckMs since the last report */
     public record Progress(

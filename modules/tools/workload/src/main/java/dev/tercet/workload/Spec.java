@@ -8,6 +8,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 
 /**
  * Everything that decides a stream of records. A site's n-th record depends on this and n alone, so any machine can
@@ -59,19 +60,19 @@ public record Spec(
         LATTICE,
         @JsonProperty("sorted")
         SORTED,
-        @JsonProperty("aged")
-        AGED;
+        @JsonProperty("settled")
+        SETTLED;
 
         public double usualNewShare() {
             return switch (this) {
-                case WARM, AGED, STEADY -> 0.05;
+                case WARM, SETTLED, STEADY -> 0.05;
                 case STORM, ONE_REGION -> 0.9;
                 default -> DEFAULT_NEW_SHARE;
             };
         }
 
         public int usualDensity() {
-            return this == WARM || this == STEADY ? 10 : 1;
+            return this == WARM || this == SETTLED || this == STEADY ? 10 : 1;
         }
 
         /** As the command line and the histories spell it. */
@@ -101,7 +102,7 @@ public record Spec(
         return new Spec(
                 kind,
                 seed,
-                sitesOf(topology),
+                sitesOf(topology, kind),
                 records,
                 0,
                 DEFAULT_PACE,
@@ -117,12 +118,23 @@ public record Spec(
                 .toList();
     }
 
+    /** As the topology weighs them, except that {@code settled} has even sites fall from 1.3 times the mean load to 0.7. */
+    public static List<Site> sitesOf(Topology topology, Kind kind) {
+        List<Site> sites = sitesOf(topology);
+        if (kind != Kind.SETTLED || sites.stream().map(Site::weight).distinct().count() > 1) {
+            return sites;
+        }
+        return IntStream.range(0, sites.size())
+                .mapToObj(i -> new Site(sites.get(i).name, sites.get(i).prefix, 13 - 6.0 * i / (sites.size() - 1)))
+                .toList();
+    }
+
     public Workload workload() {
         return switch (kind) {
             case CARRIER, WARM, ONE_REGION, STEADY -> new Carrier(this);
             case KRONECKER -> new Kronecker(this);
             case HUBS, STORM -> new Hubs(this);
-            case AGED -> new Aged(this);
+            case SETTLED -> new Settled(this);
             case LATTICE, SORTED -> new Lattice(this);
         };
     }

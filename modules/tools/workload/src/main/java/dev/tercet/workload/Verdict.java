@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param problems the first few of them, each starting with the promise that it breaks
  * @param shape of the graph, if all of it was recounted
  * @param rings null if nobody asked for rings
+ * @param turnover from the first answer to the last; only for {@code settled}
  */
 public record Verdict(
         boolean ok,
@@ -20,4 +21,8 @@ public record Verdict(
         long problemCount,
         List<String> problems,
         @Nullable GraphShape shape,
-        @Nullable RingScore rings) {}
+        @Nullable RingScore rings,
+        @Nullable Turnover turnover) {
+    /** Of edges. */
+    public record Turnover(long arrived, long departed) {}
+}

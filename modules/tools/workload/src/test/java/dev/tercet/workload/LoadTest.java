@@ -91,8 +91,36 @@ class LoadTest {
         }
     }
 
+    @Test
+    void aRunWithoutARateStopsOnTimeAndIsStillChecked() throws Exception {
+        Spec endless = Spec.of(Spec.Kind.CARRIER, Topology.halvard(), 1_000_000_000, 1);
+        try (ToyCluster cluster = new ToyCluster(Bug.NONE)) {
+            // At this offer a site's batches are 2.5 s apart, so the second can never be in time.
+            History history = drive(
+                    cluster, endless, List.of(0), 0, endless.records(), 0, PATIENCE, new Load.Pressure(100_000, 2_000));
+            assertThat(history.batches()).hasSizeLessThan(2);
+            assertThat(new HistoryCheck(List.of(history), Depth.FULL)
+                            .run(0, null)
+                            .problems())
+                    .isEmpty();
+        }
+    }
+
     private History drive(
             ToyCluster cluster, Spec spec, List<Integer> sites, long from, long until, long rate, Duration patience)
+            throws Exception {
+        return drive(cluster, spec, sites, from, until, rate, patience, Load.Pressure.USUAL);
+    }
+
+    private History drive(
+            ToyCluster cluster,
+            Spec spec,
+            List<Integer> sites,
+            long from,
+            long until,
+            long rate,
+            Duration patience,
+            Load.Pressure pressure)
             throws Exception {
         return new Load(
                         spec,
@@ -105,7 +133,8 @@ class LoadTest {
                         Load.USUAL_PRODUCERS,
                         40,
                         false,
-                        false)
+                        false,
+                        pressure)
                 .drive(cluster.nodes(spec), Files.createTempFile(folder, "load", History.SUFFIX), _ -> {});
     }
 }

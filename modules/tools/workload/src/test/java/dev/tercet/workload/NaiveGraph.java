@@ -18,13 +18,23 @@ final class NaiveGraph {
             long b = ends[i + 1];
             if (a != b && contactsOf(a).add(b) && contactsOf(b).add(a)) {
                 edges++;
-                boolean aHasFewer = contactsOf(a).size() < contactsOf(b).size();
-                for (long third : contactsOf(aHasFewer ? a : b)) {
-                    if (contactsOf(aHasFewer ? b : a).contains(third)) {
-                        LongStream.of(a, b, third, Recount.GRAPH)
-                                .forEach(number -> triangles.merge(number, 1L, Long::sum));
-                    }
-                }
+                creditCorners(a, b, 1);
+            }
+        }
+    }
+
+    void remove(long a, long b) {
+        if (contactsOf(a).remove(b) && contactsOf(b).remove(a)) {
+            edges--;
+            creditCorners(a, b, -1);
+        }
+    }
+
+    private void creditCorners(long a, long b, long sign) {
+        boolean aHasFewer = contactsOf(a).size() < contactsOf(b).size();
+        for (long third : contactsOf(aHasFewer ? a : b)) {
+            if (contactsOf(aHasFewer ? b : a).contains(third)) {
+                LongStream.of(a, b, third, Recount.GRAPH).forEach(number -> triangles.merge(number, sign, Long::sum));
             }
         }
     }

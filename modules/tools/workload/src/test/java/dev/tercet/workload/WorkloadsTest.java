@@ -43,7 +43,7 @@ class WorkloadsTest {
                 seed,
                 uneven,
                 20_000,
-                kind == Kind.AGED ? 100_000 : 0,
+                kind == Kind.SETTLED ? 10_000 : 0,
                 100,
                 random.nextDouble(0.01, 1),
                 random.nextBoolean(),
@@ -204,29 +204,6 @@ class WorkloadsTest {
         assertThat(spec.workload().closedForm())
                 .contains(naive(spec, 0, 100_003).totals(Recount.GRAPH))
                 .contains(new Workload.Totals(3_030 * 33 * 16, 3_030 * 33));
-    }
-
-    @Test
-    void theFormulaOfAnAgedGraphMatchesARecountAfterEachBatch() {
-        Aged aged = new Aged(new Spec(Kind.AGED, 1, SITES, 1, 1, 1, 0.05, true, 1));
-        NaiveGraph graph = new NaiveGraph();
-        long[] contacts = new long[Aged.CONTACTS];
-        for (long place = 0; place < aged.subscribers(); place++) {
-            assertThat(aged.contacts(place, -1, contacts)).isEqualTo(Aged.CONTACTS);
-            for (long contact : contacts) {
-                graph.add(new long[] {aged.number(place), contact});
-            }
-        }
-        List<History.Batch> batches = IntStream.range(0, 10)
-                .mapToObj(i -> new History.Batch(i % 5, i / 5 * 4_010L, 4_010, 0, History.Outcome.SAVED, i + 1, 0, 0))
-                .toList();
-        AgedCounts truth = new AgedCounts(aged, batches);
-        for (History.Batch batch : batches) {
-            graph.add(aged.batch(batch.site(), batch.firstRecord(), batch.records()));
-            assertThat(truth.at(Recount.GRAPH, batch.stamp())).isEqualTo(graph.totals(Recount.GRAPH));
-            assertThat(aged.watch())
-                    .allMatch(number -> truth.at(number, batch.stamp()).equals(graph.totals(number)));
-        }
     }
 
     @Test

@@ -90,7 +90,8 @@ final class RingTrial {
                 Load.USUAL_PRODUCERS,
                 1,
                 false,
-                false);
+                false,
+                Load.Pressure.USUAL);
         Path history = Files.createTempFile("ring-trial", History.SUFFIX);
         history.toFile().deleteOnExit();
         FutureTask<History> driving =

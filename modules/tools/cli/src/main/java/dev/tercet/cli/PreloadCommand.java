@@ -1,0 +1,137 @@
+package dev.tercet.cli;
+
+import dev.tercet.backup.Founder;
+import dev.tercet.jvm.HostScheduler;
+import dev.tercet.local.LocalCluster;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.model.TopologyFile;
+import dev.tercet.node.DataFolder;
+import dev.tercet.platform.Disk;
+import dev.tercet.workload.Settled;
+import dev.tercet.workload.Spec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "preload",
+        description = "Found a cluster for benchmarks on the graph of the workload settled, without sending it.",
+        footer = {
+            "",
+            "On this machine:",
+            "  tercet preload DIR --subscribers 2M --rate 2M",
+            "  tercet load -c DIR --workload settled --subscribers 2M --rate 2M",
+            "On many, print the window and put it into the configuration as retention_s.",
+            "Then fill every node's folder, and start the nodes:",
+            "  tercet preload --subscribers 900M --rate 2M",
+            "  tercet preload --subscribers 900M --config F --name N --data D --at MS"
+        })
+final class PreloadCommand implements Callable<Void> {
+    /** Public, so that every machine has the same. Such a cluster is no place for real records. */
+    private static final long CLUSTER_SEED = 0x5e771edL;
+
+    /** @param windowS the retention under which as many edges depart as arrive, at the given rate */
+    private record Result(long edges, long windowS) {}
+
+    private static final class OneNode {
+        @Option(names = "--config", required = true, paramLabel = "FILE", description = "The new cluster's.")
+        private Path config;
+
+        @Option(names = "--name", required = true, paramLabel = "NAME", description = "Which of its nodes this is.")
+        private String name;
+
+        @Option(names = "--data", required = true, paramLabel = "DIR", description = "That node's empty data folder.")
+        private Path data;
+
+        @Option(
+                names = "--at",
+                required = true,
+                paramLabel = "MS",
+                description = "The present in ms since 1970, the same for every node. Edges depart from then on.")
+        private long stamp;
+    }
+
+    @Parameters(arity = "0..1", paramLabel = "DIR", description = "Start a new local cluster here.")
+    private @Nullable Path directory;
+
+    @Option(
+            names = "--subscribers",
+            required = true,
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "Up to 1.4G.")
+    private long subscribers;
+
+    @Option(names = "--density", paramLabel = "N", description = "Each has about 22 contacts times this. Default: 10.")
+    private int density = Spec.Kind.SETTLED.usualDensity();
+
+    @Option(names = "--seed", paramLabel = "N", description = "Of the workload. Default: 1.")
+    private long seed = 1;
+
+    @Option(
+            names = "--rate",
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "The records a second at which as many edges depart as arrive."
+                    + " It sets a local cluster's retention, unless --retention does. Default: 2M.")
+    private long rate = 2_000_000;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable OneNode node;
+
+    @Mixin
+    private LocalShape shape;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Void call() throws IOException {
+        if (directory != null && (node != null || LocalCluster.exists(directory))) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "give either a folder without a cluster, or --config");
+        }
+        Topology topology = node == null ? shape.topology() : TopologyFile.read(node.config);
+        Spec.Kind kind = Spec.Kind.SETTLED;
+        Settled workload = new Settled(new Spec(
+                kind, seed, Spec.sitesOf(topology), 1, subscribers, rate, kind.usualNewShare(), true, density));
+        Result result = new Result(workload.graph().edges(), workload.windowS(rate));
+        if (node != null) {
+            fill(workload, topology, node.stamp, Map.of(node.name, node.data));
+        } else if (directory != null) {
+            LocalCluster.up(
+                    directory,
+                    shape.topology(result.windowS),
+                    shape.options(false),
+                    (planned, folders) -> fill(workload, planned, System.currentTimeMillis(), folders));
+        }
+        output.print(
+                result,
+                () -> "The graph has %s edges. At %s records a second, as many depart as arrive if retention_s is %d."
+                        .formatted(Words.number(result.edges), Words.number(rate), result.windowS));
+        return null;
+    }
+
+    private void fill(Settled workload, Topology topology, long stamp, Map<String, Path> folders) throws IOException {
+        Map<String, Disk> disks = new TreeMap<>();
+        for (Map.Entry<String, Path> entry : folders.entrySet()) {
+            try (DataFolder folder = new DataFolder(entry.getValue())) {
+                disks.put(entry.getKey(), folder.disk());
+            }
+        }
+        try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
+            Founder founder = new Founder(topology, CLUSTER_SEED, stamp, disks, scheduler);
+            SettledFounding graph = new SettledFounding(workload, founder, topology, stamp);
+            BackupCommand.showing(output, progress -> founder.fill(graph, progress));
+        }
+    }
+}
