@@ -9,15 +9,12 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Backups in S3 or a compatible store. The endpoint, the region and the credentials come from AWS's usual settings. */
 final class S3Location implements Location {
@@ -27,6 +24,9 @@ final class S3Location implements Location {
     private final String bucket;
     private final String prefix;
 
+    /** A bucket with Object Lock takes nothing without a checksum. Every store knows this one, but some refuse two. */
+    private final boolean sendsMd5;
+
     S3Location(String url, S3ClientBuilder builder) {
         Matcher parts = URL.matcher(url);
         if (!parts.matches()) {
@@ -34,25 +34,22 @@ final class S3Location implements Location {
         }
         bucket = parts.group(1);
         prefix = parts.group(2).isEmpty() ? "" : parts.group(2) + "/";
-        // Many compatible stores refuse AWS's newer checksums, and a backup has checksums of its own.
-        client = call(
-                "",
-                () -> builder.httpClientBuilder(UrlConnectionHttpClient.builder())
-                        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                        .build());
+        S3Settings settings = new S3Settings();
+        client = call("", () -> settings.client(builder));
+        sendsMd5 = !settings.sendsChecksums();
     }
 
-    /** A store at an endpoint of its own seldom has a host name for each bucket. */
     static Location of(String url) {
-        boolean hasOwnEndpoint = Stream.of("AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
-                .anyMatch(variable -> System.getenv(variable) != null);
-        return new S3Location(url, S3Client.builder().forcePathStyle(hasOwnEndpoint));
+        return new S3Location(url, S3Client.builder());
     }
 
     @Override
     public void write(String name, byte[] bytes) {
-        call(name, () -> client.putObject(put -> put.bucket(bucket).key(prefix + name), RequestBody.fromBytes(bytes)));
+        String md5 = sendsMd5 ? Md5Utils.md5AsBase64(bytes) : null;
+        call(
+                name,
+                () -> client.putObject(
+                        put -> put.bucket(bucket).key(prefix + name).contentMD5(md5), RequestBody.fromBytes(bytes)));
     }
 
     @Override
