@@ -7,8 +7,12 @@
 Every frame that it returns has its T in `frame.attrs["watermark"]`.
 """
 
+from __future__ import annotations
+
 import collections.abc
 import concurrent.futures
+import contextlib
+import dataclasses
 import http.client
 import itertools
 import json
@@ -23,6 +27,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import uuid
+import warnings
 
 import numpy as np
 import pandas as pd
@@ -35,6 +40,11 @@ _PROBE_TIMEOUT_S = 3
 _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 2.0
 _TOO_NARROW = "is too narrow for this batch"
+# How long after it was sent an attempt at a batch may still be stamped.
+_ATTEMPT_LIFE_S = 2 * _REQUEST_TIMEOUT_S
+# An acknowledged batch is held for this long, as far as the memory allows, and is then looked up.
+_HOLD_S = 10
+_MOST_HELD_BYTES = 64 << 20
 
 
 class TercetError(Exception):
@@ -43,7 +53,7 @@ class TercetError(Exception):
     From `ingest`, the first `saved_rows` rows are saved, and "in_doubt" means that the batch after them may be too.
     """
 
-    def __init__(self, code, detail, status=503, may_be_saved=False, retry_after_s=0, saved_rows=0):
+    def __init__(self, code, detail, status=503, may_be_saved=False, retry_after_s=0, saved_rows=0, through=None):
         super().__init__(f"{detail} [{code}]")
         self.code = code
         self.detail = detail
@@ -51,14 +61,25 @@ class TercetError(Exception):
         self.may_be_saved = may_be_saved
         self.retry_after_s = retry_after_s
         self.saved_rows = saved_rows
+        # If a look-up has denied a batch: it can no longer be saved with this stamp or an earlier one.
+        self.through = through
 
     @property
     def temporary(self):
-        return self.status >= 500 or self.status == 429 and self.code != "quota_exceeded"
+        return self.status >= 500 or self.code == "too_late" or self.status == 429 and self.code != "quota_exceeded"
 
 
 class _TooLarge(Exception):
     """The batch is not saved, and its halves may be accepted."""
+
+
+@dataclasses.dataclass
+class _Held:
+    """A batch that was acknowledged lately."""
+
+    stamp: int
+    body: bytes
+    since: float
 
 
 class Client:
@@ -76,6 +97,15 @@ class Client:
         self._tls = ssl.create_default_context(cafile=ca)
         self._producer = f"python-{uuid.uuid4()}"
         self._sequences = itertools.count(1)
+        self._site: str | None = None
+        # The cluster's time minus the monotonic clock. This machine's own time serves until the first reply.
+        self._offset_ms: float | None = None
+        # The last batch that was left in doubt, as its sequence and its latest not_after.
+        self._doubt: tuple[int, int] | None = None
+        self._held: dict[int, _Held] = {}
+        self._held_bytes = 0
+        self._suspects_an_outage = False
+        self.resent_rows = 0
         self.patience_s = patience_s
         self.watermark = 0
 
@@ -117,12 +147,48 @@ class Client:
                 start += len(some)
             except _TooLarge:
                 batch = (len(some) + 1) // 2
+                continue
             except TercetError as error:
                 if not stamps:
                     raise
                 detail = f"the first {start:,} of {len(pairs):,} rows are saved, and the next batch failed: {error.detail}"
                 raise TercetError(error.code, detail, error.status, error.may_be_saved, error.retry_after_s, start) from error
+            stamps.append(self._review())
+        if self._suspects_an_outage:
+            stamps.append(self.confirm())
         return max(stamps)
+
+    def settle(self) -> int | None:
+        """After "in_doubt": returns that batch's stamp, or None once no attempt can save it any more, which takes a minute."""
+        if self._doubt is None:
+            raise ValueError("no batch was left in doubt")
+        sequence, not_after = self._doubt
+        deadline = time.monotonic() + _ATTEMPT_LIFE_S + self.patience_s
+        while time.monotonic() < deadline:
+            try:
+                return self._stamp_of(sequence, self.patience_s)
+            except TercetError as error:
+                if error.through is None:
+                    raise
+                if error.through >= not_after:
+                    return None
+            time.sleep(_PROBE_EVERY_S)
+        raise TercetError("in_doubt", f"the batch is not saved, but may still be until {not_after}", may_be_saved=True)
+
+    def confirm(self) -> int:
+        """Looks up the batches of the last seconds, and sends again those that are lost. Returns their highest new stamp, or 0.
+
+        It warns if the site does not answer within `patience_s`, and raises an error if a lost batch cannot be sent again.
+        """
+        deadline = time.monotonic() + self.patience_s
+        self._suspects_an_outage = True
+        stamp = self._review()
+        while self._suspects_an_outage and time.monotonic() < deadline:
+            time.sleep(_PROBE_EVERY_S)
+            stamp = max(stamp, self._review())
+        if self._suspects_an_outage:
+            warnings.warn("the site does not say whether it still has the batches of its last seconds")
+        return stamp
 
     def count(self, at=None):
         """A dict of `triangles`, `edges` and `watermark`."""
@@ -164,16 +230,100 @@ class Client:
             if cursor is None:
                 return
 
-    def _save(self, pairs):
-        query = {"producer": self._producer, "sequence": next(self._sequences)}
+    def _review(self) -> int:
+        """Looks up the held batches that are due, or all of them after an outage. Returns the highest new stamp, or 0.
+
+        A site whose disks have all been put back from copies cannot know what it has lost, but its producers can.
+        """
+        everything = self._suspects_an_outage
+        stamp = 0
+        for sequence, batch in list(self._held.items()):
+            is_full = self._held_bytes > _MOST_HELD_BYTES
+            is_due = is_full or time.monotonic() - batch.since >= _HOLD_S
+            if not (is_due or everything):
+                break
+            present = self._restore(sequence, batch)
+            if present is None and not is_full:
+                self._suspects_an_outage = True
+                return stamp
+            if present not in (None, batch.stamp):
+                stamp = max(stamp, present)
+                rows = len(batch.body) // 16
+                self.resent_rows += rows
+                warnings.warn(f"the site had lost {rows:,} rows that it acknowledged with the stamp {batch.stamp}; they are saved again")
+            if is_due and self._held.get(sequence) is batch:
+                self._release(sequence)
+        # A dead node that the look-ups have had to pass over is no reason to repeat them all.
+        self._suspects_an_outage &= not everything
+        return stamp
+
+    def _restore(self, sequence: int, batch: _Held) -> int | None:
+        """Returns the stamp that the batch has now, or None if its site cannot say yet."""
+        try:
+            return self._stamp_of(sequence, 0)
+        except TercetError as error:
+            is_denied = error.through is not None
+            # A lane that has lost receipts cannot deny a batch, but it still knows a resend.
+            if not is_denied and error.code != "not_ready":
+                return None if error.temporary else batch.stamp
+        pairs = np.frombuffer(batch.body, "<i8").reshape(-1, 2)
+        try:
+            stamp = self._save_in_pieces(pairs, sequence, self.patience_s if is_denied else 0)
+        except TercetError as error:
+            if not is_denied:
+                return None if error.temporary else batch.stamp
+            self._suspects_an_outage = True
+            detail = f"the site has lost {len(pairs):,} rows that it had acknowledged, and sending them again failed: {error.detail}"
+            raise TercetError(error.code, detail, error.status, error.may_be_saved) from error
+        if self._held.get(sequence) is batch:
+            self._release(sequence)
+        return stamp
+
+    def _save_in_pieces(self, pairs: np.ndarray, sequence: int | None, patience_s: float) -> int:
+        try:
+            return self._save(pairs, sequence, patience_s)
+        except _TooLarge:
+            return max(self._save_in_pieces(half, None, patience_s) for half in np.array_split(pairs, 2))
+
+    def _release(self, sequence: int) -> None:
+        if sequence in self._held:
+            self._held_bytes -= len(self._held.pop(sequence).body)
+
+    def _stamp_of(self, sequence: int, patience_s: float) -> int:
+        def look_up(url: str) -> int:
+            self._site = self._site or self._request(url + "/v1/status", {}).get("site")
+            path = f"/v1/batches/{urllib.parse.quote(str(self._site), safe='')}/{self._producer}/{sequence}"
+            return self._request(url + path, {})["stamp"]
+
+        return self._retry(look_up, patience_s)
+
+    def _not_after(self) -> int:
+        now_ms = time.time() * 1000 if self._offset_ms is None else time.monotonic() * 1000 + self._offset_ms
+        return int(now_ms + _ATTEMPT_LIFE_S * 1000)
+
+    def _hear(self, stamp: int) -> None:
+        """The cluster's time has reached this stamp."""
+        offset_ms = stamp - time.monotonic() * 1000
+        self._offset_ms = offset_ms if self._offset_ms is None else max(self._offset_ms, offset_ms)
+
+    def _save(self, pairs, sequence=None, patience_s=None):
+        sequence = next(self._sequences) if sequence is None else sequence
+        body = pairs.tobytes()
         in_doubt = False
+        doubtful_through = 0
 
         def send(url):
-            nonlocal in_doubt
+            nonlocal in_doubt, doubtful_through
+            not_after = self._not_after()
             try:
-                return self._request(url + "/v1/edges", query, pairs.tobytes())
+                return self._request(url + "/v1/edges", {"producer": self._producer, "sequence": sequence, "not_after": not_after}, body)
             except TercetError as error:
-                in_doubt |= error.may_be_saved
+                if error.may_be_saved:
+                    in_doubt = True
+                    doubtful_through = max(doubtful_through, not_after)
+                if error.code == "too_late":
+                    with contextlib.suppress(TercetError):
+                        self._hear(self._request(url + "/v1/status", {})["now"])
                 is_for_its_size = error.code == "too_large" or error.code == "buffers_full" and _TOO_NARROW in error.detail
                 # Only the same batch can settle an attempt that is in doubt.
                 if is_for_its_size and not in_doubt and len(pairs) > 1:
@@ -181,13 +331,18 @@ class Client:
                 raise
 
         try:
-            stamp = self._retry(send)["stamp"]
+            stamp = self._retry(send, patience_s)["stamp"]
         except TercetError as error:
             # A later refusal says nothing about an earlier attempt that got no reply.
             if in_doubt:
+                self._doubt = (sequence, doubtful_through)
                 raise TercetError("in_doubt", f"the batch may have been saved: {error.detail}", may_be_saved=True) from error
             raise
         self.watermark = max(self.watermark, stamp)
+        self._hear(stamp)
+        self._release(sequence)
+        self._held[sequence] = _Held(stamp, body, time.monotonic())
+        self._held_bytes += len(body)
         return stamp
 
     def _ask(self, path, **query):
@@ -216,15 +371,19 @@ class Client:
 
         answer = self._retry(ask)
         self.watermark = max(self.watermark, answer["watermark"])
+        # A new answer must include what had been lost. One about the past, or a further page, stays as it is.
+        if self._review() and "at" not in query and "cursor" not in query:
+            return self._ask(path, **query)
         return answer
 
-    def _retry(self, call):
-        deadline = time.monotonic() + self.patience_s
+    def _retry(self, call, patience_s=None):
+        deadline = time.monotonic() + (self.patience_s if patience_s is None else patience_s)
         pause_s = _FIRST_PAUSE_S
         for attempt in itertools.count(1):
             try:
                 return call(self._urls[0])
             except TercetError as error:
+                self._suspects_an_outage |= error.status >= 500 and bool(self._held)
                 # Random, so that clients that failed together do not come back together.
                 wait_s = max(error.retry_after_s, random.uniform(pause_s / 2, pause_s))
                 is_late = time.monotonic() + wait_s > deadline
@@ -278,7 +437,7 @@ class Client:
             raise TercetError("no_reply", f"{url}: {error}") from None
         except (OSError, http.client.HTTPException, ValueError) as error:
             raise TercetError("no_reply", f"{url}: {error}", may_be_saved=True) from None
-        proof = "watermark" if body is None else "stamp"
+        proof = "watermark" if body is None and "/v1/batches/" not in url else "stamp"
         if not isinstance(answer, dict) or not isinstance(answer.get(proof), int):
             raise TercetError("no_reply", f"{url} replied without a {proof}, so it is not a Tercet node", may_be_saved=True)
         return answer
@@ -297,7 +456,7 @@ def _problem(reply):
             problem = json.load(reply)
             refused = problem.get("outcome") == "refused"
             retry_after_s = int(reply.headers.get("Retry-After", 0))
-            return TercetError(problem["code"], problem["detail"], reply.code, not refused, retry_after_s)
+            return TercetError(problem["code"], problem["detail"], reply.code, not refused, retry_after_s, through=problem.get("through"))
         except (OSError, http.client.HTTPException, ValueError, KeyError, AttributeError):
             # A proxy's reply, or one that was cut short.
             return TercetError("no_reply", f"HTTP status {reply.code}", reply.code, may_be_saved=True)

@@ -9,6 +9,7 @@ import pathlib
 import socket
 import threading
 import unittest
+import unittest.mock
 import urllib.parse
 
 import pandas as pd
@@ -19,18 +20,22 @@ CLUSTER = pathlib.Path(os.environ["TERCET_CLUSTER"])
 MEMBERS = [65_000_000_000 + i for i in range(12)]
 NOBODY = "http://127.0.0.1:1"
 PATIENCE_S = 180
+FAR_AHEAD = 9_000_000_000_000
 
 
 class StandInTest(unittest.TestCase):
     """These need no cluster."""
 
-    def serve(self, reply):
-        """Returns the URL of a server that sends the status and the JSON which `reply` gives for each path."""
+    def serve(self, reply, look_up=lambda _: (410, {"code": "history_gone", "detail": "it is forgotten"})):
+        """Returns the URL of a server that sends the status and the JSON which `reply`, or `look_up`, gives for each path."""
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_GET(self):
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                status, body = reply(self.path)
+                if self.path.startswith("/v1/status"):
+                    status, body = 200, {"site": "oslo", "watermark": 500, "now": FAR_AHEAD}
+                else:
+                    status, body = (look_up if self.path.startswith("/v1/batches/oslo/") else reply)(self.path)
                 self.send_response(status)
                 self.end_headers()
                 self.wfile.write(json.dumps(body).encode())
@@ -79,6 +84,69 @@ class StandInTest(unittest.TestCase):
             error = caught.exception
             self.assertEqual((error.code, error.saved_rows, error.may_be_saved), (failure[1]["code"], 4, failure is unknown))
             self.assertEqual(client.watermark, 800)
+
+    def test_a_doubt_is_settled_only_once_no_attempt_can_save_the_batch(self):
+        def denial(through):
+            return 404, {"code": "not_found", "detail": "it is not saved", "through": through}
+
+        for last, outcome in [((200, {"stamp": 700}), 700), (denial(FAR_AHEAD), None)]:
+            replies = [denial(600), last]
+            url = self.serve(lambda _: (504, "a proxy"), lambda _: replies.pop(0))
+            client = tercet.Client(url, patience_s=0)
+            self.assertRaises(tercet.TercetError, client.ingest, [(1, 2)])
+            self.assertEqual((client.settle(), replies), (outcome, []))
+
+    def test_a_client_whose_clock_is_behind_goes_by_the_time_of_the_cluster(self):
+        def reply(path):
+            is_late = int(path.rpartition("not_after=")[2]) < FAR_AHEAD
+            return (409, {"code": "too_late", "detail": "", "outcome": "refused"}) if is_late else (200, {"stamp": FAR_AHEAD})
+
+        self.assertEqual(tercet.Client(self.serve(reply)).ingest([(1, 2)]), FAR_AHEAD)
+
+    def forgetful(self, loses_before, denial=(404, {"code": "not_found", "detail": "", "through": 1})):
+        """Returns a client, and the stamps by sequence of a site that goes down and loses all at the given request."""
+        saved, requests = {}, itertools.count(1)
+
+        def reply(path):
+            request = next(requests)
+            if request == loses_before:
+                saved.clear()
+                return 503, {"code": "not_ready", "detail": "it is starting", "outcome": "refused"}
+            if path.startswith("/v1/count"):
+                return 200, {"watermark": request, "edges": len(saved)}
+            return 200, {"stamp": saved.setdefault(urllib.parse.parse_qs(path)["sequence"][0], request)}
+
+        def look_up(path):
+            stamp = saved.get(path.rstrip("?").rpartition("/")[2])
+            return (200, {"stamp": stamp}) if stamp else denial
+
+        return tercet.Client(self.serve(reply, look_up)), saved
+
+    def test_what_a_site_has_lost_in_an_outage_is_sent_again_and_reported(self):
+        cannot_tell = (503, {"code": "not_ready", "detail": "its receipts are lost"})
+        for client, saved in [self.forgetful(3), self.forgetful(3, cannot_tell)]:
+            with self.assertWarnsRegex(UserWarning, "had lost 2 rows"):
+                stamp = client.ingest([(1, 2)] * 6, batch=2)
+            self.assertEqual((sorted(saved), client.resent_rows, stamp), (["1", "2", "3"], 4, max(saved.values())))
+
+    def test_an_answer_includes_them_even_if_the_outage_went_unseen(self):
+        client, saved = self.forgetful(0)
+        client.ingest([(1, 2)])
+        saved.clear()
+        with unittest.mock.patch.object(tercet, "_HOLD_S", 0), self.assertWarns(UserWarning):
+            self.assertEqual(client.count()["edges"], 1)
+
+    def test_a_batch_that_the_site_has_only_forgotten_is_not_sent_again(self):
+        client, saved = self.forgetful(0, (410, {"code": "history_gone", "detail": ""}))
+        client.ingest([(1, 2)])
+        saved.clear()
+        self.assertEqual((client.confirm(), saved), (0, {}))
+
+    def test_the_held_batches_fit_their_memory(self):
+        client, _ = self.forgetful(0)
+        with unittest.mock.patch.object(tercet, "_MOST_HELD_BYTES", 32):
+            client.ingest([(1, 2)] * 9, batch=1)
+        self.assertEqual(list(client._held), [8, 9])
 
     def test_a_lone_number_is_not_taken_for_a_list_of_its_digits(self):
         def echo(path):

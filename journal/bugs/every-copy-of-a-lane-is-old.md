@@ -27,5 +27,14 @@ On the simulated runtime, with the reference network's round trips, the median t
 
 It was not kept, since it narrows the bug without closing it. It helps only if the copies lose their last second and the voters do not, whereas snapshots of all machines, or disks that lie about fsync, take that second from both.
 
-**Test.** `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. Two tests stop all nodes at the moment of the acknowledgement, and are expected to fail:
+**A producer can know.** Our clients hold each acknowledged batch for 10 s, and look it up before they let go. One that is denied is sent again under the same name, and reported. The choices were these:
+
+- *Every batch is looked up, not only those before an outage.* An idle producer sees no outage, and an acknowledgement after a restart looks like any other. That costs one small request for each batch.
+- *A lane that says `not_ready` gets a resend too.* After an accepted loss it cannot deny anything for two hours, but it still knows a resend, and a new stamp shows that the batch was lost.
+- *A 410, or no reply, gets no resend.* The site may only have forgotten the batch, and saving it again could undo an erasure.
+- *Closing does not wait for the 10 s.* It looks everything up at once, since the wait would add to every `tercet ingest`, and the file is still there.
+
+What remains is a limit: batches of a producer that has ended, that are older than it holds, or that came from another client.
+
+**Test.** `HeldBatchesTest`, the Python client's `StandInTest`, and `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. Two tests stop all nodes at the moment of the acknowledgement, and are expected to fail:
 `twoOldDisksAreNoticedAfterEveryNodeHasRestarted` has five sites, and `twoOldDisksAreNoticedIfTheThirdOfThreeSitesWasCutOff` is the case above.

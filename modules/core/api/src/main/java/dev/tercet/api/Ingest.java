@@ -1,6 +1,8 @@
 package dev.tercet.api;
 
 import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -8,18 +10,38 @@ import org.jspecify.annotations.Nullable;
 public interface Ingest {
     int MAX_RECORDS = 1_000_000;
 
+    /** The {@code notAfter} of an attempt that has no such limit. */
+    long ANY_TIME = Long.MAX_VALUE;
+
     /** Clients know by these words that a refusal with BUFFERS_FULL is for the batch's size, so they never change. */
     String TOO_NARROW = "is too narrow for this batch";
 
     /**
      * @param producer null if the batch will not be resent under a name and sequence
      * @param token the id of the token that sent it, or empty for a batch that came by no token
+     * @param notAfter the latest stamp that this attempt may give it
      */
-    record Batch(@Nullable String producer, long sequence, Edges records, String token) {
+    record Batch(@Nullable String producer, long sequence, Edges records, String token, long notAfter) {
+        public Batch(@Nullable String producer, long sequence, Edges records, String token) {
+            this(producer, sequence, records, token, ANY_TIME);
+        }
+
         public Batch(@Nullable String producer, long sequence, Edges records) {
             this(producer, sequence, records, "");
         }
+
+        public Batch withNotAfter(long stamp) {
+            return new Batch(producer, sequence, records, token, stamp);
+        }
     }
+
+    /** What a look-up finds. */
+    sealed interface Fate {}
+
+    record Saved(long stamp) implements Fate {}
+
+    /** @param through the batch can no longer be saved with this stamp or an earlier one */
+    record Unsaved(long through) implements Fate {}
 
     record Receipt(long stamp, int records) {}
 
@@ -48,11 +70,22 @@ public interface Ingest {
         checkRoom(producer, sequence);
     }
 
-    /** Fails with NOT_FOUND if the batch is not saved, and with HISTORY_GONE if its site may have forgotten it. */
-    long stampOf(String site, String producer, long sequence);
+    /**
+     * Fails with HISTORY_GONE if the batch's site may have forgotten it.
+     *
+     * @param spentMillis the time that a batch has already used, if the look-up is made on its behalf
+     */
+    Fate lookUp(String site, String producer, long sequence, long spentMillis);
 
-    /** The same, on behalf of a batch that has already used some of its time. */
-    default long stampOf(String site, String producer, long sequence, long spentMillis) {
-        return stampOf(site, producer, sequence);
+    /** Like {@link #lookUp}, but fails with NOT_FOUND if the batch is not saved. */
+    default long stampOf(String site, String producer, long sequence) {
+        if (lookUp(site, producer, sequence, 0) instanceof Saved(long stamp)) {
+            return stamp;
+        }
+        throw new TercetException(ErrorCode.NOT_FOUND, denial(site, producer, sequence));
+    }
+
+    static String denial(String site, String producer, long sequence) {
+        return site + " has not saved batch " + sequence + " of " + producer;
     }
 }

@@ -39,7 +39,9 @@ public enum ErrorCode {
     /** A token has used what it may use in one UTC day. */
     QUOTA_EXCEEDED(429),
     /** A question needs more than the budget for reads, or its token's share, has room for just now. */
-    TOO_COSTLY(429);
+    TOO_COSTLY(429),
+    /** The batch would have been stamped later than its {@code not_after}. */
+    TOO_LATE(409);
 
     private final int httpStatus;
 
@@ -75,7 +77,8 @@ public enum ErrorCode {
                     TRIMMED,
                     OVERLOADED,
                     QUOTA_EXCEEDED,
-                    TOO_COSTLY -> false;
+                    TOO_COSTLY,
+                    TOO_LATE -> false;
         };
     }
 

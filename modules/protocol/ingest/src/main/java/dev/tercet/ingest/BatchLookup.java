@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CrossSiteCalls;
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class BatchLookup {
     record Question(LaneId lane, BatchId batch, long sequence) {}
 
-    /** @param stamp null if the batch is not saved */
-    record Answer(@Nullable Long stamp) {}
+    /**
+     * @param stamp null if the batch is not saved
+     * @param through the stamp of the lane's last confirmed seal at that moment
+     */
+    record Answer(@Nullable Long stamp, long through) {}
 
     private static final Rpc<Question, Answer> STAMP_OF = new Rpc<>("lane-stamp-of", Question.class, Answer.class);
 
@@ -44,18 +48,14 @@ final class BatchLookup {
         network.serve(STAMP_OF, this::answer);
     }
 
-    long stampOf(String site, String producer, long sequence, long spentMillis) {
+    Ingest.Fate lookUp(String site, String producer, long sequence, long spentMillis) {
         ClusterRecord record = state.record();
         LaneId id = new LaneId(
                 record.topology().site(site),
                 BatchId.laneOf(producer, sequence, record.settings().lanesPerSite()));
         Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis - spentMillis);
-        Long stamp = ask(new Question(id, BatchId.of(producer, sequence), sequence), deadline).stamp;
-        if (stamp == null) {
-            throw new TercetException(
-                    ErrorCode.NOT_FOUND, site + " has not saved batch " + sequence + " of " + producer);
-        }
-        return stamp;
+        Answer answer = ask(new Question(id, BatchId.of(producer, sequence), sequence), deadline);
+        return answer.stamp == null ? new Ingest.Unsaved(answer.through) : new Ingest.Saved(answer.stamp);
     }
 
     private Answer ask(Question question, Deadline deadline) {
@@ -100,10 +100,10 @@ final class BatchLookup {
     /** After a retirement "not saved" must be final, so only the survivor that has fenced the lane may say it. */
     private Answer answer(Question question) {
         Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis);
-        Long stamp = leadership.lane(question.lane).stampOf(question.batch, question.sequence, deadline);
-        if (stamp == null && question.lane.site() == state.site()) {
+        Answer answer = leadership.lane(question.lane).lookUp(question.batch, question.sequence, deadline);
+        if (answer.stamp == null && question.lane.site() == state.site()) {
             leadership.confirmNotRetired();
         }
-        return new Answer(stamp);
+        return answer;
     }
 }

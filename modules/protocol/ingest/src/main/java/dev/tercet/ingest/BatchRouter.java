@@ -28,7 +28,13 @@ final class BatchRouter {
      * @param sentMillis by the agreed clock
      */
     record Delivery(
-            LaneId lane, byte[] batch, int sender, long remainingMillis, Denials.Heard heard, long sentMillis) {}
+            LaneId lane,
+            byte[] batch,
+            int sender,
+            long notAfter,
+            long remainingMillis,
+            Denials.Heard heard,
+            long sentMillis) {}
 
     record Saved(long stamp) {}
 
@@ -91,7 +97,9 @@ final class BatchRouter {
             checkRoom(batch.producer(), batch.sequence(), batch.records().size());
         }
         return costs.admit(
-                batch, stampBy, () -> save(encode(batch, stampBy), batch.producer(), batch.sequence(), deadline));
+                batch,
+                stampBy,
+                () -> save(encode(batch, stampBy), batch.producer(), batch.sequence(), batch.notAfter(), deadline));
     }
 
     Ingest.Receipt erase(String producer, long sequence, List<Erasure> erasures) {
@@ -100,15 +108,16 @@ final class BatchRouter {
         peers.requireNotAbandoned();
         StoredBatch stored = StoredBatch.of(
                 BatchId.of(producer, sequence), erasures, state.record().seed());
-        return save(stored, producer, sequence, deadline);
+        return save(stored, producer, sequence, Ingest.ANY_TIME, deadline);
     }
 
-    private Ingest.Receipt save(StoredBatch stored, @Nullable String producer, long sequence, Deadline deadline) {
+    private Ingest.Receipt save(
+            StoredBatch stored, @Nullable String producer, long sequence, long notAfter, Deadline deadline) {
         TercetException doubt = null;
         while (true) {
             LaneId lane = laneFor(producer, sequence);
             try {
-                return new Ingest.Receipt(deliver(lane, stored, deadline), stored.records());
+                return new Ingest.Receipt(deliver(lane, stored, notAfter, deadline), stored.records());
             } catch (TercetException failure) {
                 boolean unknown = failure.code().mayHaveLanded();
                 if (unknown) {
@@ -177,16 +186,16 @@ final class BatchRouter {
                 : id.leader(peers).filter(state.record().topology().nodeNames(state.site())::contains);
     }
 
-    private long deliver(LaneId id, StoredBatch batch, Deadline deadline) {
+    private long deliver(LaneId id, StoredBatch batch, long notAfter, Deadline deadline) {
         String leader = localLeader(id).orElseThrow(() -> leaderless(id));
         if (leader.equals(state.self())) {
-            return leadership.lane(id).save(batch, deadline, null);
+            return leadership.lane(id).save(batch, notAfter, deadline, null);
         }
         LaneReport last = id.lastReport(peers).orElseThrow().report();
         Denials.Heard heard = new Denials.Heard(last.term(), last.sealed());
         long sentMillis = clock.nowMillis();
-        Delivery delivery =
-                new Delivery(id, batch.bytes(), batch.sender(), deadline.remainingMillis(), heard, sentMillis);
+        Delivery delivery = new Delivery(
+                id, batch.bytes(), batch.sender(), notAfter, deadline.remainingMillis(), heard, sentMillis);
         CompletableFuture<Saved> reply =
                 network.call(leader, SAVE, delivery, delivery.remainingMillis + tuning.hopMillis);
         CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
@@ -219,7 +228,7 @@ final class BatchRouter {
             // A late erasure would take later records, so its time on the way counts too.
             deadline = deadline.minus(Math.max(0, clock.nowMillis() - delivery.sentMillis));
         }
-        return new Saved(leadership.lane(delivery.lane).save(batch, deadline, delivery.heard));
+        return new Saved(leadership.lane(delivery.lane).save(batch, delivery.notAfter, deadline, delivery.heard));
     }
 
     private boolean wouldRefuse(RoomCheck check) {

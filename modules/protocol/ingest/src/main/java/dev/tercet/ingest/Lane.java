@@ -178,17 +178,18 @@ final class Lane {
      * Returns the stamp. Any failure but IN_DOUBT means that this call stored nothing.
      *
      * @param heard by the node that passed the batch on, or null if this node has read it
+     * @param notAfter the latest stamp that this call may give the batch
      */
-    long save(StoredBatch batch, Deadline deadline, Denials.@Nullable Heard heard) {
-        OptionalLong epoch = attempt(batch, deadline, heard);
+    long save(StoredBatch batch, long notAfter, Deadline deadline, Denials.@Nullable Heard heard) {
+        OptionalLong epoch = attempt(batch, notAfter, deadline, heard);
         while (epoch.isEmpty()) {
-            epoch = attempt(batch, deadline, heard);
+            epoch = attempt(batch, notAfter, deadline, heard);
         }
         return settings.stampOf(epoch.getAsLong());
     }
 
-    /** Returns the batch's epoch, or nothing if the log has withdrawn it. */
-    private OptionalLong attempt(StoredBatch batch, Deadline deadline, Denials.@Nullable Heard heard) {
+    /** Returns the batch's epoch, or nothing if it must be tried again, as when the log has withdrawn it. */
+    private OptionalLong attempt(StoredBatch batch, long notAfter, Deadline deadline, Denials.@Nullable Heard heard) {
         // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
         Deadline stampBy =
                 deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.slowConfirmMillis));
@@ -214,7 +215,27 @@ final class Lane {
             throw new TercetException(
                     ErrorCode.NOT_READY, "a look-up may have denied the batch on its way to lane " + name);
         }
-        return awaitSaved(append(batch, epoch), deadline);
+        requireHome();
+        long chosen = stamper.choose(batch, epoch);
+        if (settings.stampOf(chosen) <= notAfter) {
+            return awaitSaved(append(batch, chosen), deadline);
+        }
+        confirmLeader(deadline);
+        if (isResend(batchId)) {
+            return OptionalLong.empty();
+        }
+        throw new TercetException(
+                ErrorCode.TOO_LATE,
+                "the batch would be stamped " + settings.stampOf(chosen) + ", and its not_after is " + notAfter);
+    }
+
+    /** A leader that has been deposed unawares must not call a batch too late that its successor has saved. */
+    private void confirmLeader(Deadline deadline) {
+        try {
+            scheduler.await(stamper.barrier(), deadline.remainingMillis());
+        } catch (TercetException unconfirmed) {
+            throw new TercetException(ErrorCode.NOT_READY, state.self() + " may no longer lead lane " + name);
+        }
     }
 
     /** @param batch null for one without a producer */
@@ -222,9 +243,11 @@ final class Lane {
         return receipts != null && !isResend(batch) && gate.refusesAtOnce(0, likelyRecords);
     }
 
-    /** Null if the batch is not saved, and this node was still the leader after the question came. */
-    @Nullable
-    Long stampOf(BatchId batch, long sequence, Deadline deadline) {
+    /**
+     * Denies a batch only if this node was still the leader after the question came. Every batch of a sealed epoch has
+     * its receipt before the seal is confirmed, and no leader stamps into an epoch whose seal has been confirmed.
+     */
+    BatchLookup.Answer lookUp(BatchId batch, long sequence, Deadline deadline) {
         awaitReceipts(deadline);
         while (denials.expects(batch) && !isResend(batch)) {
             scheduler.sleep(pollMillis);
@@ -244,7 +267,8 @@ final class Lane {
                     "lane " + name + " cannot tell, because it may have forgotten this batch; a receipt is kept for"
                             + " two hours. To be sure that it is saved, send it again");
         }
-        return receipt.map(found -> settings.stampOf(found.epoch())).orElse(null);
+        return new BatchLookup.Answer(
+                receipt.map(found -> settings.stampOf(found.epoch())).orElse(null), settings.stampOf(feed.sealed()));
     }
 
     private boolean isResend(@Nullable BatchId batch) {
@@ -280,11 +304,14 @@ final class Lane {
         }
     }
 
-    private Stamper.Append append(StoredBatch batch, long epoch) {
+    private void requireHome() {
         boolean isHome = id.site() == state.site() && !state.record().isRetired(id.site());
         if (log.isClosed() || !isHome || permitted.state() != Future.State.SUCCESS) {
             throw new TercetException(ErrorCode.NOT_READY, state.self() + " takes no batches for lane " + name);
         }
+    }
+
+    private Stamper.Append append(StoredBatch batch, long epoch) {
         BatchId batchId = batch.id();
         if (batchId != null) {
             receipts().checkRoomFor(batchId, batch.sender());

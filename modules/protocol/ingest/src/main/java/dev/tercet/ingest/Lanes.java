@@ -92,7 +92,7 @@ public final class Lanes implements Ingest {
                 platform,
                 state.record().layout().parts(),
                 subscribers -> contacts.apply(subscribers),
-                batch -> lookup.stampOf(site, Objects.requireNonNull(batch.producer()), batch.sequence(), 0));
+                batch -> stampOf(site, Objects.requireNonNull(batch.producer()), batch.sequence()));
         costs = new CostGate(platform, state, peers, crossSite, health, limit);
         membership.reporter().lanes(leadership::reports);
         membership.reporter().laneWaits(leadership::waits);
@@ -155,13 +155,8 @@ public final class Lanes implements Ingest {
     }
 
     @Override
-    public long stampOf(String site, String producer, long sequence) {
-        return stampOf(site, producer, sequence, 0);
-    }
-
-    @Override
-    public long stampOf(String site, String producer, long sequence, long spentMillis) {
-        return lookup.stampOf(site, producer, sequence, spentMillis);
+    public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
+        return lookup.lookUp(site, producer, sequence, spentMillis);
     }
 
     /** Saves the erasures as a batch that has no records. */

@@ -72,11 +72,16 @@ final class Stamper {
         return Math.max(mark, settings.epochAt(clock.nowMillis())) + 1;
     }
 
-    /** Puts the batch into an epoch that has been the open or the present one since the last wait. Never waits. */
-    Append stamp(StoredBatch batch, long epoch, boolean isBulky) {
+    /** The batch's epoch, given one that has been the open or the present one since the last wait. */
+    long choose(StoredBatch batch, long epoch) {
         clock.checkFitToStamp(settings.stampOf(mark + 1));
         // An erasure must not get an earlier stamp than a record that another lane has just acknowledged.
-        mark = (batch.erasures().isEmpty() ? Math.max(mark + 1, epoch) : presentEpoch()) - 1;
+        return batch.erasures().isEmpty() ? Math.max(mark + 1, epoch) : presentEpoch();
+    }
+
+    /** Puts the batch into the epoch that was {@linkplain #choose chosen} for it since the last wait. Never waits. */
+    Append stamp(StoredBatch batch, long epoch, boolean isBulky) {
+        mark = epoch - 1;
         return append(batch, batch.bytes(), isBulky);
     }
 

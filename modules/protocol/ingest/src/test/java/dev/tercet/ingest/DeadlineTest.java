@@ -24,8 +24,7 @@ class DeadlineTest {
             cluster.world.cutSite(0);
             Lanes lanes = cluster.nodes.get("a-1").lanes();
             for (Runnable call : List.<Runnable>of(
-                    () -> lanes.stampOf("a", "p", 1, 3_000),
-                    () -> lanes.save(Cluster.batch("p", 1, 10), () -> 3_000))) {
+                    () -> lanes.lookUp("a", "p", 1, 3_000), () -> lanes.save(Cluster.batch("p", 1, 10), () -> 3_000))) {
                 long startMillis = cluster.world.nowMillis();
                 assertThat(Cluster.failureOf(() -> cluster.world.machine("a-1").run(call)))
                         .isNotNull();

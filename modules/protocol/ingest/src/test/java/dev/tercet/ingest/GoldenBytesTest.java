@@ -99,9 +99,9 @@ class GoldenBytesTest {
     @Test
     void messages() {
         message(
-                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 5, 4_800, new Denials.Heard(3, 9), 700),
+                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 5, 900, 4_800, new Denials.Heard(3, 9), 700),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368420102"
-                        + "6673656e646572056f72656d61696e696e674d696c6c69731912c0"
+                        + "6673656e64657205686e6f7441667465721903846f72656d61696e696e674d696c6c69731912c0"
                         + "656865617264bf647465726d03667365616c656409ff6a73656e744d696c6c69731902bcff");
         message(new BatchRouter.Saved(700), "bf657374616d701902bcff");
         message(
@@ -111,7 +111,7 @@ class GoldenBytesTest {
                 new BatchLookup.Question(LANE, ID, 7),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368bf6870726f64756365723b4a7093ff118ef8"
                         + "916562617463683b4123dd8a060a3aa6ff6873657175656e636507ff");
-        message(new BatchLookup.Answer(null), "bf657374616d70f6ff");
+        message(new BatchLookup.Answer(null, 700), "bf657374616d70f6677468726f7567681902bcff");
     }
 
     private static void message(Object message, String hex) {

@@ -8,6 +8,7 @@ import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -22,8 +23,6 @@ final class IngestEndpoints {
 
     /** That of the binary format. Text takes more, and a compressed body less. */
     private static final long USUAL_RECORD_BYTES = 2 * Long.BYTES;
-
-    private record Saved(long stamp) {}
 
     private final Ingest ingest;
     private final Alerts alerts;
@@ -55,10 +54,10 @@ final class IngestEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST, Role.BACKFILL)
-                        .taking("producer", "sequence", "backfill"),
+                        .taking("producer", "sequence", "not_after", "backfill"),
                 Route.get(
                         "/v1/batches/{site}/{producer}/{sequence}",
-                        exchange -> exchange.reply(lookUp(exchange)),
+                        this::lookUp,
                         Role.INGEST,
                         Role.BACKFILL,
                         Role.ANALYST));
@@ -68,6 +67,7 @@ final class IngestEndpoints {
         Parameters given = exchange.parameters();
         String producer = given.has("producer") ? given.name("producer") : null;
         long sequence = producer != null || given.has("sequence") ? sequence(given) : 0;
+        long notAfter = given.has("not_after") ? given.integer("not_after", 0, Long.MAX_VALUE) : Ingest.ANY_TIME;
         boolean isBackfill = given.flag("backfill");
         if (isBackfill && exchange.token().role() == Role.INGEST) {
             throw new TercetException(
@@ -84,7 +84,8 @@ final class IngestEndpoints {
                     producer,
                     sequence,
                     format.read(exchange.body(), share::take),
-                    exchange.token().id());
+                    exchange.token().id(),
+                    notAfter);
             long readNanos = System.nanoTime();
             LongSupplier spentMillis = () -> (checkedInNanos + System.nanoTime() - readNanos) / 1_000_000;
             // After a pause, this node reads batches that their producers have given up and looked up since.
@@ -156,18 +157,28 @@ final class IngestEndpoints {
             return false;
         }
         try {
-            ingest.stampOf(site.get(), producer, batch.sequence(), spentMillis);
-            return true;
-        } catch (TercetException notSavedOrUnknown) {
+            return ingest.lookUp(site.get(), producer, batch.sequence(), spentMillis) instanceof Ingest.Saved;
+        } catch (TercetException unknown) {
             return false;
         }
     }
 
-    /** Overload is what leaves outcomes unknown, so look-ups have their own quota. Their replies are 200, 404, 410 or 503. */
-    private Saved lookUp(Exchange exchange) {
+    private void lookUp(Exchange exchange) throws IOException {
         Parameters given = exchange.parameters();
-        try (Quota.Share _ = lookUps.take(exchange.token().id(), 1)) {
-            return new Saved(ingest.stampOf(given.name("site"), given.name("producer"), sequence(given)));
+        String site = given.name("site");
+        String producer = given.name("producer");
+        long sequence = sequence(given);
+        switch (fateOf(exchange.token(), site, producer, sequence)) {
+            case Ingest.Saved saved -> exchange.reply(saved);
+            case Ingest.Unsaved(long through) ->
+                exchange.fail(Problem.denial(Ingest.denial(site, producer, sequence), through));
+        }
+    }
+
+    /** Overload is what leaves outcomes unknown, so look-ups have their own quota. Their replies are 200, 404, 410 or 503. */
+    private Ingest.Fate fateOf(Token token, String site, String producer, long sequence) {
+        try (Quota.Share _ = lookUps.take(token.id(), 1)) {
+            return ingest.lookUp(site, producer, sequence, 0);
         } catch (TercetException e) {
             throw e.code() == ErrorCode.BUFFERS_FULL ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
         }

@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param outcome for a batch: "refused" or "unknown"
  * @param record the batch's first bad record, counted from 1, as is its {@code line}
+ * @param through for a batch that is not saved: it can no longer be saved with this stamp or an earlier one
  */
 record Problem(
         String type,
@@ -22,13 +23,27 @@ record Problem(
         String detail,
         @Nullable String outcome,
         @Nullable Long record,
-        @Nullable Long line) {
+        @Nullable Long line,
+        @Nullable Long through) {
     static final String MEDIA_TYPE = "application/problem+json";
     private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
     static Problem of(int status, ErrorCode code, String detail) {
         return new Problem(
-                "urn:tercet:" + code.id(), HttpStatus.getMessage(status), status, code.id(), detail, null, null, null);
+                "urn:tercet:" + code.id(),
+                HttpStatus.getMessage(status),
+                status,
+                code.id(),
+                detail,
+                null,
+                null,
+                null,
+                null);
+    }
+
+    static Problem denial(String detail, long through) {
+        Problem plain = of(404, ErrorCode.NOT_FOUND, detail);
+        return new Problem(plain.type, plain.title, plain.status, plain.code, detail, null, null, null, through);
     }
 
     static Problem of(RuntimeException failure) {
@@ -44,10 +59,11 @@ record Problem(
     }
 
     Problem withOutcome(boolean mayBeSaved) {
-        return new Problem(type, title, status, code, detail, mayBeSaved ? "unknown" : "refused", record, line);
+        return new Problem(
+                type, title, status, code, detail, mayBeSaved ? "unknown" : "refused", record, line, through);
     }
 
     private Problem naming(BadRecord bad) {
-        return new Problem(type, title, status, code, detail, outcome, bad.record(), bad.line());
+        return new Problem(type, title, status, code, detail, outcome, bad.record(), bad.line(), through);
     }
 }

@@ -96,9 +96,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
-    public long stampOf(String site, String producer, long sequence, long spentMillis) {
+    public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
         spentBeforeLookUpMillis = spentMillis;
-        return stampOf(site, producer, sequence);
+        return saved.stream().anyMatch(batch -> producer.equals(batch.producer()) && batch.sequence() == sequence)
+                ? new Saved(START)
+                : new Unsaved(START - 250);
     }
 
     @Override
@@ -107,14 +109,6 @@ final class FakeCluster implements Ingest, Answers, Operations {
         if (!hasRoom) {
             throw new TercetException(ErrorCode.FALLING_BEHIND, "counting is behind");
         }
-    }
-
-    @Override
-    public long stampOf(String site, String producer, long sequence) {
-        if (saved.stream().noneMatch(batch -> producer.equals(batch.producer()) && batch.sequence() == sequence)) {
-            throw new TercetException(ErrorCode.NOT_FOUND, "not saved");
-        }
-        return START;
     }
 
     @Override

@@ -28,6 +28,16 @@ class IngestTest extends Served {
         assertThat(metric("tercet_records_total")).isEqualTo(2);
     }
 
+    @Test
+    void passesNotAfterOnAndSaysThroughWhichStampADenialIsFinal() throws IOException {
+        post("/v1/edges?producer=p&sequence=1&not_after=1000250", "text/csv", "1,2");
+        post("/v1/edges?producer=p&sequence=2", "text/csv", "1,2");
+        assertThat(cluster.saved).map(batch -> batch.notAfter()).containsExactly(1_000_250L, Long.MAX_VALUE);
+        assertThat(post("/v1/edges?not_after=soon", "text/csv", "1,2").field("outcome"))
+                .isEqualTo("refused");
+        assertThat(get("/v1/batches/oslo/p/3").field("through")).isEqualTo("999750");
+    }
+
     /** The check for room holds the request up, as a pause of the node would, until its sender has closed its end. */
     @ParameterizedTest
     @CsvSource(

@@ -37,16 +37,11 @@ record BridgedIngest(Bridge bridge) implements Ingest {
     }
 
     @Override
-    public long stampOf(String site, String producer, long sequence) {
-        return bridge.call(backend -> backend.ingest().stampOf(site, producer, sequence));
-    }
-
-    @Override
-    public long stampOf(String site, String producer, long sequence, long spentMillis) {
+    public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
         long startNanos = System.nanoTime();
         return bridge.callWithin(
                 TUNING.lastReplyMillis - spentMillis,
                 backend -> backend.ingest()
-                        .stampOf(site, producer, sequence, spentMillis + (System.nanoTime() - startNanos) / 1_000_000));
+                        .lookUp(site, producer, sequence, spentMillis + (System.nanoTime() - startNanos) / 1_000_000));
     }
 }

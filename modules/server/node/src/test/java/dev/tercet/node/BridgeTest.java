@@ -8,7 +8,6 @@ import dev.tercet.http.Backend;
 import dev.tercet.jvm.HostScheduler;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.TercetException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,8 +28,8 @@ class BridgeTest {
         }
 
         @Override
-        public long stampOf(String site, String producer, long sequence) {
-            throw new TercetException(ErrorCode.NOT_FOUND, "not saved");
+        public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
+            return new Unsaved(0);
         }
     }
 

@@ -18,9 +18,18 @@ import picocli.CommandLine.Option;
 final class IngestCommand implements Callable<Void> {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    /** @param count with {@code --wait}: the first answer that includes the records */
+    /**
+     * @param resent records that their site lost after it had acknowledged them, and that were saved again
+     * @param count with {@code --wait}: the first answer that includes the records
+     */
     private record Result(
-            long records, long rejected, long batches, long stamp, long retries, Answers.@Nullable Count count) {}
+            long records,
+            long rejected,
+            long batches,
+            long stamp,
+            long retries,
+            long resent,
+            Answers.@Nullable Count count) {}
 
     @Mixin
     private RecordFiles files;
@@ -58,8 +67,8 @@ final class IngestCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         TercetClient client = backfill ? target.client(TIMEOUT).forBackfill() : target.client(TIMEOUT);
-        Producer producer =
-                new Producer(client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()));
+        Producer producer = new Producer(
+                client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()), output::note);
         Rejects rejects = files.openRejects();
         try {
             send(client, producer, rejects);
@@ -78,7 +87,14 @@ final class IngestCommand implements Callable<Void> {
         Answers.Count count = wait ? awaitCount(client, sent) : null;
         target.seen().raiseTo(client.watermark());
         output.print(
-                new Result(sent.records(), rejects.count(), sent.batches(), sent.stamp(), sent.retries(), count),
+                new Result(
+                        sent.records(),
+                        rejects.count(),
+                        sent.batches(),
+                        sent.stamp(),
+                        sent.retries(),
+                        producer.resentRecords(),
+                        count),
                 () -> Words.number(sent.records()) + " records acknowledged"
                         + (count != null
                                 ? "\n" + Words.count(count)
@@ -120,6 +136,10 @@ final class IngestCommand implements Callable<Void> {
                 progress.start();
             }
             files.read(producer::add, rejects, () -> SiteCountries.of(client));
+            if (wait) {
+                // The producer stays open meanwhile, so that it can send again what an outage loses.
+                awaitCount(client, producer.flush());
+            }
         }
     }
 }

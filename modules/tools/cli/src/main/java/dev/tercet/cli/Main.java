@@ -12,6 +12,7 @@ import picocli.CommandLine.HelpCommand;
             ClusterCommand.class,
             NodeCommand.class,
             IngestCommand.class,
+            BatchCommand.class,
             KafkaCommand.class,
             CountCommand.class,
             SubscriberCommand.class,

@@ -36,7 +36,8 @@ class IngestCommandTest {
         node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
             try (exchange) {
                 saved.addAndGet(exchange.getRequestBody().readAllBytes().length / (2 * Long.BYTES));
-                String json = exchange.getRequestMethod().equals("GET") ? STATUS : replyToBatches;
+                String json =
+                        exchange.getRequestURI().getPath().matches("/v1/(edges|batches/.*)") ? replyToBatches : STATUS;
                 exchange.sendResponseHeaders(exchange.getRequestURI().getPath().equals("/v1/count") ? 403 : 200, 0);
                 exchange.getResponseBody().write(json.getBytes(StandardCharsets.UTF_8));
             }

@@ -17,7 +17,7 @@ public sealed interface Attempt {
     record Refused(int status, ErrorCode code, String detail, Duration retryAfter) implements Attempt {
         /** Whether the same batch may be accepted later. */
         public boolean isTemporary() {
-            return status == 0 || status == 429 || status >= 500;
+            return status == 0 || status == 429 || status >= 500 || code == ErrorCode.TOO_LATE;
         }
 
         /** Whether its halves may be accepted now. */

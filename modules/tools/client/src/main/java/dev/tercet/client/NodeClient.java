@@ -1,6 +1,7 @@
 package dev.tercet.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A question without an answer throws a TercetException with the node's code, or NO_REPLY.
  */
 public final class NodeClient extends Requests {
-    private static final Duration SEND_TIMEOUT = Duration.ofSeconds(15);
+    static final Duration SEND_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
     /** On top of the time that the node may spend waiting for a watermark. */
     private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(4);
@@ -81,13 +82,18 @@ public final class NodeClient extends Requests {
      * @param producer null for a batch that is simply saved
      */
     public Attempt send(@Nullable String producer, long sequence, byte[] packed) {
+        return send(producer, sequence, packed, Ingest.ANY_TIME);
+    }
+
+    /** The same, but the batch is refused with TOO_LATE rather than stamped later than {@code notAfter}. */
+    public Attempt send(@Nullable String producer, long sequence, byte[] packed, long notAfter) {
         if (pauses.isPaused()) {
             return new Attempt.Refused(0, ErrorCode.NO_REPLY, url + " seems to be paused", Duration.ZERO);
         }
-        String target =
-                "/v1/edges" + (producer == null ? "" : "?producer=" + encoded(producer) + "&sequence=" + sequence);
-        String backfill = isBackfill ? (producer == null ? "?" : "&") + "backfill=true" : "";
-        HttpRequest.Builder request = request(target + backfill, SEND_TIMEOUT)
+        String parameters = (producer == null ? "" : "&producer=" + encoded(producer) + "&sequence=" + sequence)
+                + (isBackfill ? "&backfill=true" : "")
+                + (notAfter == Ingest.ANY_TIME ? "" : "&not_after=" + notAfter);
+        HttpRequest.Builder request = request("/v1/edges" + parameters.replaceFirst("&", "?"), SEND_TIMEOUT)
                 .header("Content-Type", "application/octet-stream")
                 .POST(BodyPublishers.ofByteArray(packed));
         try {
@@ -118,6 +124,23 @@ public final class NodeClient extends Requests {
                 .orElse(0L);
         return new Attempt.Refused(
                 status, problem.errorCode(status), problem.detail(), Duration.ofSeconds(retryAfterS));
+    }
+
+    @Override
+    public Ingest.Fate lookUp(String site, String producer, long sequence) {
+        String target = "/v1/batches/" + encoded(site) + "/" + encoded(producer) + "/" + sequence;
+        HttpResponse<byte[]> reply = replyTo(request(target, REPLY_TIMEOUT.plusMillis(Moment.DEFAULT_TIMEOUT_MS)));
+        // Other 404s, such as a proxy's or that for an unknown site, say nothing about the batch.
+        Long through =
+                reply.statusCode() == 404 ? Problem.parse(404, reply.body()).through() : null;
+        if (through != null) {
+            return new Ingest.Unsaved(through);
+        }
+        Ingest.Saved saved = parse(bodyOf(reply), Ingest.Saved.class);
+        if (saved.stamp() == 0) {
+            throw notANode();
+        }
+        return saved;
     }
 
     public boolean isLive() {
@@ -215,12 +238,19 @@ public final class NodeClient extends Requests {
     }
 
     private byte[] exchange(HttpRequest.Builder request) {
+        return bodyOf(replyTo(request));
+    }
+
+    private static byte[] bodyOf(HttpResponse<byte[]> reply) {
+        if (reply.statusCode() / 100 != 2) {
+            throw Problem.exception(reply.statusCode(), reply.body());
+        }
+        return reply.body();
+    }
+
+    private HttpResponse<byte[]> replyTo(HttpRequest.Builder request) {
         try {
-            HttpResponse<byte[]> reply = whileLive(transport.sendAsync(request, BodyHandlers.ofByteArray()));
-            if (reply.statusCode() / 100 != 2) {
-                throw Problem.exception(reply.statusCode(), reply.body());
-            }
-            return reply.body();
+            return whileLive(transport.sendAsync(request, BodyHandlers.ofByteArray()));
         } catch (IOException e) {
             throw new TercetException(ErrorCode.NO_REPLY, describe(e));
         }

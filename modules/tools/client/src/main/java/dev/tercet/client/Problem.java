@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An error reply. Anything else in its place, such as a proxy's page, reads as a problem without an outcome. */
 record Problem(
-        @Nullable String code, String detail, @Nullable String outcome) {
+        @Nullable String code,
+        String detail,
+        @Nullable String outcome,
+        @Nullable Long through) {
     static Problem parse(int status, byte[] body) {
         JsonNode json;
         try {
@@ -22,7 +25,8 @@ record Problem(
         return new Problem(
                 json.path("code").textValue(),
                 json.path("detail").asText("HTTP " + status),
-                json.path("outcome").textValue());
+                json.path("outcome").textValue(),
+                json.path("through").isIntegralNumber() ? json.get("through").longValue() : null);
     }
 
     /** A code that this client does not know is replaced by one of the same status. */

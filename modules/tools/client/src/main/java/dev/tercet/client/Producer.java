@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Gathers records into batches and keeps a few in flight. When the cluster refuses, {@link #add} blocks. Thread-safe.
  *
  * <p>If a batch is not acknowledged, whatever the reason, every later call throws: nothing is dropped silently. The code
- * is IN_DOUBT if any such batch may have been saved.
+ * is IN_DOUBT if any such batch may have been saved. Acknowledged batches are {@linkplain HeldBatches held} for some
+ * seconds, and sent again if their site has lost them.
  */
 public final class Producer implements AutoCloseable {
     /** @param linger how long a record may wait for its batch to fill */
@@ -46,11 +47,15 @@ public final class Producer implements AutoCloseable {
         Ingest.Receipt save(String producer, long sequence, Edges records, Consumer<String> onRetry);
     }
 
+    /** A producer that has failed has probably lost its site, so it does not wait for that again. */
+    private static final Duration LAST_LOOK = Duration.ofSeconds(2);
+
     /** Made beforehand, since the usual cause is a full heap. */
     private final TercetException died =
             new TercetException(ErrorCode.IN_DOUBT, "an error, such as a full heap, ended the sending of a batch");
 
     private final Sender sender;
+    private final HeldBatches held;
     private final Options options;
     // A fresh name, because batches are cut by timing and would differ under an old name's sequences.
     private final String name = "producer-" + UUID.randomUUID();
@@ -62,20 +67,31 @@ public final class Producer implements AutoCloseable {
     private Edges pending = new Edges(0);
     private long sequence;
 
+    /** Losses are logged as warnings, through {@link System.Logger}. */
     public Producer(TercetClient client, Options options) {
+        this(
+                client,
+                options,
+                loss -> System.getLogger(Producer.class.getName()).log(System.Logger.Level.WARNING, loss));
+    }
+
+    /** @param report see {@link HeldBatches#HeldBatches(TercetClient, Consumer)} */
+    public Producer(TercetClient client, Options options, Consumer<String> report) {
         this(
                 (name, sequence, records, onRetry) ->
                         client.save(name, sequence, records, onRetry, TercetClient.Splitting.IF_UNSAVED),
+                new HeldBatches(client, report),
                 options);
     }
 
-    Producer(Sender sender, Options options) {
+    Producer(Sender sender, HeldBatches held, Options options) {
         if (options.batchRecords < 1 || options.batchRecords > Ingest.MAX_RECORDS || options.batchesInFlight < 1) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST,
                     "a batch holds 1 to " + Ingest.MAX_RECORDS + " records, and at least one must be in flight");
         }
         this.sender = sender;
+        this.held = held;
         this.options = options;
         this.slots = new Semaphore(options.batchesInFlight);
     }
@@ -117,9 +133,21 @@ public final class Producer implements AutoCloseable {
         return Objects.requireNonNull(progress.get());
     }
 
+    /** How many acknowledged records their site had lost, and have been saved again. */
+    public long resentRecords() {
+        return held.resentRecords();
+    }
+
+    /** Flushes, and then makes sure that the site still has the batches of the last seconds. */
     @Override
     public void close() {
-        flush();
+        try {
+            flush();
+        } catch (TercetException failed) {
+            held.confirmAll(LAST_LOOK);
+            throw failed;
+        }
+        held.confirmAll();
     }
 
     private synchronized void dispatchIfStill(long lingering) {
@@ -152,7 +180,8 @@ public final class Producer implements AutoCloseable {
     private void deliver(long batchSequence, Edges batch) {
         TercetException failure = died;
         try {
-            save(name, batchSequence, batch);
+            save(name, batchSequence, batch, false);
+            held.awaitRoom();
             failure = null;
         } catch (TercetException e) {
             failure = e;
@@ -168,20 +197,34 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    /** A batch that is too much to count or to carry at once is sent in halves, which are numbered apart from whole batches. */
-    private void save(String producer, long batchSequence, Edges batch) {
+    /**
+     * A batch that is too much to count or to carry at once is sent in halves, which are numbered apart from whole batches.
+     *
+     * @param isResend whether its records have been counted as acknowledged already
+     */
+    private long save(String producer, long batchSequence, Edges batch, boolean isResend) {
         try {
             long stamp = sender.save(producer, batchSequence, batch, this::countRetry)
                     .stamp();
+            int records = isResend ? 0 : batch.size();
+            int batches = isResend ? 0 : 1;
             progress.updateAndGet(p -> new Progress(
-                    p.records + batch.size(), p.batches + 1, Math.max(p.stamp, stamp), p.retries, p.lastSetback));
+                    p.records + records, p.batches + batches, Math.max(p.stamp, stamp), p.retries, p.lastSetback));
+            held.hold(
+                    producer,
+                    batchSequence,
+                    new Ingest.Receipt(stamp, batch.size()),
+                    () -> save(producer, batchSequence, batch, true));
+            return stamp;
         } catch (TercetException e) {
             if (e.code() != ErrorCode.TOO_LARGE || batch.size() == 1) {
                 throw e;
             }
             countRetry("a batch is being sent in pieces");
-            save(name + "-pieces", pieces.getAndIncrement(), piece(batch, 0, batch.size() / 2));
-            save(name + "-pieces", pieces.getAndIncrement(), piece(batch, batch.size() / 2, batch.size()));
+            int half = batch.size() / 2;
+            return Math.max(
+                    save(name + "-pieces", pieces.getAndIncrement(), piece(batch, 0, half), isResend),
+                    save(name + "-pieces", pieces.getAndIncrement(), piece(batch, half, batch.size()), isResend));
         }
     }
 
@@ -198,6 +241,7 @@ public final class Producer implements AutoCloseable {
     }
 
     private @Nullable TercetException failure() {
-        return doubt != null ? doubt : refusal;
+        TercetException unsent = doubt != null ? doubt : refusal;
+        return unsent != null ? unsent : held.failure();
     }
 }

@@ -3,14 +3,13 @@ package dev.tercet.client;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
-import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -26,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns each question and operation into an HTTP request. Subclasses decide where it goes, and whether to retry. */
 public abstract sealed class Requests implements Answers permits NodeClient, TercetClient {
-    private record Stamp(long stamp) {}
-
     private record Replanned(int moves) {}
 
     /** @param target a path with its own parameters, to which the moment's are added */
@@ -149,17 +146,14 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return get("/v1/status", Status.class);
     }
 
-    /** The stamp of a saved batch; empty if it is not saved. Fails with HISTORY_GONE if its site may have forgotten it. */
+    /** What has become of a batch so far. Fails with HISTORY_GONE if its site may have forgotten it. */
+    public abstract Ingest.Fate lookUp(String site, String producer, long sequence);
+
+    /** Like {@link #lookUp}: the stamp of a saved batch, or empty if it is not saved. */
     public OptionalLong stampOf(String site, String producer, long sequence) {
-        try {
-            String target = "/v1/batches/" + encoded(site) + "/" + encoded(producer) + "/" + sequence;
-            return OptionalLong.of(get(target, Stamp.class).stamp);
-        } catch (TercetException e) {
-            if (e.code() == ErrorCode.NOT_FOUND) {
-                return OptionalLong.empty();
-            }
-            throw e;
-        }
+        return lookUp(site, producer, sequence) instanceof Ingest.Saved(long stamp)
+                ? OptionalLong.of(stamp)
+                : OptionalLong.empty();
     }
 
     public void retire(String site) {

@@ -1,5 +1,6 @@
 package dev.tercet.client;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.api.Ingest.Receipt;
 import dev.tercet.api.Moment;
 import dev.tercet.model.Edges;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,18 +40,20 @@ public final class TercetClient extends Requests {
     private final Rotation homeNodes;
     private final Duration timeout;
     private final AtomicLong highest;
+    private final AttemptLimits limits;
 
     public TercetClient(List<NodeClient> nodes) {
-        this(nodes, DEFAULT_TIMEOUT, new AtomicLong());
+        this(nodes, DEFAULT_TIMEOUT, new AtomicLong(), new AttemptLimits());
     }
 
-    private TercetClient(List<NodeClient> nodes, Duration timeout, AtomicLong highest) {
+    private TercetClient(List<NodeClient> nodes, Duration timeout, AtomicLong highest, AttemptLimits limits) {
         this.nodes = new Rotation(nodes);
         String home = nodes.getFirst().site();
         this.homeNodes = new Rotation(
                 nodes.stream().filter(node -> Objects.equals(node.site(), home)).toList());
         this.timeout = timeout;
         this.highest = highest;
+        this.limits = limits;
     }
 
     /** @param directory holds a cluster.json */
@@ -71,17 +75,17 @@ public final class TercetClient extends Requests {
         if (there.isEmpty()) {
             throw new TercetException(ErrorCode.NOT_FOUND, "no node is known at a site named " + site);
         }
-        return new TercetClient(there, timeout, highest);
+        return new TercetClient(there, timeout, highest, limits);
     }
 
     /** A client that stops retrying a call after this long. It shares this one's watermark. */
     public TercetClient withPatience(Duration timeout) {
-        return new TercetClient(nodes(), timeout, highest);
+        return new TercetClient(nodes(), timeout, highest, limits);
     }
 
     /** A client whose batches hold old records, and so raise no alerts. It shares this one's watermark. */
     public TercetClient forBackfill() {
-        return new TercetClient(nodes().stream().map(NodeClient::forBackfill).toList(), timeout, highest);
+        return new TercetClient(nodes().stream().map(NodeClient::forBackfill).toList(), timeout, highest, limits);
     }
 
     public List<NodeClient> nodes() {
@@ -90,7 +94,26 @@ public final class TercetClient extends Requests {
 
     /** The site that takes this client's batches. */
     public String homeSite() {
-        return new TercetClient(homeNodes.all(), timeout, highest).status().site();
+        return new TercetClient(homeNodes.all(), timeout, highest, limits)
+                .status()
+                .site();
+    }
+
+    Duration patience() {
+        return timeout;
+    }
+
+    /** Look-ups at the site that takes this client's batches, with no retries. */
+    HeldBatches.Site homeLookUps() {
+        TercetClient home = new TercetClient(homeNodes.all(), Duration.ZERO, highest, limits);
+        AtomicReference<@Nullable String> name =
+                new AtomicReference<>(homeNodes.all().getFirst().site());
+        return (producer, sequence) -> {
+            String site = Objects.requireNonNullElseGet(
+                    name.get(), () -> home.status().site());
+            name.set(site);
+            return home.lookUp(site, producer, sequence);
+        };
     }
 
     /** The highest watermark seen, or 0. */
@@ -109,7 +132,7 @@ public final class TercetClient extends Requests {
 
     /**
      * Sends a batch until it is acknowledged. Fails with IN_DOUBT if any attempt may have saved it, and otherwise with the
-     * last refusal.
+     * last refusal. Each attempt has a {@code not_after}, so that {@link #settle} can end the doubt.
      *
      * @param onRetry is told why, whenever an attempt is not acknowledged
      */
@@ -134,8 +157,10 @@ public final class TercetClient extends Requests {
         boolean inDoubt = false;
         while (true) {
             NodeClient node = homeNodes.fromCurrent().getFirst();
-            Attempt attempt = node.send(producer, sequence, packed);
+            long notAfter = limits.next();
+            Attempt attempt = node.send(producer, sequence, packed, notAfter);
             if (attempt instanceof Attempt.Acknowledged(long stamp, int saved)) {
+                limits.heard(stamp);
                 return new Receipt(stamp, saved);
             }
             onRetry.accept(
@@ -143,10 +168,14 @@ public final class TercetClient extends Requests {
                             ? refused.detail()
                             : ((Attempt.Unknown) attempt).detail());
             homeNodes.moveOnFrom(node);
+            if (attempt instanceof Attempt.Refused refused && refused.code() == ErrorCode.TOO_LATE) {
+                learnTimeFrom(node);
+            }
             if (attempt instanceof Attempt.Unknown(String detail)) {
                 inDoubt = true;
+                limits.leftInDoubt(notAfter);
                 if (!backoff.pause(Duration.ZERO)) {
-                    throw inDoubt(detail);
+                    throw inDoubt(producer, sequence, detail);
                 }
             } else if (attempt instanceof Attempt.Refused refused
                     && refused.isForItsSize()
@@ -157,14 +186,59 @@ public final class TercetClient extends Requests {
                     && !(refused.isTemporary() && backoff.pause(refused.retryAfter()))) {
                 // A conflict shows that another batch holds the sequence, so no attempt of this one was saved.
                 throw inDoubt && refused.code() != ErrorCode.CONFLICT
-                        ? inDoubt(refused.detail())
+                        ? inDoubt(producer, sequence, refused.detail())
                         : new TercetException(refused.code(), refused.detail());
             }
         }
     }
 
-    private static TercetException inDoubt(String detail) {
-        return new TercetException(ErrorCode.IN_DOUBT, "the batch may have been saved: " + detail);
+    private void learnTimeFrom(NodeClient node) {
+        try {
+            limits.heard(node.status().now());
+        } catch (TercetException silent) {
+            // The next node that finds the batch too late is asked in turn.
+        }
+    }
+
+    private TercetException inDoubt(@Nullable String producer, long sequence, String detail) {
+        String name = producer == null
+                ? ""
+                : " (producer " + producer + ", sequence " + sequence + ", not after " + limits.doubtfulThrough() + ")";
+        return new TercetException(ErrorCode.IN_DOUBT, "the batch may have been saved: " + detail + name);
+    }
+
+    @Override
+    public Ingest.Fate lookUp(String site, String producer, long sequence) {
+        return failingOver(node -> node.lookUp(site, producer, sequence), null);
+    }
+
+    /** Like {@link #settle(String, String, long, long)}, for a batch whose {@link #save} by this client has failed. */
+    public OptionalLong settle(String producer, long sequence) {
+        return settle(homeSite(), producer, sequence, limits.doubtfulThrough());
+    }
+
+    /**
+     * Returns the batch's stamp, or nothing once no attempt with at most this {@code not_after} can save it any more,
+     * whatever a proxy still holds. That takes up to 20 s after an attempt of this client, on top of its patience.
+     */
+    public OptionalLong settle(String site, String producer, long sequence, long notAfter) {
+        Backoff backoff = new Backoff(timeout.plus(AttemptLimits.LIFE));
+        while (true) {
+            switch (lookUp(site, producer, sequence)) {
+                case Ingest.Saved(long stamp) -> {
+                    return OptionalLong.of(stamp);
+                }
+                case Ingest.Unsaved(long through) -> {
+                    if (through >= notAfter) {
+                        return OptionalLong.empty();
+                    } else if (!backoff.pause(Duration.ZERO)) {
+                        throw new TercetException(
+                                ErrorCode.IN_DOUBT,
+                                "the batch is not saved through " + through + ", but may still be until " + notAfter);
+                    }
+                }
+            }
+        }
     }
 
     /**

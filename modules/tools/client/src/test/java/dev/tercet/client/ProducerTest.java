@@ -27,6 +27,7 @@ class ProducerTest {
                     }
                     return new Ingest.Receipt(700, 1);
                 },
+                nothingLost(),
                 ONE_BY_ONE);
         producer.add(1, 2);
         producer.add(3, 4);
@@ -47,6 +48,7 @@ class ProducerTest {
                     assertThat(saved.put(name + sequence, records)).isNull();
                     return new Ingest.Receipt(700, records.size());
                 },
+                nothingLost(),
                 new Producer.Options(11, 2, Duration.ofDays(1)));
         LongStream.rangeClosed(1, 25).forEach(number -> producer.add(number, 100));
 
@@ -74,11 +76,16 @@ class ProducerTest {
                     }
                     throw new TercetException(ErrorCode.FORBIDDEN, "revoked");
                 },
+                nothingLost(),
                 ONE_BY_ONE);
         producer.add(1, 2);
         producer.add(3, 4);
 
         assertThat(failureOf(producer::flush)).isEqualTo(ErrorCode.IN_DOUBT);
+    }
+
+    private static HeldBatches nothingLost() {
+        return new HeldBatches((_, _) -> new Ingest.Saved(700), Duration.ofDays(1), Duration.ZERO, 0, _ -> {});
     }
 
     private static ErrorCode failureOf(Runnable call) {

@@ -24,7 +24,8 @@ final class ScriptedNode implements AutoCloseable {
             return new Reply(
                     code.httpStatus(),
                     new String(
-                            Json.write(new Problem(code.id(), "because of " + code, outcome)), StandardCharsets.UTF_8),
+                            Json.write(new Problem(code.id(), "because of " + code, outcome, null)),
+                            StandardCharsets.UTF_8),
                     headers);
         }
     }

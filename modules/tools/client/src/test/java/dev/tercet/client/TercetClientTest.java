@@ -95,7 +95,9 @@ class TercetClientTest {
                         .stamp())
                 .isEqualTo(700);
         assertThat(madrid.requests).isEmpty();
-        assertThat(oslo.targets()).hasSize(3).containsOnly("/v1/edges?producer=a%20b&sequence=9");
+        assertThat(oslo.targets())
+                .hasSize(3)
+                .allMatch(target -> target.matches("/v1/edges\\?producer=a%20b&sequence=9&not_after=\\d+"));
         assertThat(oslo.requests.get(1).nanos() - oslo.requests.get(0).nanos()).isGreaterThanOrEqualTo(1_000_000_000);
     }
 

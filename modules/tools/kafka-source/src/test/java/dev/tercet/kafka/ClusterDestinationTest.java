@@ -105,7 +105,7 @@ class ClusterDestinationTest {
     private void serve(HttpExchange exchange) throws IOException {
         ByteBuffer body =
                 ByteBuffer.wrap(exchange.getRequestBody().readAllBytes()).order(ByteOrder.LITTLE_ENDIAN);
-        String name = exchange.getRequestURI().getQuery();
+        String name = String.valueOf(exchange.getRequestURI().getQuery()).replaceFirst("&not_after=\\d+", "");
         if (exchange.getRequestURI().getPath().equals("/v1/batches/oslo/kafka-1/7")) {
             reply(exchange, 410, "{'code': 'history_gone'}");
         } else if (exchange.getRequestMethod().equals("GET")) {

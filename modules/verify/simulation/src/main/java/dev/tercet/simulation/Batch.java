@@ -13,9 +13,16 @@ final class Batch {
     record Attempt(
             long sentMillis, long repliedMillis, @Nullable Long stamp, boolean refused) {}
 
-    /** @param stamp null if the reply was that the batch is not saved */
+    /**
+     * @param stamp null if the reply was that the batch is not saved
+     * @param through the stamp through which such a reply is final
+     */
     record Lookup(
-            long askedMillis, long repliedMillis, @Nullable Long stamp) {}
+            long askedMillis, long repliedMillis, @Nullable Long stamp, long through) {
+        Lookup(long askedMillis, long repliedMillis, @Nullable Long stamp) {
+            this(askedMillis, repliedMillis, stamp, 0);
+        }
+    }
 
     final int site;
     final @Nullable String producer;
@@ -40,6 +47,9 @@ final class Batch {
     /** The stamp from which the marker is counted once all faults have ended, or null if it is not. */
     @Nullable
     Long countedFrom;
+
+    /** The latest stamp that its attempts allow. */
+    long notAfter = Long.MAX_VALUE;
 
     /** The longest wait for a reply from a node that was running all the while. */
     long longestWaitMillis;

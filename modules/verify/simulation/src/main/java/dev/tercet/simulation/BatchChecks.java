@@ -19,8 +19,11 @@ final class BatchChecks {
                 batch -> history.isAudited && batch.acknowledgement().isPresent() && batch.countedFrom == null);
     }
 
+    /** A batch must be refused rather than stamped after its {@code not_after}. */
     static Stream<String> refusedNeverCounts(History history) {
-        return breaches(history, batch -> batch.wasOnlyRefused() && batch.countedFrom != null);
+        return breaches(
+                history,
+                batch -> batch.countedFrom != null && (batch.wasOnlyRefused() || batch.countedFrom > batch.notAfter));
     }
 
     /** A retry gets the original stamp, and other content under a saved sequence is never accepted. */
@@ -85,7 +88,7 @@ final class BatchChecks {
                         && retired.covers(askedMillis, denial.repliedMillis())
                         && batch.attempts.stream()
                                 .noneMatch(attempt -> attempt.repliedMillis() >= retired.untilMillis()));
-        return wasKnown || wasFinal;
+        return wasKnown || wasFinal || countedFrom <= denial.through();
     }
 
     static Stream<String> loneSiteAcknowledgesNothing(History history) {

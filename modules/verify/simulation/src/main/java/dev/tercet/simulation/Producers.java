@@ -14,6 +14,8 @@ final class Producers {
     private static final int MAX_GAP_MILLIS = 1_200;
     private static final int MAX_ATTEMPTS = 6;
     private static final int ERASURE_ONE_IN = 20;
+    private static final int DELAYED_ONE_IN = 12;
+    private static final int MAX_DELAY_MILLIS = 3_000;
 
     private final Cluster cluster;
     private final Traffic traffic;
@@ -91,6 +93,10 @@ final class Producers {
 
     private void deliver(Batch batch) {
         boolean named = batch.producer != null;
+        if (named && batch.erasures.isEmpty() && cluster.oneIn(DELAYED_ONE_IN)) {
+            deliverLate(batch);
+            return;
+        }
         if (named && cluster.oneIn(10)) {
             launch(() -> send(batch));
         }
@@ -103,6 +109,14 @@ final class Producers {
         if (named && batch.acknowledgement().isEmpty()) {
             lookUp(batch);
         }
+    }
+
+    /** A proxy holds the request until after its producer has looked it up, and perhaps beyond its {@code not_after}. */
+    private void deliverLate(Batch batch) {
+        batch.notAfter = cluster.now() + cluster.random.nextLong(MAX_DELAY_MILLIS);
+        cluster.sleep(cluster.random.nextLong(MAX_DELAY_MILLIS));
+        lookUp(batch);
+        send(batch);
     }
 
     private void revisit(Batch old) {
@@ -125,7 +139,8 @@ final class Producers {
     private void send(Batch batch) {
         long sentMillis = cluster.now();
         batch.awaited.add(sentMillis);
-        Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()));
+        Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()))
+                .withNotAfter(batch.notAfter);
         Machine machine = cluster.pick(cluster.machines(batch.site));
         BooleanSupplier keptRunning = machine.watchRunning();
         Cluster.Reply<Ingest.Receipt> reply = cluster.ask(
@@ -152,9 +167,14 @@ final class Producers {
         long askedMillis = cluster.now();
         String site = cluster.topology().siteName(batch.site);
         String producer = Objects.requireNonNull(batch.producer);
-        Cluster.Reply<Long> reply =
-                cluster.ask(machine, engine -> engine.ingest().stampOf(site, producer, batch.sequence));
-        return (reply.isOk() || reply.error() == ErrorCode.NOT_FOUND)
-                && batch.lookups.add(new Batch.Lookup(askedMillis, cluster.now(), reply.value()));
+        Cluster.Reply<Ingest.Fate> reply =
+                cluster.ask(machine, engine -> engine.ingest().lookUp(site, producer, batch.sequence, 0));
+        return reply.isOk()
+                && batch.lookups.add(
+                        switch (reply.get()) {
+                            case Ingest.Saved(long stamp) -> new Batch.Lookup(askedMillis, cluster.now(), stamp);
+                            case Ingest.Unsaved(long through) ->
+                                new Batch.Lookup(askedMillis, cluster.now(), null, through);
+                        });
     }
 }

@@ -203,6 +203,15 @@ class CheckerTest {
     }
 
     @Test
+    void aBatchTurnsUpWithAStampThatItsDenialHadRuledOut() {
+        Batch doubted = batch(7, 8);
+        doubted.attempts.add(new Batch.Attempt(START + 3_000, START + 4_000, null, false));
+        doubted.lookups.add(new Batch.Lookup(START + 6_000, START + 6_100, null, START + 3_100));
+        doubted.countedFrom = START + 3_100;
+        assertBreaksOnly(Checker.LOOKUP_IS_FINAL);
+    }
+
+    @Test
     void aBatchTurnsUpAfterItsRetiredSiteDeniedIt() {
         Batch doubted = batch(7, 8);
         doubted.attempts.add(new Batch.Attempt(START + 3_000, START + 4_000, null, false));

@@ -1,0 +1,73 @@
+package dev.tercet.client;
+
+import static dev.tercet.client.ScriptedNode.Reply.ok;
+import static dev.tercet.client.ScriptedNode.Reply.problem;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.client.ScriptedNode.Reply;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SettlingTest {
+    private static final Edges BATCH = Edges.wrap(1, 2);
+    private static final Reply SAVED = ok("{\"stamp\": 700, \"records\": 1}");
+    private static final Reply OSLO = ok("{\"site\": \"oslo\", \"now\": 9000000000000}");
+
+    @Test
+    void aDenialIsNotFinalWhileADelayedAttemptCanStillBeSaved() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(problem(ErrorCode.IN_DOUBT, "unknown"), OSLO, denied(600), SAVED)) {
+            TercetClient client = new TercetClient(List.of(node.at("oslo"))).withPatience(Duration.ZERO);
+            assertThatThrownBy(() -> client.save("p", 1, BATCH))
+                    .hasMessageContaining("producer p, sequence 1, not after " + notAfter(node, 0));
+            assertThat(client.settle("p", 1)).hasValue(700);
+        }
+    }
+
+    @Test
+    void itIsOnceItHasReachedNotAfter() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(denied(599), denied(600), SAVED)) {
+            assertThat(new TercetClient(List.of(node.at("oslo"))).settle("oslo", "p", 1, 600))
+                    .isEmpty();
+            assertThat(node.requests).hasSize(2);
+        }
+    }
+
+    @Test
+    void aMistypedSiteDeniesNothing() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(problem(ErrorCode.NOT_FOUND, null))) {
+            assertThatThrownBy(() -> node.at("oslo").stampOf("olso", "p", 1))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+        }
+    }
+
+    @Test
+    void aClientWhoseClockIsBehindGoesByTheClustersTime() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(problem(ErrorCode.TOO_LATE, "refused"), OSLO, SAVED)) {
+            new TercetClient(List.of(node.at("oslo"))).save("p", 1, BATCH);
+            assertThat(notAfter(node, 2)).isGreaterThan(9_000_000_000_000L);
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseClockIsAhead() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(SAVED)) {
+            TercetClient client = new TercetClient(List.of(node.at("oslo")));
+            client.save("p", 1, BATCH);
+            client.save("p", 2, BATCH);
+            assertThat(notAfter(node, 1)).isBetween(700L, Duration.ofDays(1).toMillis());
+        }
+    }
+
+    private static Reply denied(long through) {
+        return new Reply(404, "{\"code\": \"not_found\", \"through\": " + through + "}");
+    }
+
+    private static long notAfter(ScriptedNode node, int request) {
+        return Long.parseLong(node.targets().get(request).replaceFirst(".*not_after=", ""));
+    }
+}
