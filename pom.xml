@@ -42,6 +42,7 @@
     <module>modules/verify/checker</module>
     <module>modules/verify/e2e</module>
     <module>modules/verify/benchmarks</module>
+    <module>modules/verify/runner</module>
   </modules>
 
   <properties>
@@ -51,7 +52,6 @@
     <build.id>dev</build.id>
     <!-- Matters of taste, and what we do on purpose: callbacks on futures, arrays in messages, ordinals as indexes, comparing by identity. -->
     <lint.disabled>-Xep:OperatorPrecedence:OFF -Xep:MissingSummary:OFF -Xep:LongDoubleConversion:OFF -Xep:StringSplitter:OFF -Xep:AssignmentExpression:OFF -Xep:AnnotateFormatMethod:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:UndefinedEquals:OFF -Xep:ImmutableEnumChecker:OFF -Xep:CanonicalDuration:OFF -Xep:ThreadPriorityCheck:OFF</lint.disabled>
-    <coverage.agent/>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -Xmx${test.heap}</test.jvm.flags>
@@ -330,7 +330,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
           <configuration>
-            <argLine>@{coverage.agent} ${test.jvm.flags}</argLine>
+            <argLine>${test.jvm.flags}</argLine>
             <!-- The default follows the file system, and so differs from one checkout to the next. -->
             <runOrder>alphabetical</runOrder>
             <systemPropertyVariables>
@@ -417,33 +417,6 @@
                       <version>0.14.4</version>
                     </path>
                   </annotationProcessorPaths>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-    <!-- bin/test with its coverage option turns this on, and makes one report of all modules. -->
-    <profile>
-      <id>coverage</id>
-      <build>
-        <plugins>
-          <plugin>
-            <groupId>org.jacoco</groupId>
-            <artifactId>jacoco-maven-plugin</artifactId>
-            <version>0.8.16</version>
-            <executions>
-              <execution>
-                <goals>
-                  <goal>prepare-agent</goal>
-                </goals>
-                <configuration>
-                  <propertyName>coverage.agent</propertyName>
-                  <append>false</append>
-                  <includes>
-                    <include>dev.tercet.*</include>
-                  </includes>
                 </configuration>
               </execution>
             </executions>

@@ -36,6 +36,8 @@
         <configuration>
           <compilerArgs combine.children="append">
             <arg>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</arg>
+            <!-- Maven would miss package-info.class, and compile this module and all that use it in every run. -->
+            <arg>-Xpkginfo:always</arg>
           </compilerArgs>
         </configuration>
       </plugin>

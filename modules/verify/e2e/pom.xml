@@ -10,6 +10,11 @@
   <artifactId>tercet-e2e</artifactId>
   <description>Tests against real processes</description>
 
+  <properties>
+    <!-- The recounts of several full-length fault tests may be in memory at once. -->
+    <test.heap>12g</test.heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
@@ -60,11 +65,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The recounts of several full-length fault tests may be in memory at once. -->
-          <argLine>${test.jvm.flags} -Xmx12g</argLine>
           <environmentVariables>
-            <!-- Dozens of short-lived nodes would otherwise spend a quarter of the machine on compiling. -->
-            <TERCET_JAVA_OPTS>-XX:TieredStopAtLevel=1</TERCET_JAVA_OPTS>
+            <!-- Dozens of short-lived nodes would otherwise spend a quarter of the machine on compiling, and verify the same jars again and again. -->
+            <TERCET_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote</TERCET_JAVA_OPTS>
           </environmentVariables>
         </configuration>
       </plugin>

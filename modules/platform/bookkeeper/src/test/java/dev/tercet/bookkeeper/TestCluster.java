@@ -39,7 +39,14 @@ import org.apache.zookeeper.server.quorum.LearnerHandler;
 /** Real bookies and voters in this process, one node per site, on loopback. */
 final class TestCluster implements AutoCloseable {
     /** Below the ports of local clusters and of outgoing connections, which could take a stopped node's. */
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(4_000 + 10 * new Random().nextInt(500));
+    private static final int FIRST_PORT = 4_000;
+
+    private static final int PORTS_OF_A_NODE = 6;
+    private static final int RUNS_OF_PORTS = 770;
+    private static final AtomicInteger NEXT_RUN = new AtomicInteger(new Random().nextInt(RUNS_OF_PORTS));
+
+    /** The port after each node's own stays open until this JVM ends, so that tests in other JVMs keep away. */
+    private static final List<ServerSocket> CLAIMS = new ArrayList<>();
 
     final Topology topology;
     /** The nodes whose other files have seen more than the registry holds. */
@@ -87,12 +94,22 @@ final class TestCluster implements AutoCloseable {
         return new Topology(sites, links, null);
     }
 
-    static int freePorts() {
-        while (true) {
-            int first = NEXT_PORT.getAndAdd(6);
-            if (IntStream.range(first, first + 5).allMatch(TestCluster::isFree)) {
+    static synchronized int freePorts() {
+        for (int tried = 0; tried < RUNS_OF_PORTS; tried++) {
+            int first = FIRST_PORT + NEXT_RUN.getAndIncrement() % RUNS_OF_PORTS * (PORTS_OF_A_NODE + 1);
+            if (claim(first + PORTS_OF_A_NODE)
+                    && IntStream.range(first, first + PORTS_OF_A_NODE).allMatch(TestCluster::isFree)) {
                 return first;
             }
+        }
+        throw new IllegalStateException("no ports are free");
+    }
+
+    private static boolean claim(int port) {
+        try {
+            return CLAIMS.add(new ServerSocket(port));
+        } catch (IOException taken) {
+            return false;
         }
     }
 

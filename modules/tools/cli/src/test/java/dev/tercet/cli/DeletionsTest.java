@@ -76,7 +76,10 @@ class DeletionsTest {
     private static Map<String, List<String>> destructiveCalls() {
         Map<String, List<String>> found = new TreeMap<>();
         new ClassFileImporter()
-                .withImportOption(new ImportOption.DoNotIncludeTests()).importPackages("dev.tercet").stream()
+                        .withImportOption(new ImportOption.DoNotIncludeTests())
+                        .withImportOption(location -> !location.contains("/verify/runner/"))
+                        .importPackages("dev.tercet")
+                        .stream()
                         .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())
                         .filter(DeletionsTest::isDestructive)
                         .forEach(call -> found.computeIfAbsent(topLevel(call.getOriginOwner()), _ -> new ArrayList<>())

@@ -9,16 +9,19 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Runs a fixed set of seeds from each {@link Family}, or a small one with {@code -Dtercet.quick=true}.
  *
  * <p>{@code -Dseeds=N -DfirstSeed=M} runs any other range, and {@code -Dseed=N} replays one seed with its logs.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    // Use the quick set as you work: bin/test --quick took 4 min 21 s on 8 cores, and all tests 35 minutes on 32
-    // (journal/evidence.md). It is off because it runs only a few seeds of each family (journal/simulation.md).
+    // Use the quick set as you work, since it takes a few minutes of a few cores (journal/test-schedule.md). It is off
+    // because it runs only a few seeds of each family (journal/simulation.md).
     private static final boolean QUICK = Boolean.getBoolean("tercet.quick");
 
     /** Seeds that pass say nothing about code that they never reach. */
@@ -75,7 +78,10 @@ class SimulationTest {
     private static List<Long> traces() {
         LongStream seeds = Stream.of(Family.values())
                 .flatMapToLong(family -> family.seeds(QUICK).limit(QUICK ? 1 : 12));
-        return Seeds.run(seeds, CORES).stream().map(Simulation.Outcome::trace).toList();
+        // These run beside the other seeds, and each thread holds a whole cluster in the heap.
+        return Seeds.run(seeds, Math.ceilDiv(CORES, 4)).stream()
+                .map(Simulation.Outcome::trace)
+                .toList();
     }
 
     @Test
