@@ -42,6 +42,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [read-budget](read-budget.md): the threads that all questions share, so that they cannot stop counting.
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [retention](retention.md): an age beside each edge, and a sweep that all parts agree on without talking.
+- [entries](entries.md): an age and a date that ride with each edge, and how old files open without a conversion.
 - [success-that-was-not](success-that-was-not.md): what tokens, backups, backfills, erasures and retention do so that a command which succeeds has done its work.
 - [erasure](erasure.md): erasing a hub in steps, and knowing that its bytes are gone.
 - [surges](surges.md): the exact top subscribers of any window.

@@ -1,5 +1,6 @@
 package dev.tercet.experiments.neighbour;
 
+import dev.tercet.model.Dates;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Duty;
 import dev.tercet.graph.FileIdentity;
@@ -91,7 +92,7 @@ final class FileSite implements AutoCloseable {
         for (Shard shard : shards) {
             shard.freeze(epoch);
             shard.install(files.write(shard.file().identity(), sink -> {
-                Rewrite rewrite = shard.rewrite(files, sink);
+                Rewrite rewrite = shard.rewrite(files, sink, Dates.UNFADED);
                 boolean unfinished = true;
                 while (unfinished) {
                     unfinished = rewrite.advance();

@@ -1,5 +1,8 @@
 package dev.tercet.experiments.core;
 
+import dev.tercet.graph.Valuation;
+import dev.tercet.graph.Arrivals;
+import dev.tercet.model.Dates;
 import dev.tercet.graph.Agenda;
 import dev.tercet.graph.Calendar;
 import dev.tercet.graph.Changes;
@@ -77,7 +80,7 @@ public final class RetentionCost implements Forgetting.Team {
             long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, List.of());
             edges += forgetting.depart().edges();
-            Pass.Outcome arrivals = forgetting.arrive(1, _ -> records);
+            Pass.Outcome arrivals = forgetting.arrive(Arrivals.of(Dates.of(calendar.stampOf(epoch)), 1, _ -> records));
             forgetting.finish(arrivals.changes());
             agenda = forgetting.agenda();
             edges += arrivals.credits().edges();
@@ -125,7 +128,7 @@ public final class RetentionCost implements Forgetting.Team {
         Shard shard = shards.get(index);
         List<byte[]> pages = new ArrayList<>();
         shard.freeze(epoch);
-        Rewrite rewrite = shard.rewrite(reader, pages::add);
+        Rewrite rewrite = shard.rewrite(reader, pages::add, Dates.UNFADED);
         for (boolean more = true; more; ) {
             more = rewrite.advance();
         }
@@ -150,8 +153,8 @@ public final class RetentionCost implements Forgetting.Team {
     }
 
     @Override
-    public Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges) {
-        Pass pass = group.begin(half);
+    public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
+        Pass pass = group.begin(half, valuation);
         List<Message> messages = pass.deduplicate(edges.apply(group));
         while (!messages.isEmpty()) {
             messages = pass.exchange(messages);

@@ -9,20 +9,25 @@ final class AgeColumn {
     private int size;
     private boolean rowHasAges;
 
-    /** The column's bytes if a range of ages were added to the last row, or as a new one. */
-    int bytesWith(byte[] more, int from, int to, boolean isNewRow) {
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    /** The column's bytes if the ages in a range of values were added to the last row, or as a new one. */
+    int bytesWith(long[] more, int from, int to, boolean isNewRow) {
         int total = size + to - (rowHasAges && !isNewRow ? from : firstAge(more, from, to));
         return total == 0 ? 0 : total + Character.BYTES * (ends.size + (isNewRow ? 1 : 0));
     }
 
-    void add(byte[] more, int from, int to, boolean isNewRow) {
+    void add(long[] more, int from, int to, boolean isNewRow) {
         if (isNewRow) {
             ends.add(size);
             rowHasAges = false;
         }
         int first = rowHasAges ? from : firstAge(more, from, to);
-        System.arraycopy(more, first, ages, size, to - first);
-        size += to - first;
+        for (int i = first; i < to; i++) {
+            ages[size++] = (byte) Value.age(more[i]);
+        }
         rowHasAges |= first < to;
         ends.values[ends.size - 1] = size;
     }
@@ -39,9 +44,9 @@ final class AgeColumn {
         size = 0;
     }
 
-    private static int firstAge(byte[] ages, int from, int to) {
+    private static int firstAge(long[] values, int from, int to) {
         int first = from;
-        while (first < to && ages[first] == Ages.NONE) {
+        while (first < to && Value.age(values[first]) == Ages.NONE) {
             first++;
         }
         return first;

@@ -42,12 +42,12 @@ public record AgeSample(long entries, double edges, double older, double olderIn
             int slices = Arrays.binarySearch(hubs, hub) >= 0 ? grouping.groups() : 1;
             if (size * slices > longRow) {
                 int gap = (int) Math.ceilDiv(size, ENTRIES);
-                AgeSample row = count(AgeExcerpt.ofEvery(gap, shard, key), size, Set.of(), calendar, now, before);
+                AgeSample row = count(ValueExcerpt.ofEvery(gap, shard, key), size, Set.of(), calendar, now, before);
                 all = all.plus(new AgeSample(size, row.edges, row.older, slices * row.older));
                 sampled.add(key);
             }
         }
-        AgeExcerpt first = new AgeExcerpt(shard, new Excerpt.Place(0, 0), ENTRIES);
+        ValueExcerpt first = new ValueExcerpt(shard, new Excerpt.Place(0, 0), ENTRIES);
         return all.plus(count(first, shard.digest().entries() - all.entries, sampled, calendar, now, before));
     }
 
@@ -66,7 +66,7 @@ public record AgeSample(long entries, double edges, double older, double olderIn
 
     /** @param entries how many the sample stands for */
     private static AgeSample count(
-            AgeExcerpt sample, long entries, Set<Long> skippedKeys, Calendar calendar, long now, long before) {
+            ValueExcerpt sample, long entries, Set<Long> skippedKeys, Calendar calendar, long now, long before) {
         long[] counts = new long[3];
         sample.entries()
                 .forEach((key, _) -> counts[0] +=

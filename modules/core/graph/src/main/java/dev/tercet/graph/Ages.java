@@ -6,10 +6,10 @@ import java.util.List;
 
 /**
  * Keeps the ages of one group's edges. An <i>age</i> is a byte that says roughly when the edge was last seen, as the
- * {@link Calendar} defines it. It lies beside the entry of the edge's smaller end, and moves with that entry.
+ * {@link Calendar} defines it. It is part of the {@link Value} of the entry at the edge's smaller end.
  *
- * <p>A new age is a logged change like any other, so it is followed, undone and checksummed in the same way. A shard
- * has a second {@link Delta} for ages. Each of its cells is a neighbour, followed by the bits in which an age changed.
+ * <p>An edge arrives and departs with its age. In between, a new age is a logged change like any other, so it is followed,
+ * undone and checksummed in the same way.
  */
 final class Ages {
     static final int NONE = 0;
@@ -26,7 +26,7 @@ final class Ages {
         void edge(long key, long larger, int age);
     }
 
-    /** @param uncertain the records whose edges may be new. The others had an age, and so were there. */
+    /** @param uncertain the records whose edges may be new. The others were found, and have their ages. */
     record Renewal(List<Changes> changes, Edges uncertain) {}
 
     private final ShardGroup group;
@@ -60,7 +60,7 @@ final class Ages {
         return Parcel.encode(parcels);
     }
 
-    /** Gives the edges of this group's records, and of those that were forwarded, the age of this epoch. */
+    /** Gives the age of this epoch to the edges that it has, among those of its own records and the forwarded ones. */
     Renewal renew(Edges records, List<byte[]> forwarded) {
         Entries seen = Parcel.decode(forwarded).entries;
         Edges uncertain = new Edges(records.size() / 4);
@@ -73,44 +73,16 @@ final class Ages {
             }
         }
         seen.sort();
-        byte[] before = read(seen);
+        long[] before = rows.states(group, seen, false);
         byte[] after = new byte[seen.size()];
         for (int i = 0; i < seen.size(); i++) {
             after[i] = (byte) calendar.ageOf(seen.key(i), seen.neighbour(i), half.epoch());
-            if (before[i] == NONE && !hubs.contains(sharding.number(seen.key(i)))) {
+            if (!Value.isPresent(before[i]) && !hubs.contains(sharding.number(seen.key(i)))) {
                 uncertain.add(sharding.number(seen.key(i)), seen.neighbour(i));
             }
         }
         return new Renewal(
                 new ChangeList(group, half).addAges(seen, before, after).toList(), uncertain);
-    }
-
-    /**
-     * Drops the ages of the entries that a pass has taken away. The pass's changes must have been applied.
-     *
-     * @param moved gets those that have only moved, by their new group
-     */
-    List<Changes> release(List<Changes> ofPass, List<Parcel> moved) {
-        ChangeList changes = new ChangeList(group, half);
-        for (Changes ofShard : ofPass.stream().filter(some -> some.sign() < 0).toList()) {
-            Entries lost = ofSmallerEnds(ofShard.entries());
-            byte[] ages = read(lost);
-            changes.addAges(lost, ages, new byte[ages.length]);
-            for (int i = 0; i < lost.size() && ofShard.isMove(); i++) {
-                long smaller = sharding.number(lost.key(i));
-                moved.get(hubs.holder(smaller, lost.neighbour(i))).add(lost.key(i), lost.neighbour(i), ages[i] & MASK);
-            }
-        }
-        return changes.toList();
-    }
-
-    /** Takes over the ages that other groups have {@link #release}d. */
-    List<Changes> adopt(List<byte[]> messages) {
-        Parcel moved = Parcel.decode(messages);
-        byte[] ages = moved.sort();
-        return new ChangeList(group, half)
-                .addAges(moved.entries, new byte[ages.length], ages)
-                .toList();
     }
 
     /** Visits the edges of this group that are due at this epoch's step of the sweep. */
@@ -119,10 +91,10 @@ final class Ages {
         int lap = sweep.lapAt(half.epoch());
         Entries visited = new Entries();
         Runnable judge = () -> {
-            byte[] ages = read(visited);
+            long[] states = rows.states(group, visited, false);
             for (int i = 0; i < visited.size(); i++) {
-                if (calendar.isDue(visited.key(i), visited.neighbour(i), ages[i] & MASK, half.epoch())) {
-                    visitor.edge(visited.key(i), visited.neighbour(i), ages[i] & MASK);
+                if (calendar.isDue(visited.key(i), visited.neighbour(i), Value.age(states[i]), half.epoch())) {
+                    visitor.edge(visited.key(i), visited.neighbour(i), Value.age(states[i]));
                 }
             }
             visited.keys.size = visited.neighbours.size = 0;
@@ -136,16 +108,6 @@ final class Ages {
             }
         });
         judge.run();
-    }
-
-    /** Of sorted entries. It is {@link #NONE} for those that are absent. */
-    byte[] read(Entries entries) {
-        byte[] ages = new byte[entries.size()];
-        for (int start = 0, end; start < entries.size(); start = end) {
-            end = rows.takeForLookup(group, entries, start);
-            rows.readAges(entries, ages);
-        }
-        return ages;
     }
 
     /** Including every hub of which this group has a slice. Some rows may be empty. */
@@ -174,16 +136,5 @@ final class Ages {
         }
         shard.frozen().appendKeys(first, last, Integer.MAX_VALUE, keys);
         shard.active().appendKeys(first, last, Integer.MAX_VALUE, keys);
-    }
-
-    private Entries ofSmallerEnds(Entries entries) {
-        Entries kept = new Entries(entries.size());
-        for (int i = 0; i < entries.size(); i++) {
-            kept.addIf(
-                    sharding.number(entries.key(i)) < entries.neighbour(i) ? 1 : 0,
-                    entries.key(i),
-                    entries.neighbour(i));
-        }
-        return kept;
     }
 }

@@ -23,7 +23,7 @@ public final class Calendar {
 
     private final RetentionPolicy policy;
     private final Grouping grouping;
-    private final long stepEpochs;
+    private final Settings settings;
     private final @Nullable Era[] bySlot = new Era[RetentionPolicy.SLOTS + 1];
     private final @Nullable Era present;
 
@@ -33,7 +33,7 @@ public final class Calendar {
     public Calendar(RetentionPolicy policy, Settings settings, Grouping grouping) {
         this.policy = policy;
         this.grouping = grouping;
-        stepEpochs = settings.stepEpochs();
+        this.settings = settings;
         List<RetentionPolicy.Era> eras =
                 policy.eras().subList(policy.unbrokenFrom(), policy.eras().size());
         Era last = null;
@@ -50,11 +50,6 @@ public final class Calendar {
         return present != null;
     }
 
-    /** They stay when retention is turned off, but nobody keeps them up to date. */
-    boolean mayHaveAges() {
-        return !policy.eras().isEmpty();
-    }
-
     Grouping grouping() {
         return grouping;
     }
@@ -64,7 +59,11 @@ public final class Calendar {
     }
 
     long stepEpochs() {
-        return stepEpochs;
+        return settings.stepEpochs();
+    }
+
+    public long stampOf(long epoch) {
+        return settings.stampOf(epoch);
     }
 
     Sweep sweep() {

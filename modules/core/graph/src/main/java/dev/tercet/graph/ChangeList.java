@@ -18,20 +18,28 @@ final class ChangeList {
         this.half = half;
     }
 
+    /** For entries that keep books, and so have no values. */
     ChangeList add(Changes.Cause cause, Entries entries) {
-        return add(cause, entries, new byte[0]);
+        return add(cause, entries, new long[entries.size()]);
     }
 
-    /** Leaves out the entries whose age stays the same. */
-    ChangeList addAges(Entries entries, byte[] before, byte[] after) {
+    /** @param values with which the entries come or go */
+    ChangeList add(Changes.Cause cause, Entries entries, long[] values) {
+        return add(cause, entries, values, new byte[0]);
+    }
+
+    /** Leaves out the entries that are absent, and those whose age stays the same. */
+    ChangeList addAges(Entries entries, long[] states, byte[] after) {
         Entries changed = new Entries(entries.size());
         byte[] ages = new byte[2 * entries.size()];
         for (int i = 0; i < entries.size(); i++) {
-            ages[2 * changed.size()] = before[i];
+            byte before = (byte) Value.age(states[i]);
+            ages[2 * changed.size()] = before;
             ages[2 * changed.size() + 1] = after[i];
-            changed.addIf(before[i] == after[i] ? 0 : 1, entries.key(i), entries.neighbour(i));
+            changed.addIf(
+                    Value.isPresent(states[i]) && before != after[i] ? 1 : 0, entries.key(i), entries.neighbour(i));
         }
-        return add(Changes.Cause.AGES, changed, ages);
+        return add(Changes.Cause.AGES, changed, new long[0], ages);
     }
 
     /** Begins with the lists of some strands, in the order that one list would have. */
@@ -40,7 +48,7 @@ final class ChangeList {
             log.addAll(strand.log);
             latest.putAll(strand.latest);
         }
-        log.sort(Comparator.comparingLong(changes -> changes.entries().key(0)));
+        log.sort(Comparator.comparingLong(changes -> changes.edited().key(0)));
         return this;
     }
 
@@ -49,7 +57,7 @@ final class ChangeList {
     }
 
     /** Adds a record for each range of keys that has entries. A shard may get several, since it has slices too. */
-    private ChangeList add(Changes.Cause cause, Entries entries, byte[] ages) {
+    private ChangeList add(Changes.Cause cause, Entries entries, long[] values, byte[] ages) {
         int width = cause == Changes.Cause.AGES ? 2 : 0;
         for (int from = 0, to; from < entries.size(); from = to) {
             long key = entries.key(from);
@@ -65,6 +73,7 @@ final class ChangeList {
                     identity.duty(),
                     checksum,
                     entries.copy(from, to),
+                    width == 0 ? ValueList.of(values, from, to) : ValueList.EMPTY,
                     Arrays.copyOfRange(ages, width * from, width * to)));
             latest.put(shard, log.getLast());
         }

@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * {@link Wire} = version (1) | shard (2) | position of the half-epoch (8) | cause (1) | duty (8)
  *        | checksum before (8) | number of entries (4) | list of their keys | list of their neighbours
- *        | only for {@link Ages}: each entry's old age (1) and new age (1)
+ *        | for entries that come or go: the {@link ValueList} with which they do
+ *        | for those that only get other {@link Ages}: each one's old age (1) and new age (1)
  * </pre>
+ *
+ * Formats 5 to 8 wrote no values, and changed the ages of entries that came or went in records of their own. Those logs
+ * are still replayed as they are.
  */
 public final class Changes {
     /** Stored by ordinal. Entries move between groups when a subscriber becomes one of the {@link Hubs}, or stops. */
@@ -22,9 +26,9 @@ public final class Changes {
         AGES
     }
 
-    public interface AgeVisitor {
-        /** @param bits those in which the entry's age has changed, which are never none */
-        void age(long key, long neighbour, int bits);
+    public interface Visitor {
+        /** @param change the edit (see {@link Value}) that adds an entry which comes or goes, or that renews its age */
+        void change(long key, long neighbour, long change);
     }
 
     private final int shard;
@@ -37,16 +41,30 @@ public final class Changes {
     /** The old and the new age of each entry, if only those change. */
     private final byte[] ages;
 
+    private final ValueList values;
     private final long sum;
     private final int size;
-    /** If it is there, it stands in for the entries and the ages, which are then empty. */
+    /** If it is there, it stands in for the entries, ages and values, which are then empty. */
     private final @Nullable Supplier<byte[]> packed;
 
     Changes(int shard, HalfEpoch half, Cause cause, long duty, long checksumBefore, Entries entries) {
-        this(shard, half, cause, duty, checksumBefore, entries, new byte[0]);
+        this(shard, half, cause, duty, checksumBefore, entries, ValueList.EMPTY);
     }
 
-    Changes(int shard, HalfEpoch half, Cause cause, long duty, long checksumBefore, Entries entries, byte[] ages) {
+    Changes(int shard, HalfEpoch half, Cause cause, long duty, long checksumBefore, Entries entries, ValueList values) {
+        this(shard, half, cause, duty, checksumBefore, entries, values, new byte[0]);
+    }
+
+    Changes(
+            int shard,
+            HalfEpoch half,
+            Cause cause,
+            long duty,
+            long checksumBefore,
+            Entries entries,
+            ValueList values,
+            byte[] ages) {
+        this.values = values;
         this.ages = ages;
         this.shard = shard;
         this.half = half;
@@ -59,7 +77,7 @@ public final class Changes {
             long key = entries.key(i);
             long neighbour = entries.neighbour(i);
             hashes += cause != Cause.AGES
-                    ? Digest.hash(key, neighbour)
+                    ? Digest.hash(key, neighbour) + Digest.hashOfAge(key, neighbour, Value.age(values.get(i)))
                     : Digest.hashOfAge(key, neighbour, ages[2 * i + 1] & Ages.MASK)
                             - Digest.hashOfAge(key, neighbour, ages[2 * i] & Ages.MASK);
         }
@@ -79,6 +97,7 @@ public final class Changes {
         size = whole.size;
         entries = new Entries();
         ages = new byte[0];
+        values = ValueList.EMPTY;
     }
 
     /** The same changes in less heap. They are decoded again at each use. */
@@ -121,11 +140,11 @@ public final class Changes {
         }
     }
 
-    /** Visits the entries that get another age. */
-    public void forEachAge(AgeVisitor visitor) {
-        Entries cells = isOfAges() ? ageCells() : new Entries();
-        for (int i = 0; i < cells.size(); i++) {
-            visitor.age(cells.key(i), cells.neighbour(i) >>> Ages.BITS, (int) cells.neighbour(i) & Ages.MASK);
+    /** Visits the entries that come, go, or get other ages. */
+    public void forEachChange(Visitor visitor) {
+        Changes loose = loose();
+        for (int i = 0; i < size; i++) {
+            visitor.change(loose.entries.key(i), loose.entries.neighbour(i), loose.change(i));
         }
     }
 
@@ -138,7 +157,7 @@ public final class Changes {
         if (packed != null) {
             return packed.get();
         }
-        Wire.Writer out = new Wire.Writer(64 + 14 * size() + ages.length)
+        Wire.Writer out = new Wire.Writer(64 + 14 * size() + ages.length + values.bytes())
                 .field(Wire.VERSION, 1)
                 .field(shard, Short.BYTES)
                 .field(half.position(), Long.BYTES)
@@ -151,6 +170,7 @@ public final class Changes {
         for (byte age : ages) {
             out.field(age & Ages.MASK, 1);
         }
+        values.writeTo(out);
         return out.seal();
     }
 
@@ -170,8 +190,9 @@ public final class Changes {
         for (int i = 0; i < ages.length; i++) {
             ages[i] = (byte) in.field(1);
         }
+        ValueList values = ages.length > 0 ? ValueList.EMPTY : ValueList.read(in, entries.size());
         Corrupt.unless(in.remaining() == 0 && entries.isWellFormed(), "changes are out of order, or too long");
-        return new Changes(shard, half, Cause.values()[cause], duty, checksumBefore, entries, ages);
+        return new Changes(shard, half, Cause.values()[cause], duty, checksumBefore, entries, values, ages);
     }
 
     /** 1 if the shard gains the entries, and -1 if it loses them. */
@@ -191,7 +212,7 @@ public final class Changes {
         return checksumBefore;
     }
 
-    long checksumAfter() {
+    public long checksumAfter() {
         return checksumBefore + sign() * sum;
     }
 
@@ -202,22 +223,39 @@ public final class Changes {
 
     /** Those that come or go. */
     Entries entries() {
-        return isOfAges() ? new Entries() : packed == null ? entries : decode(packed.get()).entries;
+        return isOfAges() ? new Entries() : loose().entries;
     }
 
-    boolean isOfAges() {
+    /** Whether its entries all stay, and only get other ages. */
+    public boolean isOfAges() {
         return cause == Cause.AGES;
     }
 
-    /** As a delta of {@link Ages} keeps them. */
-    Entries ageCells() {
+    /** The same changes, which are not {@link #packed}. */
+    Changes loose() {
+        return packed == null ? this : decode(packed.get());
+    }
+
+    /** Those that come, go, or get other ages. */
+    Entries edited() {
+        return loose().entries;
+    }
+
+    /** For each of the {@link #edited} entries, the edit (see {@link Value}) that makes its change, or undoes it. */
+    long[] edits(boolean isUndo) {
         if (packed != null) {
-            return decode(packed.get()).ageCells();
+            return loose().edits(isUndo);
         }
-        Entries cells = new Entries(size());
-        for (int i = 0; i < size(); i++) {
-            cells.add(entries.key(i), entries.neighbour(i) << Ages.BITS | (ages[2 * i] ^ ages[2 * i + 1]) & Ages.MASK);
+        long[] edits = new long[size];
+        boolean gains = sign() > 0 != isUndo;
+        for (int i = 0; i < size; i++) {
+            edits[i] = gains || isOfAges() ? change(i) : Value.loss(values.get(i));
         }
-        return cells;
+        return edits;
+    }
+
+    /** As a {@link Visitor} gets it. These changes must be {@link #loose}. */
+    long change(int index) {
+        return isOfAges() ? (ages[2 * index] ^ ages[2 * index + 1]) & Ages.MASK : Value.gain(values.get(index));
     }
 }

@@ -18,7 +18,7 @@ public final class DamagedFile {
     }
 
     interface Visitor {
-        void entry(long key, long neighbour, int age);
+        void entry(long key, long neighbour, long value);
     }
 
     private final FileIdentity identity;
@@ -52,7 +52,7 @@ public final class DamagedFile {
             for (int at = 0; at < pages.length; at += Page.BYTES) {
                 page.copyFrom(MemorySegment.ofArray(pages).asSlice(at, Page.BYTES));
                 if (identity.isIntact(nextPage++, page)) {
-                    ShardFile.visitRows(page, new RunReader(), new LongList(), new LongList(), this::visit);
+                    ShardFile.visitRows(page, new Probe(), this::visit);
                 } else {
                     isInHole = true;
                 }
@@ -74,17 +74,14 @@ public final class DamagedFile {
         return trailer == null ? null : trailer.digest();
     }
 
-    private void visit(long key, LongList neighbours, LongList ages) {
+    private void visit(long key, LongList neighbours, LongList values) {
         if (isInHole) {
             holes.add(new Hole(last, new Place(key, neighbours.values[0])));
             isInHole = false;
         }
-        int firstAged = neighbours.size - ages.size;
+
         for (int i = 0; i < neighbours.size; i++) {
-            visitor.entry(
-                    key,
-                    neighbours.values[i],
-                    i < firstAged ? Ages.NONE : (int) ages.values[i - firstAged] & Ages.MASK);
+            visitor.entry(key, neighbours.values[i], values.values[i]);
         }
         last = new Place(key, neighbours.values[neighbours.size - 1]);
     }

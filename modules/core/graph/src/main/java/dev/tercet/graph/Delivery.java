@@ -5,11 +5,11 @@ import java.util.List;
 /** Opens one round's messages to a group, and deals their items to the {@link Inbox}es of its strands. */
 final class Delivery {
     final Entries hubPairs = new Entries();
-    final Entries moves = new Entries();
+
     final boolean needsRound;
 
     /** A missing, repeated or stale message would miscount, so each one must be exactly the one that is due. */
-    Delivery(ShardGroup group, HalfEpoch half, int round, List<Message> received, Strands strands) {
+    Delivery(ShardGroup group, HalfEpoch half, int round, List<Message> received, Strands strands, Parcel moves) {
         if (received.size() != group.grouping.groups()) {
             throw new IllegalArgumentException("a round needs one message from each group");
         }
@@ -32,16 +32,19 @@ final class Delivery {
         for (Strand strand : strands.all()) {
             strand.inbox = new Inbox(received, count == 1 ? items : items / count * 9 / 8);
         }
-        received.forEach(message -> deal(message, strands));
+        received.forEach(message -> deal(message, strands, moves));
     }
 
-    private void deal(Message message, Strands strands) {
+    private void deal(Message message, Strands strands, Parcel moves) {
         for (int item = 0; item < message.items; item++) {
             long key = message.nearKey(item);
             int kind = message.kind(item);
-            if (kind == Message.HUB_PAIR || kind == Message.MOVE) {
-                (kind == Message.MOVE ? moves : hubPairs).add(key, message.farEnd(item));
-            } else {
+            if (kind == Message.HUB_PAIR) {
+                hubPairs.add(key, message.farEnd(item));
+            } else if (kind == Message.MOVE) {
+                boolean hasValue = item + 1 < message.items && message.kind(item + 1) == Message.VALUE;
+                moves.add(key, message.farEnd(item), hasValue ? message.farEnd(item + 1) : Value.NONE);
+            } else if (kind != Message.VALUE) {
                 strands.of(key).inbox.add(message, key, message.farEnd(item), kind);
             }
         }

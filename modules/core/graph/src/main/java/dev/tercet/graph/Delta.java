@@ -5,12 +5,13 @@ import dev.tercet.model.offheap.Memory;
 import java.util.Arrays;
 
 /**
- * The entries in which a shard differs from the layers below, off the heap. An insertion and a removal are stored
- * alike, and cancel each other. Once it no longer changes, any number of threads may read it.
+ * The entries in which a shard differs from the layers below, off the heap, each with one edit (see {@link Value}). Edits
+ * that cancel each other leave nothing. Once it no longer changes, any number of threads may read it.
  *
  * <pre>
- * slot = key (bits 0-49), the tail's size (50-63) | the row's word offset (0-31), its size (32-63)     by linear probing
- * row  = insertions less removals | body: ascending neighbours | tail: ascending neighbours            8 bytes each
+ * slot = key (bits 0-49), the tail's size (50-63) | the row's offset in words (0-31), its size (32-63)   by linear probing
+ * row  = insertions less removals (a word of 4 bytes) | body: ascending cells | tail: ascending cells
+ * cell = neighbour (bits 0-49) | edit (50-95)
  * </pre>
  *
  * Only a long row has a tail. It is one more layer, which takes the row's changes until a merge is worth its cost.
@@ -18,6 +19,9 @@ import java.util.Arrays;
  * <p>A slot is given by its address, which holds until the delta next changes. A free slot reads as an empty row.
  */
 final class Delta implements AutoCloseable {
+    static final int CELL_BYTES = 12;
+
+    private static final int WORD_BYTES = Integer.BYTES;
     private static final int SLOT_BYTES = 16;
     private static final int MIN_SLOTS = 8;
     private static final int MAX_PLAIN_ROW = 512;
@@ -64,14 +68,14 @@ final class Delta implements AutoCloseable {
 
     /** Insertions less removals. */
     long netChange(long slot) {
-        return Raw.get(row(slot));
+        return Raw.getInt(row(slot));
     }
 
     void prefetchRow(long slot, Prefetch prefetch) {
         long end = cell(slot, size(slot));
         if (size(slot) > MAX_PLAIN_ROW) {
             prefetch.add(row(slot));
-            prefetch.add(end - (long) Long.BYTES * tailSize(slot), end);
+            prefetch.add(end - (long) CELL_BYTES * tailSize(slot), end);
         } else {
             prefetch.add(row(slot), end);
         }
@@ -108,7 +112,7 @@ final class Delta implements AutoCloseable {
     long endOfPiece(long slot, long after, int most) {
         int body = size(slot) - tailSize(slot);
         int from = firstAfter(slot, 0, body, after);
-        return body - from > most ? Raw.get(cell(slot, from + most - 1)) : Long.MAX_VALUE;
+        return body - from > most ? neighbourAt(cell(slot, from + most - 1)) : Long.MAX_VALUE;
     }
 
     /** Has the probe search the row for a range of its numbers. */
@@ -118,15 +122,60 @@ final class Delta implements AutoCloseable {
         probe.search(cell(slot, body), tailSize(slot), from, to);
     }
 
-    /** In a delta of {@link Ages}: applies the row's differences to the ages of a range of ascending neighbours. */
-    void adjustAges(long slot, long[] neighbours, int from, int to, byte[] ages) {
+    /** Applies the row's edits to the states of a range of ascending neighbours. */
+    void edit(long slot, long[] neighbours, int from, int to, long[] states) {
         int body = size(slot) - tailSize(slot);
-        adjustAges(cell(slot, 0), body, neighbours, from, to, ages);
-        adjustAges(cell(slot, body), tailSize(slot), neighbours, from, to, ages);
+        edit(cell(slot, 0), body, neighbours, from, to, states);
+        edit(cell(slot, body), tailSize(slot), neighbours, from, to, states);
     }
 
-    /** Records that these sorted entries all arrived (sign 1) or all departed (sign -1). */
-    void flip(Entries entries, int sign) {
+    /** Sets the lists to the row's ascending neighbours, and the edit of each. */
+    void read(long slot, LongList neighbours, LongList edits) {
+        neighbours.size = edits.size = 0;
+        long bodyEnd = cell(slot, size(slot) - tailSize(slot));
+        long end = cell(slot, size(slot));
+        for (long body = cell(slot, 0), tail = bodyEnd; body < bodyEnd || tail < end; ) {
+            boolean isInBody = body < bodyEnd && (tail == end || neighbourAt(body) <= neighbourAt(tail));
+            long cell = isInBody ? body : tail;
+            if (!isInBody && neighbours.size > 0 && neighbours.values[neighbours.size - 1] == neighbourAt(cell)) {
+                edits.values[edits.size - 1] = Value.then(edits.values[edits.size - 1], editAt(cell));
+            } else {
+                neighbours.add(neighbourAt(cell));
+                edits.add(editAt(cell));
+            }
+            body += isInBody ? CELL_BYTES : 0;
+            tail += isInBody ? 0 : CELL_BYTES;
+        }
+    }
+
+    static long neighbourAt(long cell) {
+        return Raw.get(cell) & Sharding.KEY_MASK;
+    }
+
+    /** 1 if the cell adds or removes its entry, or else 0. */
+    static int flipAt(long cell) {
+        return (int) (Raw.get(cell) >>> Sharding.KEY_BITS + Ages.BITS) & 1;
+    }
+
+    /** Sets the list to the neighbours that some cells add or remove. */
+    static void readFlipped(long cells, int count, LongList list) {
+        list.size = 0;
+        list.reserve(count);
+        int size = 0;
+        for (int i = 0; i < count; i++) {
+            long cell = cells + (long) CELL_BYTES * i;
+            list.values[size] = neighbourAt(cell);
+            size += flipAt(cell);
+        }
+        list.size = size;
+    }
+
+    /**
+     * Records an edit of each of some sorted entries.
+     *
+     * @param sign 1 if they all arrive, -1 if they all depart, and 0 if they all stay
+     */
+    void apply(Entries entries, long[] edits, int sign) {
         Prefetch prefetch = new Prefetch();
         long[] found = new long[Math.min(BATCH, entries.size())];
         for (int start = 0, end; start < entries.size(); start = end) {
@@ -149,8 +198,8 @@ final class Delta implements AutoCloseable {
                 long key = entries.key(from);
                 // A new row of this batch may have taken the slot that was free.
                 long slot = keyAt(found[from - start]) == key ? found[from - start] : find(key);
-                flip(slot, key, entries.neighbours.values, from, to);
-                Raw.set(row(slot), netChange(slot) + (long) sign * (to - from));
+                apply(slot, key, entries.neighbours.values, edits, from, to);
+                Raw.setInt(row(slot), (int) netChange(slot) + sign * (to - from));
             }
         }
     }
@@ -189,7 +238,7 @@ final class Delta implements AutoCloseable {
     @Override
     public void close() {
         free(slots, (long) slotCount * SLOT_BYTES);
-        free(rows, (long) rowWords * Long.BYTES);
+        free(rows, (long) rowWords * WORD_BYTES);
         slots = rows = NOTHING;
         slotCount = rowWords = usedWords = 1;
         rowCount = 0;
@@ -200,7 +249,7 @@ final class Delta implements AutoCloseable {
         int low = from;
         for (int high = to; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (Raw.get(cell(slot, middle)) <= neighbour) {
+            if (neighbourAt(cell(slot, middle)) <= neighbour) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -209,40 +258,43 @@ final class Delta implements AutoCloseable {
         return low;
     }
 
-    private static void adjustAges(long cells, int count, long[] neighbours, int from, int to, byte[] ages) {
+    private static void edit(long cells, int count, long[] neighbours, int from, int to, long[] states) {
         for (int i = from, low = 0; i < to && low < count; i++) {
             // It gallops, since the neighbours may be a few or the whole row.
             for (long step = 1; step > 0; ) {
-                boolean isBefore = low + step <= count
-                        && Raw.get(cells + Long.BYTES * (low + step - 1)) >>> Ages.BITS < neighbours[i];
+                boolean isBefore =
+                        low + step <= count && neighbourAt(cells + CELL_BYTES * (low + step - 1)) < neighbours[i];
                 low += isBefore ? (int) step : 0;
                 step = isBefore ? 2 * step : step / 2;
             }
-            for (long cell;
-                    low < count && (cell = Raw.get(cells + (long) Long.BYTES * low)) >>> Ages.BITS == neighbours[i];
-                    low++) {
-                ages[i] ^= (byte) cell;
+            long cell = cells + (long) CELL_BYTES * low;
+            if (low < count && neighbourAt(cell) == neighbours[i]) {
+                states[i] = Value.then(states[i], editAt(cell));
             }
         }
     }
 
-    private void flip(long slot, long key, long[] neighbours, int from, int to) {
+    private void apply(long slot, long key, long[] neighbours, long[] edits, int from, int to) {
         int size = size(slot);
-        if (offset(slot) == 0 || size + to - from >= words(size)) {
+        if (offset(slot) == 0 || size + to - from > room(size)) {
             rowCount += offset(slot) == 0 ? 1 : 0;
             move(slot, size + to - from);
         }
         int tail = tailSize(slot);
         int body = size - tail;
         if (size <= MAX_PLAIN_ROW && tail == 0) {
-            body = merge(cell(slot, 0), body, neighbours, from, to);
+            body = merge(cell(slot, 0), body, neighbours, edits, from, to);
         } else {
-            tail = merge(cell(slot, body), tail, neighbours, from, to);
+            tail = merge(cell(slot, body), tail, neighbours, edits, from, to);
             // A change costs the tail's length, and a merge the body's, so their sum is least near a square root.
             if (tail > MAX_TAIL || (long) tail * tail > 16L * body) {
-                long[] copy = new long[tail];
-                Raw.read(cell(slot, body), copy, 0, tail);
-                body = merge(cell(slot, 0), body, copy, 0, tail);
+                long[] tailNeighbours = new long[tail];
+                long[] tailEdits = new long[tail];
+                for (int i = 0; i < tail; i++) {
+                    tailNeighbours[i] = neighbourAt(cell(slot, body + i));
+                    tailEdits[i] = editAt(cell(slot, body + i));
+                }
+                body = merge(cell(slot, 0), body, tailNeighbours, tailEdits, 0, tail);
                 tail = 0;
             }
         }
@@ -250,39 +302,41 @@ final class Delta implements AutoCloseable {
         place(slot, offset(slot), body + tail);
     }
 
-    /** Merges in place from the back, and returns the new size. Each pair that cancels leaves a gap to be closed. */
-    private static int merge(long cells, int size, long[] neighbours, int from, int to) {
-        long end = cells + (long) Long.BYTES * (size + to - from);
+    /** Merges in place from the back, and returns the new size. Each pair that meets leaves a gap to be closed. */
+    private static int merge(long cells, int size, long[] neighbours, long[] edits, int from, int to) {
+        long end = cells + (long) CELL_BYTES * (size + to - from);
         long written = end;
-        long unread = cells + (long) Long.BYTES * size;
+        long unread = cells + (long) CELL_BYTES * size;
         for (int i = to - 1; i >= from; i--) {
-            long last;
-            // The word before the cells is still the row's own, so it is safe to read.
-            while ((last = Raw.get(unread - Long.BYTES)) > neighbours[i] && unread > cells) {
-                Raw.set(written -= Long.BYTES, last);
-                unread -= Long.BYTES;
+            while (unread > cells && neighbourAt(unread - CELL_BYTES) > neighbours[i]) {
+                unread -= CELL_BYTES;
+                written -= CELL_BYTES;
+                Raw.set(written, Raw.get(unread));
+                Raw.setInt(written + Long.BYTES, Raw.getInt(unread + Long.BYTES));
             }
-            if (last == neighbours[i] && unread > cells) {
-                unread -= Long.BYTES;
-            } else {
-                Raw.set(written -= Long.BYTES, neighbours[i]);
+            long edit = edits[i];
+            if (unread > cells && neighbourAt(unread - CELL_BYTES) == neighbours[i]) {
+                unread -= CELL_BYTES;
+                edit = Value.then(editAt(unread), edit);
+            }
+            if (edit != 0) {
+                written -= CELL_BYTES;
+                Raw.set(written, neighbours[i] | edit << Sharding.KEY_BITS);
+                Raw.setInt(written + Long.BYTES, (int) (edit >>> Long.SIZE - Sharding.KEY_BITS));
             }
         }
         if (written > unread) {
-            Raw.copy(written, unread, (end - written) / Long.BYTES);
+            Raw.copy(written, unread, end - written);
         }
-        return (int) ((unread - cells + end - written) / Long.BYTES);
+        return (int) ((unread - cells + end - written) / CELL_BYTES);
     }
 
     private static void overlay(long cells, int count, LongList list, LongList scratch) {
         if (count > 0) {
             LongList target = list.size == 0 ? list : scratch;
-            target.size = 0;
-            target.reserve(count);
-            Raw.read(cells, target.values, 0, count);
-            target.size = count;
+            readFlipped(cells, count, target);
             if (target == scratch) {
-                list.flip(scratch.values, 0, count);
+                list.flip(scratch.values, 0, scratch.size);
             }
         }
     }
@@ -290,9 +344,9 @@ final class Delta implements AutoCloseable {
     /** Gives the row a place for this many neighbours. */
     private void move(long slot, int size) {
         int words = words(size);
-        int offset = vacated[sizeClass(words)];
+        int offset = vacated[sizeClass(size)];
         if (offset != 0) {
-            vacated[sizeClass(words)] = (int) Raw.get(address(offset));
+            vacated[sizeClass(size)] = Raw.getInt(address(offset));
         } else {
             if (words > rowWords - usedWords) {
                 growRows(words);
@@ -300,10 +354,10 @@ final class Delta implements AutoCloseable {
             offset = usedWords;
             usedWords += words;
         }
-        Raw.copy(row(slot), address(offset), 1L + size(slot));
+        Raw.copy(row(slot), address(offset), usedBytes(slot));
         if (offset(slot) != 0) {
-            int sizeClass = sizeClass(words(size(slot)));
-            Raw.set(row(slot), vacated[sizeClass]);
+            int sizeClass = sizeClass(size(slot));
+            Raw.setInt(row(slot), vacated[sizeClass]);
             vacated[sizeClass] = offset(slot);
         }
         place(slot, offset, size(slot));
@@ -332,18 +386,18 @@ final class Delta implements AutoCloseable {
             live += (long) Integer.signum(offset(firstSlot(place))) * words(size(firstSlot(place)));
         }
         long needed = (long) usedWords + moreWords;
-        if (!Memory.isMapped((long) rowWords * Long.BYTES) || 2 * needed > 3 * live) {
+        if (!Memory.isMapped((long) rowWords * WORD_BYTES) || 2 * needed > 3 * live) {
             compactRows(Math.toIntExact(live + live / 2));
         } else {
             int words = Math.toIntExact(needed + needed / 4);
-            rows = memory.grow(rows, (long) rowWords * Long.BYTES, (long) words * Long.BYTES);
+            rows = memory.grow(rows, (long) rowWords * WORD_BYTES, (long) words * WORD_BYTES);
             rowWords = words;
         }
     }
 
     /** Copies the live rows to a new block. */
     private void compactRows(int words) {
-        long larger = memory.allocate((long) words * Long.BYTES);
+        long larger = memory.allocate((long) words * WORD_BYTES);
         Prefetch prefetch = new Prefetch();
         usedWords = 1;
         for (int start = 0; start < slotCount; start += BATCH) {
@@ -355,13 +409,13 @@ final class Delta implements AutoCloseable {
             for (int place = start; place < end; place++) {
                 long slot = firstSlot(place);
                 if (offset(slot) != 0) {
-                    Raw.copy(row(slot), larger + (long) Long.BYTES * usedWords, 1L + size(slot));
+                    Raw.copy(row(slot), larger + (long) WORD_BYTES * usedWords, usedBytes(slot));
                     place(slot, usedWords, size(slot));
                     usedWords += words(size(slot));
                 }
             }
         }
-        free(rows, (long) rowWords * Long.BYTES);
+        free(rows, (long) rowWords * WORD_BYTES);
         rows = larger;
         rowWords = words;
         Arrays.fill(vacated, 0);
@@ -373,14 +427,22 @@ final class Delta implements AutoCloseable {
         }
     }
 
-    /** The room that a row of this size has at least, with its first word: 2, 3, 4, 6, 8, 12, 16 and so on. */
-    private static int words(int size) {
+    /** The cells for which a row of this size has room at least: 1, 2, 3, 5, 7, 11, 15 and so on. */
+    private static int room(int size) {
         int step = Math.max(1, Integer.highestOneBit(size) >>> 1);
-        return Math.max(2, size + step & -step);
+        return Math.max(2, size + step & -step) - 1;
     }
 
-    private static int sizeClass(int words) {
-        return 2 * Integer.numberOfLeadingZeros(words) + Integer.bitCount(words) - 1;
+    private static int words(int size) {
+        return 1 + CELL_BYTES / WORD_BYTES * room(size);
+    }
+
+    private static long usedBytes(long slot) {
+        return WORD_BYTES + (long) CELL_BYTES * size(slot);
+    }
+
+    private static int sizeClass(int size) {
+        return 2 * Integer.numberOfLeadingZeros(room(size) + 1) + Integer.bitCount(room(size) + 1) - 1;
     }
 
     /** Where a search for the key begins. By its top bits, a sorted batch would pile up at one end of a small table. */
@@ -389,7 +451,7 @@ final class Delta implements AutoCloseable {
     }
 
     private long address(int offset) {
-        return rows + (long) Long.BYTES * offset;
+        return rows + (long) WORD_BYTES * offset;
     }
 
     private long row(long slot) {
@@ -397,7 +459,11 @@ final class Delta implements AutoCloseable {
     }
 
     private long cell(long slot, int index) {
-        return row(slot) + Long.BYTES * (1L + index);
+        return row(slot) + WORD_BYTES + (long) CELL_BYTES * index;
+    }
+
+    private static long editAt(long cell) {
+        return Raw.get(cell + WORD_BYTES) >>> Sharding.KEY_BITS - Integer.SIZE;
     }
 
     private static long keyAt(long slot) {

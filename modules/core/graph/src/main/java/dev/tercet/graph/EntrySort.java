@@ -27,7 +27,7 @@ final class EntrySort {
         spareOrder = new int[order.length];
     }
 
-    /** Returns where each entry came from. */
+    /** Returns where each entry came from. Equal ones keep their order. */
     int[] run() {
         for (int i = 0; i < order.length; i++) {
             order[i] = i;

@@ -120,7 +120,15 @@ public final class Excerpt {
 
     /** Visits those of its shard's changed entries that it covers. */
     public void forEachIn(Changes changes, Visitor visitor) {
-        Entries entries = changes.entries();
+        if (!changes.isOfAges()) {
+            forEachChangeIn(changes, (key, neighbour, _) -> visitor.entry(key, neighbour));
+        }
+    }
+
+    /** The same with what each change does, and with the entries that only get other ages. */
+    public void forEachChangeIn(Changes changes, Changes.Visitor visitor) {
+        Changes loose = changes.loose();
+        Entries entries = loose.edited();
         int from = LongList.lowerBound(entries.keys.values, 0, entries.size(), after.key);
         int rowEnd = entries.rowStart(from, after.key + 1);
         int first = after.neighbour == END
@@ -128,7 +136,7 @@ public final class Excerpt {
                 : LongList.lowerBound(entries.neighbours.values, from, rowEnd, after.neighbour + 1);
         for (int i = first; i < entries.size() && !isPast(entries.key(i), entries.neighbour(i), through); i++) {
             if (isWanted(entries.neighbour(i))) {
-                visitor.entry(entries.key(i), entries.neighbour(i));
+                visitor.change(entries.key(i), entries.neighbour(i), loose.change(i));
             }
         }
     }

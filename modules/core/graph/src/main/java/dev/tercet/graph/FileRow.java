@@ -121,43 +121,54 @@ final class FileRow {
         }
     }
 
-    /** Sets the ages of those in a range of ascending neighbours that the file has. */
-    void readAges(long[] neighbours, int from, int to, Probe scratch, byte[] ages) {
+    /**
+     * Sets the states (see {@link Value}) of those in a range of ascending neighbours that the file has.
+     *
+     * @param withDates it then needs whole pages
+     */
+    void readStates(long[] neighbours, int from, int to, boolean withDates, Probe scratch, long[] states) {
         for (int first = from, end; first < to; first = end) {
             int page = fences.pageOf(key, before, neighbours[first]);
             end = endOfPage(page, neighbours, first, to);
             long bytes = page < 0 ? 0 : file.page(page);
             int row = page < 0 ? -1 : placeIn(page, bytes);
             if (row >= 0) {
-                readAgesInPage(bytes, row, neighbours, first, end, scratch, ages);
+                readStatesInPage(bytes, row, neighbours, first, end, withDates, scratch, states);
             }
         }
     }
 
-    /** Runs that end before the first of the neighbours are skipped, since ages are counted from the row's end. */
-    private static void readAgesInPage(
-            long page, int row, long[] neighbours, int from, int to, Probe scratch, byte[] ages) {
-        int agesAt = Page.agesAt(page, row);
-        int agesEnd = Page.agesAt(page, row + 1);
-        if (agesAt == agesEnd) {
-            return;
-        }
+    /** Runs that end before the first of the neighbours are not unpacked, since values are counted from the row's end. */
+    private static void readStatesInPage(
+            long page, int row, long[] neighbours, int from, int to, boolean withDates, Probe scratch, long[] states) {
         RunReader runs = scratch.runs;
         LongList unpacked = scratch.unpacked;
         Page.loadRuns(page, row, runs);
         unpacked.size = 0;
+        int entries = 0;
         int later = 0;
         for (long start = 0; runs.next(); start = runs.limit()) {
+            entries += runs.count();
             if (start > neighbours[to - 1]) {
                 later += runs.count();
             } else if (runs.limit() > neighbours[from]) {
                 runs.unpack(unpacked);
             }
         }
+        if (withDates) {
+            scratch.dates.load(page);
+            Page.readValues(page, row, entries, scratch.dates, scratch.values);
+        }
+        int agesAt = Page.agesAt(page, row);
+        int agesEnd = Page.agesAt(page, row + 1);
         for (int i = from, place = 0; i < to; i++) {
             place = LongList.lowerBound(unpacked.values, place, unpacked.size, neighbours[i]);
             if (place < unpacked.size && unpacked.values[place] == neighbours[i]) {
-                ages[i] = (byte) Page.age(page, agesAt, agesEnd, later + unpacked.size - place);
+                int fromEnd = later + unpacked.size - place;
+                states[i] = Value.gain(
+                        withDates
+                                ? scratch.values.values[entries - fromEnd]
+                                : Page.age(page, agesAt, agesEnd, fromEnd));
             }
         }
     }

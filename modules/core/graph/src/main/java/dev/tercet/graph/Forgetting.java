@@ -13,8 +13,8 @@ import java.util.function.IntFunction;
  *
  * <pre>
  * {@link #depart}   finds the edges that are due, and takes them through passes of departures
- * {@link #arrive}   sifts the epoch's records, renews their edges' ages, and takes them through passes of arrivals
- * {@link #finish}   applies their changes, moves ages after their entries, and brings the agenda up to date
+ * {@link #arrive}   sifts the epoch's records, renews the ages of old edges, and takes the rest through passes of arrivals
+ * {@link #finish}   applies their changes, and brings the agenda up to date
  * </pre>
  *
  * A pass holds all its records on the heap, so a large half-epoch takes several. Each sees the changes of those before
@@ -29,7 +29,7 @@ public final class Forgetting {
         List<byte[]> swap(List<byte[]> messages);
 
         /** Runs a whole pass, without applying its changes. */
-        Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges);
+        Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges);
 
         void apply(List<Changes> changes);
     }
@@ -65,35 +65,63 @@ public final class Forgetting {
             return Credits.NONE;
         }
         HalfEpoch half = HalfEpoch.departuresOf(epoch);
-        Pass.Outcome outcome = inPasses(half, first.rounds(), pass -> {
+        Pass.Outcome outcome = inPasses(first.rounds(), pass -> {
             Parcel due = pass == 0 ? first : receive(found);
-            return group -> decide(group, due);
+            return team.pass(half, new Valuation(calendar, epoch), group -> decide(group, due));
         });
-        apply(half, outcome.changes());
+        team.apply(outcome.changes());
         return outcome.credits();
     }
 
-    /**
-     * Returns the credits, and the changes that have not been applied yet, which are for {@link #finish}.
-     *
-     * @param passes the same for all groups
-     * @param records this group's, for each pass. It is called while the group computes.
-     */
-    public Pass.Outcome arrive(int passes, IntFunction<Edges> records) {
-        return inPasses(HalfEpoch.arrivalsOf(epoch), passes, pass -> admit(_ -> records.apply(pass)));
+    /** Returns the credits, and the changes that have not been applied yet, which are for {@link #finish}. */
+    public Pass.Outcome arrive(Arrivals arrivals) {
+        return inPasses(
+                arrivals.passes(),
+                pass -> team.pass(
+                        HalfEpoch.arrivalsOf(epoch), valuation(arrivals, pass), admit(_ -> arrivals.records(pass))));
     }
 
-    private Pass.Outcome inPasses(HalfEpoch half, int passes, IntFunction<Function<ShardGroup, Edges>> edges) {
+    private Pass.Outcome inPasses(int passes, IntFunction<Pass.Outcome> run) {
         if (passes <= 1) {
-            return team.pass(half, edges.apply(0));
+            return run.apply(0);
         }
         CreditTotal total = new CreditTotal(calendar.grouping());
         for (int pass = 0; pass < passes; pass++) {
-            Pass.Outcome outcome = team.pass(half, edges.apply(pass));
+            Pass.Outcome outcome = run.apply(pass);
             team.compute(_ -> total.add(outcome.credits()));
-            apply(half, outcome.changes());
+            team.apply(outcome.changes());
         }
         return new Pass.Outcome(team.compute(_ -> total.toCredits()), List.of());
+    }
+
+    /**
+     * Most epochs have one date. In the others, the records with earlier ones than the latest are listed, at the groups
+     * that would hold their values. That takes a round if there are hubs.
+     */
+    private Valuation valuation(Arrivals arrivals, int pass) {
+        int latest = arrivals.latestDate();
+        if (arrivals.earliestDate() == latest) {
+            return new Valuation(calendar, epoch, latest, new Parcel());
+        }
+        record Listed(List<Parcel> byHolder, int own, boolean hasHubs) {}
+        Listed listed = team.compute(group -> {
+            HubList hubs = new HubList(group);
+            List<Parcel> byHolder = Parcel.forEachOf(group.grouping);
+            arrivals.forEach(pass, (smaller, larger, date) -> {
+                if (date < latest) {
+                    byHolder.get(hubs.holder(smaller, larger))
+                            .add(group.sharding.key(smaller), larger, Value.of(Ages.NONE, date));
+                }
+            });
+            return new Listed(byHolder, group.index, !hubs.isEmpty());
+        });
+        List<byte[]> received =
+                listed.hasHubs ? team.swap(team.compute(_ -> Parcel.encode(listed.byHolder))) : List.of();
+        return team.compute(_ -> {
+            Parcel earlier = listed.hasHubs ? Parcel.decode(received) : listed.byHolder.get(listed.own);
+            earlier.sort();
+            return new Valuation(calendar, epoch, latest, earlier);
+        });
     }
 
     /** Returns what gives the records for a pass of arrivals. */
@@ -115,16 +143,10 @@ public final class Forgetting {
         return _ -> renewal.uncertain();
     }
 
-    /** Whether {@link #finish} will exchange messages. Entries move only when every group's list of hubs changes. */
-    public boolean takesRound(List<Changes> ofPass) {
-        return calendar.mayHaveAges()
-                && ofPass.stream().anyMatch(some -> some.flipped(calendar.sharding(), Hubs.LIST).length > 0);
-    }
-
     /** Applies the changes of the arrivals. */
     public void finish(List<Changes> ofArrivals) {
         HalfEpoch half = HalfEpoch.arrivalsOf(epoch);
-        apply(half, ofArrivals);
+        team.apply(ofArrivals);
         if (agenda.erasures().isEmpty() && agenda.equals(before)) {
             return;
         }
@@ -176,26 +198,5 @@ public final class Forgetting {
             }
         }
         return departing;
-    }
-
-    /** The ages of the entries that go or move follow them. */
-    private void apply(HalfEpoch half, List<Changes> ofPass) {
-        team.apply(ofPass);
-        boolean turned = takesRound(ofPass);
-        if (!turned && !(calendar.mayHaveAges() && half.departures())) {
-            return;
-        }
-        record Released(List<Changes> changes, List<byte[]> moved) {}
-        Released released = team.compute(group -> {
-            List<Parcel> moved = Parcel.forEachOf(group.grouping);
-            List<Changes> changes = new Ages(group, calendar, half).release(ofPass, moved);
-
-            return new Released(changes, turned ? Parcel.encode(moved) : List.of());
-        });
-        team.apply(released.changes);
-        if (turned) {
-            List<byte[]> received = team.swap(released.moved);
-            team.apply(team.compute(group -> new Ages(group, calendar, half).adopt(received)));
-        }
     }
 }

@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
  * Copies of a file's pages that list each edge only at its smaller end, which is where records are looked up. They answer
  * twice as many lookups as whole pages would in the same memory. A file never changes, so they cannot go out of date.
  *
- * <p>A copy is laid out as a {@link Page}, with the same rows and ages, but no padding. Pages are copied as lookups come
+ * <p>A copy is laid out as a {@link Page}, with the same rows and ages, but no dates and no padding. Pages are copied as lookups come
  * to them, until there is no more room.
  */
 final class HalfPages implements AutoCloseable {
@@ -118,10 +118,12 @@ final class HalfPages implements AutoCloseable {
                 }
             }
         }
-        out.putChar(Page.CRC_BYTES, (char) rows).putChar(Page.CRC_BYTES + Character.BYTES, (char) writer.size);
+        out.putChar(Page.CRC_BYTES, Page.rowsWithoutDates(whole))
+                .putChar(Page.CRC_BYTES + Character.BYTES, (char) writer.size);
         out.put(writer.bytes, 0, writer.size);
         int agesAt = Page.runsAt(whole, rows);
-        byte[] ages = new byte[Math.max(Character.BYTES * rows, Page.agesAt(whole, rows) - agesAt)];
+        int endsBytes = Page.skipsAges(whole) ? 0 : Character.BYTES * rows;
+        byte[] ages = new byte[Math.max(endsBytes, Page.agesAt(whole, rows) - agesAt)];
         Raw.read(whole + agesAt, ages, Math.min(ages.length, Page.BYTES - agesAt));
         return out.put(ages).position();
     }

@@ -39,7 +39,12 @@ final class Hubs {
     private final long hubRow;
     private final LongList noted = new LongList();
 
-    /** The entries that come and go because of turns, and not because edges do. */
+    /** The entries that move between groups because of turns. */
+    final Parcel movedIn = new Parcel();
+
+    final Parcel movedOut = new Parcel();
+
+    /** The entries that the lists gain and lose. */
     final Entries gained = new Entries();
 
     final Entries lost = new Entries();
@@ -123,7 +128,7 @@ final class Hubs {
     }
 
     /** Sends away the entries that will belong to other groups, as they stand after the half-epoch. */
-    void turn(Entries turns, Entries changing, Outbox outbox) {
+    void turn(Entries turns, Entries changing, Valuation valuation, Outbox outbox) {
         for (int turn = 0; turn < turns.size(); turn++) {
             long key = turns.key(turn);
             long subscriber = turns.neighbour(turn);
@@ -134,11 +139,20 @@ final class Hubs {
             LongList row = group.grouping.groups() == 1 ? new LongList() : read(subscriber);
             long[] changes = changing.row(key);
             row.flip(changes, 0, changes.length);
+            Entries moving = new Entries();
             for (int i = 0; i < row.size; i++) {
-                int holder = group.grouping.groupOf(wasHub ? subscriber : row.values[i]);
-                if (holder != group.index) {
-                    lost.add(key, row.values[i]);
-                    outbox.add(holder, key, row.values[i], Message.MOVE);
+                if (group.grouping.groupOf(wasHub ? subscriber : row.values[i]) != group.index) {
+                    moving.add(key, row.values[i]);
+                }
+            }
+            // A change that is still in the row is an arrival.
+            long[] values = valuation.ofMoving(group, rows, moving, changes);
+            for (int i = 0; i < moving.size(); i++) {
+                int holder = group.grouping.groupOf(wasHub ? subscriber : moving.neighbour(i));
+                movedOut.add(key, moving.neighbour(i), values[i]);
+                outbox.add(holder, key, moving.neighbour(i), Message.MOVE);
+                if (values[i] != Value.NONE) {
+                    outbox.add(holder, key, values[i], Message.VALUE);
                 }
             }
         }

@@ -28,6 +28,9 @@ public final class Message {
     /** This, less the far end's weight, asks for the near end's row. */
     static final int ASK = -5;
 
+    /** It follows a {@link #MOVE} whose entry has a {@link Value}, and has that in the place of the far end. */
+    static final int VALUE = Integer.MIN_VALUE;
+
     static final int NUMBER_BYTES = 7;
     static final int ITEM_BYTES = 2 * NUMBER_BYTES + Integer.BYTES;
 

@@ -1,9 +1,11 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Dates;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -11,15 +13,16 @@ import java.util.zip.CRC32C;
  * {@link FileIdentity#salt}. A data page goes on as follows, in little-endian order.
  *
  * <pre>
- * 0     4       6            8                  8 + 8 * rows
- * | CRC | rows  | run bytes  | directory        | runs, row after row | ends of ages | ages | zeros |
+ * 0     4            6           8           8 + 8 * rows
+ * | CRC | rows, flags | run bytes | directory | runs, row after row | ends of ages | ages | dates | zeros |
  *
  * directory word = key (bits 0-49) | where the row's runs start, counted from the first run (bits 50-63)
  * </pre>
  *
  * Keys ascend. The last row may go on in the next page. Behind the runs, two bytes for each row say where its {@link Ages}
  * end. They belong to the row's last entries in the page, one byte each. A page without ages has only zeros there, as
- * far as it has room.
+ * far as it has room, unless it has a {@link DateColumn}. Two flags say whether it has that, and whether that follows
+ * the runs directly. So a page without dates is just as formats 5 to 8 wrote it.
  *
  * <p>A data page is read at its native address. Whatever its bytes are, nothing here leads outside it.
  */
@@ -28,6 +31,8 @@ final class Page {
     static final int CRC_BYTES = 4;
     static final int DIRECTORY_AT = 8;
 
+    private static final int HAS_DATES = 1 << 14;
+    private static final int SKIPS_AGES = 1 << 15;
     private static final int ROWS_SHIFT = 32;
     private static final int RUN_BYTES_SHIFT = 48;
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
@@ -54,12 +59,14 @@ final class Page {
         return page.byteSize() == BYTES && page.get(INT, 0) == (crc(body(page)) ^ salt);
     }
 
-    static ByteBuffer of(LongList directory, RunWriter runs, AgeColumn ages) {
-        ByteBuffer page = blank().putChar((char) directory.size).putChar((char) runs.size);
+    static ByteBuffer of(LongList directory, RunWriter runs, AgeColumn ages, DateColumn dates) {
+        int flags = dates.isEmpty() ? 0 : ages.isEmpty() ? HAS_DATES | SKIPS_AGES : HAS_DATES;
+        ByteBuffer page = blank().putChar((char) (directory.size | flags)).putChar((char) runs.size);
         for (int row = 0; row < directory.size; row++) {
             page.putLong(directory.values[row]);
         }
         ages.writeTo(page.put(runs.bytes, 0, runs.size));
+        dates.writeTo(page);
         return page;
     }
 
@@ -68,7 +75,7 @@ final class Page {
     }
 
     static int rows(long page) {
-        int rows = (char) (Raw.get(page) >>> ROWS_SHIFT);
+        int rows = rowsAndFlags(page) & HAS_DATES - 1;
         Corrupt.unless(DIRECTORY_AT + Long.BYTES * rows <= BYTES, "a page's directory is too long");
         return rows;
     }
@@ -108,6 +115,9 @@ final class Page {
     /** Where a row's ages start. Given the number of rows, it says where the last one's end. */
     static int agesAt(long page, int row) {
         int ends = runsAt(page, rows(page));
+        if (skipsAges(page)) {
+            return ends;
+        }
         int first = ends + Character.BYTES * rows(page);
         if (first >= BYTES) {
             return BYTES;
@@ -115,6 +125,42 @@ final class Page {
         int at = first + (row == 0 ? 0 : fieldBefore(page, ends + Character.BYTES * row, Character.SIZE));
         Corrupt.unless(at <= BYTES, "a row's ages lie outside its page");
         return at;
+    }
+
+    /** Where the {@link DateColumn} starts, or the page's end if it has none. */
+    static int datesAt(long page) {
+        return (rowsAndFlags(page) & HAS_DATES) == 0 ? BYTES : agesAt(page, rows(page));
+    }
+
+    static boolean skipsAges(long page) {
+        return (rowsAndFlags(page) & SKIPS_AGES) != 0;
+    }
+
+    /** The field of rows and flags, for a copy of the page that leaves the dates out. */
+    static char rowsWithoutDates(long page) {
+        return (char) (rowsAndFlags(page) & ~HAS_DATES);
+    }
+
+    /**
+     * Sets the list to the {@link Value}s of all the row's entries in the page.
+     *
+     * @param dates has loaded the page, and has not passed the row
+     */
+    static void readValues(long page, int row, int entries, DateColumn.Reader dates, LongList values) {
+        int agesAt = agesAt(page, row);
+        int agesEnd = agesAt(page, row + 1);
+        int dated = dates.seek(row);
+        Corrupt.unless(dated <= entries, "a row has more dates than entries");
+        values.size = 0;
+        values.reserve(entries);
+        values.size = entries;
+        int plain = entries - Math.clamp(agesEnd - agesAt, dated, entries);
+        Arrays.fill(values.values, 0, plain, Value.NONE);
+        for (int i = plain; i < entries; i++) {
+            int fromEnd = entries - i;
+            values.values[i] =
+                    Value.of(age(page, agesAt, agesEnd, fromEnd), fromEnd > dated ? Dates.NONE : dates.next());
+        }
     }
 
     /** @param fromEnd 1 for the row's last entry in the page */
@@ -125,6 +171,10 @@ final class Page {
     /** Reads the word that ends with the field, since the one that starts with it could reach past the page. */
     private static int fieldBefore(long page, int end, int bits) {
         return (int) (Raw.get(page + end - Long.BYTES) >>> Long.SIZE - bits);
+    }
+
+    private static int rowsAndFlags(long page) {
+        return (char) (Raw.get(page) >>> ROWS_SHIFT);
     }
 
     private static long wordOf(long page, int row) {

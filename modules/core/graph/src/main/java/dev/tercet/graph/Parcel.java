@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Entries with a byte each, on their way to another group in a round outside any {@link Pass}.
+ * Entries with a {@link Value} each, or a byte in the place of its age, on their way to another group.
  *
  * <pre>
  * {@link Wire} = version (1) | rounds that the sender has {@link DueEdges} for (4) | number of entries (4)
- *        | list of their keys | list of their neighbours | their bytes
+ *        | list of their keys | list of their neighbours | their ages (1 each) | a {@link ValueList} of their dates
  * </pre>
  */
 final class Parcel {
@@ -23,13 +23,13 @@ final class Parcel {
         return Stream.generate(Parcel::new).limit(grouping.groups()).toList();
     }
 
-    void add(long key, long neighbour, int value) {
+    void add(long key, long neighbour, long value) {
         entries.add(key, neighbour);
         values.add(value);
     }
 
-    int value(int index) {
-        return (int) values.values[index];
+    long value(int index) {
+        return values.values[index];
     }
 
     int rounds() {
@@ -49,21 +49,50 @@ final class Parcel {
             long size = in.field(Integer.BYTES);
             in.list(size, all.entries.keys);
             in.list(size, all.entries.neighbours);
+            int first = all.values.size;
             for (long i = 0; i < size; i++) {
                 all.values.add(in.field(1));
+            }
+            ValueList dates = ValueList.read(in, (int) size);
+            for (int i = 0; i < size; i++) {
+                all.values.values[first + i] |= dates.get(i);
             }
         }
         return all;
     }
 
-    /** Sorts the entries, which must be distinct, and returns their bytes in the new order. */
-    byte[] sort() {
+    /** Sorts the entries, and keeps the least value of any that is repeated. Returns their values in the new order. */
+    long[] sort() {
         int[] order = new EntrySort(entries).run();
-        byte[] sorted = new byte[order.length];
+        long[] sorted = new long[order.length];
+        entries.keys.size = entries.neighbours.size = 0;
         for (int i = 0; i < order.length; i++) {
-            sorted[i] = (byte) values.values[order[i]];
+            int last = entries.size() - 1;
+            if (last >= 0 && entries.key(last) == entries.key(i) && entries.neighbour(last) == entries.neighbour(i)) {
+                sorted[last] = Math.min(sorted[last], values.values[order[i]]);
+            } else {
+                sorted[last + 1] = values.values[order[i]];
+                entries.addIf(1, entries.key(i), entries.neighbour(i));
+            }
         }
-        return sorted;
+        values.values = sorted;
+        values.size = entries.size();
+        return values.toArray();
+    }
+
+    /** Once it is sorted: the value that it has for each of some sorted entries, or else the given one. */
+    long[] valuesOf(Entries wanted, long orElse) {
+        long[] found = new long[wanted.size()];
+        Arrays.fill(found, orElse);
+        for (int i = 0, row = 0; i < found.length && row < entries.size(); i++) {
+            row = entries.rowStart(row, wanted.key(i));
+            int end = entries.rowStart(row, wanted.key(i) + 1);
+            int place = Arrays.binarySearch(entries.neighbours.values, row, end, wanted.neighbour(i));
+            if (place >= 0) {
+                found[i] = values.values[place];
+            }
+        }
+        return found;
     }
 
     byte[] encode(int roundsNeeded) {
@@ -74,7 +103,12 @@ final class Parcel {
                 .field(size, Integer.BYTES)
                 .list(entries.keys.values, 0, size)
                 .list(entries.neighbours.values, 0, size);
-        Arrays.stream(values.values, 0, size).forEach(value -> out.field(value, 1));
+        long[] dates = new long[size];
+        for (int i = 0; i < size; i++) {
+            out.field(Value.age(value(i)), 1);
+            dates[i] = Value.of(Ages.NONE, Value.date(value(i)));
+        }
+        ValueList.of(dates, 0, size).writeTo(out);
         return out.seal();
     }
 }

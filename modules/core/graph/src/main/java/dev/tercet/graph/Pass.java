@@ -43,6 +43,7 @@ public final class Pass {
 
     private final ShardGroup group;
     private final HalfEpoch half;
+    private final Valuation valuation;
     private final Hubs hubs;
 
     private final Strands strands;
@@ -50,7 +51,8 @@ public final class Pass {
     private Due due = Due.RECORDS;
     private int round;
 
-    Pass(ShardGroup group, HalfEpoch half) {
+    Pass(ShardGroup group, HalfEpoch half, Valuation valuation) {
+        this.valuation = valuation;
         this.group = group;
         this.half = half;
         hubs = new Hubs(group, half, new Rows());
@@ -72,11 +74,11 @@ public final class Pass {
     /** Returns the next round's messages, or an empty list if it is time to {@link #finish}, as it then is for all groups. */
     public List<Message> exchange(List<Message> messages) {
         Due step = start(due == Due.FORWARDED || due == Due.OFFERS || due == Due.ROWS);
-        Delivery delivery = new Delivery(group, half, round, messages, strands);
+        Delivery delivery = new Delivery(group, half, round, messages, strands, hubs.movedIn);
         if (step == Due.FORWARDED) {
             return offer();
         }
-        hubs.gained.addAll(delivery.moves, 0, delivery.moves.size());
+
         Entries pairs = hubs.shorterFirst(delivery.hubPairs);
         for (int pair = 0; pair < pairs.size(); pair++) {
             strands.of(pairs.key(pair)).shipper.oweSlice(pairs.key(pair), pairs.neighbour(pair));
@@ -94,20 +96,22 @@ public final class Pass {
             strands.run(strand -> strand.ship(shipping));
         }
         for (Strand strand : strands.all()) {
-            hubs.turn(strand.inbox.turns, strand.changing, strand.outbox);
+            hubs.turn(strand.inbox.turns, strand.changing, valuation, strand.outbox);
         }
         return send(Due.ROWS);
     }
 
     public Outcome finish() {
         start(due == Due.FINISH);
-        strands.run(Strand::finish);
+        strands.run(strand -> strand.finish(valuation));
         if (half.departures()) {
             hubs.noteDepartures(key -> strands.of(key).changing);
         }
         hubs.finish();
         ChangeList log = new ChangeList(group, half)
                 .join(strands.map(strand -> strand.log))
+                .add(Changes.Cause.MOVE_OUT, hubs.movedOut.entries, hubs.movedOut.sort())
+                .add(Changes.Cause.MOVE_IN, hubs.movedIn.entries, hubs.movedIn.sort())
                 .add(Changes.Cause.MOVE_OUT, hubs.lost)
                 .add(Changes.Cause.MOVE_IN, hubs.gained);
         return new Outcome(Credits.join(strands.map(strand -> strand.sums.toCredits(half.sign()))), log.toList());

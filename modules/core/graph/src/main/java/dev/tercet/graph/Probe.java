@@ -18,7 +18,9 @@ final class Probe {
     /** Scratch space for the layers. */
     final LongList unpacked = new LongList();
 
+    final LongList values = new LongList(0);
     final RunReader runs = new RunReader();
+    final DateColumn.Reader dates = new DateColumn.Reader();
 
     private final long[] searchStarts = new long[MAX_SEARCHES];
     private final int[] searchLengths = new int[MAX_SEARCHES];
@@ -43,14 +45,14 @@ final class Probe {
         marks[index] ^= 1;
     }
 
-    /** Flips, by the next {@link #finishSearches}, those in a range of the numbers that are in an ascending native list. */
+    /** Flips, by the next {@link #finishSearches}, those in a range of the numbers that some cells of a {@link Delta} flip. */
     void search(long address, int length, int from, int to) {
         if (to - from > MAX_SEARCHES) {
             // A piece of one hub's slice meets only a stretch of another's.
             int start = lowerBound(address, length, numbers.values[from]);
             int end = lowerBound(address, length, numbers.values[to - 1] + 1);
             if ((long) SEARCH_RATIO * (to - from) > end - start) {
-                walk(address + (long) Long.BYTES * start, end - start, from, to);
+                walk(address + (long) Delta.CELL_BYTES * start, end - start, from, to);
                 return;
             }
         }
@@ -73,9 +75,10 @@ final class Probe {
             for (int i = 0; i < left; i++) {
                 int search = unfinished[i];
                 int half = searchLengths[search] >>> 1;
-                long step = (long) Long.BYTES * half;
+                long step = (long) Delta.CELL_BYTES * half;
                 long start = searchStarts[search];
-                searchStarts[search] = start + (step & Raw.get(start + step) - asked[searchIndexes[search]] - 1 >> 63);
+                searchStarts[search] =
+                        start + (step & Delta.neighbourAt(start + step) - asked[searchIndexes[search]] - 1 >> 63);
                 int length = searchLengths[search] - half;
                 searchLengths[search] = length;
                 unfinished[kept] = search;
@@ -84,7 +87,8 @@ final class Probe {
         }
         for (int search = 0; search < searches; search++) {
             int index = searchIndexes[search];
-            marks[index] ^= (byte) ((Raw.get(searchStarts[search]) ^ asked[index]) - 1 >>> 63);
+            long cell = searchStarts[search];
+            marks[index] ^= (byte) ((Delta.neighbourAt(cell) ^ asked[index]) - 1 >>> 63 & Delta.flipAt(cell));
         }
         searches = 0;
     }
@@ -122,11 +126,11 @@ final class Probe {
     private void walk(long address, int length, int from, int to) {
         for (int start = 0, first = from, end; start < length; start += PIECE, first = end) {
             int count = Math.min(PIECE, length - start);
-            unpacked.size = 0;
-            unpacked.reserve(count);
-            Raw.read(address + (long) Long.BYTES * start, unpacked.values, 0, count);
-            end = LongList.lowerBound(numbers.values, first, to, unpacked.values[count - 1] + 1);
-            flipListed(first, end, unpacked.values, 0, count);
+            long cells = address + (long) Delta.CELL_BYTES * start;
+            Delta.readFlipped(cells, count, unpacked);
+            long last = Delta.neighbourAt(cells + Delta.CELL_BYTES * (count - 1L));
+            end = LongList.lowerBound(numbers.values, first, to, last + 1);
+            flipListed(first, end, unpacked.values, 0, unpacked.size);
         }
     }
 
@@ -149,7 +153,7 @@ final class Probe {
         int low = 0;
         for (int high = length; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (Raw.get(address + (long) Long.BYTES * middle) < number) {
+            if (Delta.neighbourAt(address + (long) Delta.CELL_BYTES * middle) < number) {
                 low = middle + 1;
             } else {
                 high = middle;

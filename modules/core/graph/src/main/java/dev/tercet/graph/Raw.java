@@ -14,6 +14,9 @@ final class Raw {
     // A handle, because a segment's own accessors add layers that use up the compiler's inlining budget.
     private static final VarHandle LONG = WORD.varHandle();
 
+    private static final VarHandle INT =
+            ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle();
+
     private Raw() {}
 
     static long get(long address) {
@@ -24,8 +27,12 @@ final class Raw {
         LONG.set(ALL, address, value);
     }
 
-    static void read(long address, long[] into, int at, int words) {
-        MemorySegment.copy(ALL, WORD, address, into, at, words);
+    static int getInt(long address) {
+        return (int) INT.get(ALL, address);
+    }
+
+    static void setInt(long address, int value) {
+        INT.set(ALL, address, value);
     }
 
     static void read(long address, byte[] into, int bytes) {
@@ -36,7 +43,7 @@ final class Raw {
         MemorySegment.copy(from, 0, ALL, ValueLayout.JAVA_BYTE, address, bytes);
     }
 
-    static void copy(long from, long to, long words) {
-        MemorySegment.copy(ALL, from, ALL, to, words * Long.BYTES);
+    static void copy(long from, long to, long bytes) {
+        MemorySegment.copy(ALL, from, ALL, to, bytes);
     }
 }

@@ -1,23 +1,29 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Dates;
+
 /**
  * Streams a shard file into a new one, a batch of pages at a time so that the caller can throttle it. It bypasses the
  * cache, and touches nothing that later epochs change. After an exception it cannot go on.
+ * Dates fade on their way.
  *
  * <p>It sums the entries as they pass. Unless they match the shard's running {@link Digest}, it writes no trailer, and
  * so the new file can never be opened.
  */
 public final class Rewrite {
-    private static final LongList NO_AGES = new LongList(0);
+
+    private static final LongList NOTHING = new LongList(0);
 
     private final ShardFile source;
     private final PageReader reader;
     private final Delta delta;
-    private final AgeCursor ages;
+    private final Dates kept;
     private final Digest expected;
     private final ShardWriter writer;
     private final LongList deltaRow = new LongList();
-    private final LongList scratch = new LongList();
+    private final LongList deltaEdits = new LongList();
+    private final LongList merged = new LongList();
+    private final LongList mergedStates = new LongList();
     private final Prefetch prefetch = new Prefetch();
     private long[] deltaKeys = {};
     private int nextDeltaKey;
@@ -27,11 +33,11 @@ public final class Rewrite {
 
     private int nextPage;
 
-    Rewrite(ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
+    Rewrite(ShardFile source, PageReader reader, Delta delta, Dates kept, Digest expected, ShardWriter writer) {
         this.source = source;
         this.reader = reader;
         this.delta = delta;
-        this.ages = new AgeCursor(ages);
+        this.kept = kept;
         this.expected = expected;
         this.writer = writer;
     }
@@ -57,20 +63,22 @@ public final class Rewrite {
     }
 
     /** The delta's neighbours beyond this piece of the row are left for the next piece, or the next row. */
-    private void merge(long key, LongList neighbours, LongList storedAges) {
+    private void merge(long key, LongList neighbours, LongList values) {
         emitDeltaBefore(key);
-        if (deltaKey == key) {
-            long last = neighbours.values[neighbours.size - 1];
-            int end = LongList.lowerBound(deltaRow.values, nextInDeltaRow, deltaRow.size, last + 1);
-            neighbours.flip(deltaRow.values, nextInDeltaRow, end);
-            nextInDeltaRow = end;
+        long last = neighbours.values[neighbours.size - 1];
+        int end = deltaKey == key
+                ? LongList.lowerBound(deltaRow.values, nextInDeltaRow, deltaRow.size, last + 1)
+                : nextInDeltaRow;
+        if (end == nextInDeltaRow) {
+            emit(key, neighbours, values);
+        } else {
+            emitEdited(key, neighbours, values, neighbours.size, end);
         }
-        emit(key, neighbours.values, 0, neighbours.size, storedAges);
     }
 
     private void emitDeltaBefore(long key) {
         while (deltaKey < key) {
-            emit(deltaKey, deltaRow.values, nextInDeltaRow, deltaRow.size, NO_AGES);
+            emitEdited(deltaKey, NOTHING, NOTHING, 0, deltaRow.size);
             loadDeltaRow();
         }
     }
@@ -83,14 +91,37 @@ public final class Rewrite {
                         deltaKeys, nextDeltaKey, Math.min(deltaKeys.length, nextDeltaKey + Rows.BATCH), prefetch);
             }
             deltaKey = deltaKeys[nextDeltaKey++];
-            deltaRow.size = 0;
-            delta.overlay(delta.find(deltaKey), deltaRow, scratch);
+            delta.read(delta.find(deltaKey), deltaRow, deltaEdits);
             nextInDeltaRow = 0;
         }
     }
 
-    private void emit(long key, long[] neighbours, int from, int to, LongList storedAges) {
-        byte[] rowAges = ages.of(key, neighbours, from, to, storedAges);
-        writer.add(key, neighbours, rowAges, from, to);
+    /** Merges the first so many of the stored entries with the delta's row, up to a place in that. */
+    private void emitEdited(long key, LongList neighbours, LongList values, int stored, int deltaEnd) {
+        merged.size = mergedStates.size = 0;
+        int from = 0;
+        for (; nextInDeltaRow < deltaEnd; nextInDeltaRow++) {
+            long neighbour = deltaRow.values[nextInDeltaRow];
+            int to = LongList.lowerBound(neighbours.values, from, stored, neighbour);
+            merged.addAll(neighbours.values, from, to);
+            mergedStates.addAll(values.values, from, to);
+            boolean isStored = to < stored && neighbours.values[to] == neighbour;
+            long state = Value.then(isStored ? Value.gain(values.values[to]) : 0, deltaEdits.values[nextInDeltaRow]);
+            if (Value.isPresent(state)) {
+                merged.add(neighbour);
+                mergedStates.add(state);
+            }
+            from = isStored ? to + 1 : to;
+        }
+        merged.addAll(neighbours.values, from, stored);
+        mergedStates.addAll(values.values, from, stored);
+        emit(key, merged, mergedStates);
+    }
+
+    private void emit(long key, LongList neighbours, LongList values) {
+        for (int i = 0; i < values.size; i++) {
+            values.values[i] = Value.faded(values.values[i], kept);
+        }
+        writer.add(key, neighbours.values, values.values, 0, neighbours.size);
     }
 }

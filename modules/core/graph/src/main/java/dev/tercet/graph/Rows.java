@@ -160,23 +160,32 @@ final class Rows {
         return selected;
     }
 
-    /** Sets the {@link Ages} of the entries that were taken, in an array that has a zero for each of all the entries. */
-    void readAges(Entries entries, byte[] ages) {
-        for (int row = 0; row < size; row++) {
-            stored[row].want(entries.neighbours.values, from(row), to(row));
-            shards[row].activeAges().prefetchSlot(keys[row], prefetch);
+    /**
+     * The states (see {@link Value}) of some sorted entries.
+     *
+     * @param withDates otherwise their dates mean nothing, and {@link HalfPages} may do
+     */
+    long[] states(ShardGroup group, Entries entries, boolean withDates) {
+        long[] states = new long[entries.size()];
+        for (int start = 0, end; start < entries.size(); start = end) {
+            end = take(group, entries, start, !withDates);
+            for (int row = 0; row < size; row++) {
+                shards[row].active().prefetchRow(activeSlots[row], prefetch);
+                stored[row].want(entries.neighbours.values, from(row), to(row));
+            }
+            prefetchPages();
+            for (int row = 0; row < size; row++) {
+                readStates(row, entries.neighbours.values, from(row), to(row), withDates, states);
+            }
         }
-        prefetchPages();
-        for (int row = 0; row < size; row++) {
-            Delta active = shards[row].activeAges();
-            active.prefetchRow(active.find(keys[row]), prefetch);
-        }
-        prefetch.run();
-        for (int row = 0; row < size; row++) {
-            Shard shard = shards[row];
-            stored[row].readAges(entries.neighbours.values, from(row), to(row), probe, ages);
-            shard.adjustAges(keys[row], entries.neighbours.values, from(row), to(row), ages);
-        }
+        return states;
+    }
+
+    /** Sets the states of a range of a row's ascending neighbours, in an array that has zeros there. */
+    void readStates(int row, long[] neighbours, int from, int to, boolean withDates, long[] states) {
+        stored[row].readStates(neighbours, from, to, withDates, probe, states);
+        shards[row].frozen().edit(frozenSlots[row], neighbours, from, to, states);
+        shards[row].active().edit(activeSlots[row], neighbours, from, to, states);
     }
 
     /**

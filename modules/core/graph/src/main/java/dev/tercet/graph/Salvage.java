@@ -2,24 +2,21 @@ package dev.tercet.graph;
 
 import dev.tercet.graph.DamagedFile.Hole;
 import dev.tercet.graph.Excerpt.Place;
-import dev.tercet.model.PairSort;
+import dev.tercet.model.Dates;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * Writes a damaged shard file again, with the help of a <i>donor</i>: a file of the same shard from another epoch, which
- * may be damaged elsewhere. The lost entries are the donor's in the same range, flipped by the changes in between.
+ * may be damaged elsewhere. The lost entries are the donor's in the same range, edited by the changes in between.
  *
  * <p>The caller reads {@link #survey}, then {@link #donor} and the changes, then {@link #merge}, and calls {@link #finish}.
  * A step fails with CORRUPT if this donor cannot help.
  */
 public final class Salvage {
-    /** What is lost is put together on the heap, and this bounds that to 256 MB. */
+    /** What is lost is put together on the heap, and this bounds that to 400 MB. */
     private static final int MAX_CELLS = 1 << 24;
-
-    private static final int PRESENT = 1 << Ages.BITS;
-    private static final int STATE_BITS = Ages.BITS + 1;
 
     private final FileIdentity identity;
     private final int pages;
@@ -27,14 +24,22 @@ public final class Salvage {
     private final DamagedFile survey;
     private final ShardWriter writer;
     private final TreeMap<Place, Place> holes = new TreeMap<>();
-    /** Pairs of a key, and a neighbour followed by the bits of its state that flip. */
-    private final LongList cells = new LongList();
+    /** The lost entries, each with an edit (see {@link Value}): first the donor's, and then the changes in their order. */
+    private final Entries cells = new Entries();
 
-    private final long[] neighbour = new long[1];
-    private final byte[] age = new byte[1];
+    private final LongList edits = new LongList();
+    private final Dates kept;
+    private int donated;
+    private boolean donorIsLater;
+
+    /** For the cells once they are sorted, the places of their edits. */
+    private int[] order = {};
+
     private int nextCell;
 
-    public Salvage(FileIdentity identity, int pages, byte[] lastPage, PageSink sink) {
+    /** @param kept what a file of this identity keeps of the dates. A donor must have kept as much. */
+    public Salvage(FileIdentity identity, Dates kept, int pages, byte[] lastPage, PageSink sink) {
+        this.kept = kept;
         this.identity = identity;
         this.pages = pages;
         this.lastPage = lastPage;
@@ -54,8 +59,11 @@ public final class Salvage {
 
     public DamagedFile donor(FileIdentity donor, int donorPages, byte[] donorLastPage) {
         survey.holes().forEach(hole -> holes.put(hole.after(), hole.before()));
-        return new DamagedFile(
-                donor, donorPages, donorLastPage, (key, number, itsAge) -> flip(key, number, PRESENT | itsAge));
+        donorIsLater = donor.epoch() > identity.epoch();
+        return new DamagedFile(donor, donorPages, donorLastPage, (key, number, value) -> {
+            edit(key, number, Value.gain(value));
+            donated = edits.size;
+        });
     }
 
     /** @param donor read to its end */
@@ -66,21 +74,21 @@ public final class Salvage {
                 "both files have lost the same entries");
     }
 
-    /** Takes the shard's changes between the two files' epochs, in any order. */
+    /** Takes the shard's changes between the two files' epochs, in the order of the log. */
     public void add(Changes changes) {
-        changes.forEach((key, number) -> flip(key, number, PRESENT));
-        Entries ages = changes.isOfAges() ? changes.ageCells() : new Entries();
-        for (int i = 0; i < ages.size(); i++) {
-            flip(ages.key(i), ages.neighbour(i) >>> Ages.BITS, (int) ages.neighbour(i) & Ages.MASK);
+        Changes loose = changes.loose();
+        long[] more = loose.edits(donorIsLater);
+        for (int i = 0; i < more.length; i++) {
+            edit(loose.edited().key(i), loose.edited().neighbour(i), more[i]);
         }
     }
 
     /** A second pass through the damaged file, which writes the new one. */
     public DamagedFile merge() {
-        PairSort.sort(cells.values, cells.size / 2);
-        return new DamagedFile(identity, pages, lastPage, (key, number, itsAge) -> {
+        order = new EntrySort(cells).run();
+        return new DamagedFile(identity, pages, lastPage, (key, number, value) -> {
             writeCellsBefore(key, number);
-            write(key, number, itsAge);
+            writer.add(key, number, value);
         });
     }
 
@@ -94,42 +102,34 @@ public final class Salvage {
         writer.finish();
     }
 
-    private void flip(long key, long number, int state) {
+    private void edit(long key, long number, long edit) {
         Place place = new Place(key, number);
         Map.Entry<Place, Place> hole = holes.lowerEntry(place);
         if (hole != null && place.compareTo(hole.getValue()) < 0) {
-            Corrupt.unless(cells.size < 2 * MAX_CELLS, "too much of the file is lost");
-            cells.add(key);
-            cells.add(number << STATE_BITS | state);
+            Corrupt.unless(cells.size() < MAX_CELLS, "too much of the file is lost");
+            cells.add(key, number);
+            edits.add(edit);
         }
     }
 
     private void writeCellsBefore(long endKey, long endNumber) {
-        while (nextCell < cells.size) {
-            long key = cells.values[nextCell];
-            long number = cells.values[nextCell + 1] >>> STATE_BITS;
+        while (nextCell < cells.size()) {
+            long key = cells.key(nextCell);
+            long number = cells.neighbour(nextCell);
             if (key > endKey || key == endKey && number > endNumber) {
                 return;
             }
-            int state = 0;
-            for (; isCellOf(key, number); nextCell += 2) {
-                state ^= (int) cells.values[nextCell + 1];
+            long state = order[nextCell] < donated ? edits.values[order[nextCell++]] : 0;
+            int first = nextCell;
+            while (nextCell < cells.size() && cells.key(nextCell) == key && cells.neighbour(nextCell) == number) {
+                nextCell++;
             }
-            if ((state & PRESENT) != 0) {
-                write(key, number, state & Ages.MASK);
+            for (int i = 0; i < nextCell - first; i++) {
+                state = Value.then(state, edits.values[order[donorIsLater ? nextCell - 1 - i : first + i]]);
+            }
+            if (Value.isPresent(state)) {
+                writer.add(key, number, Value.faded(state, kept));
             }
         }
-    }
-
-    private boolean isCellOf(long key, long number) {
-        return nextCell < cells.size
-                && cells.values[nextCell] == key
-                && cells.values[nextCell + 1] >>> STATE_BITS == number;
-    }
-
-    private void write(long key, long number, int itsAge) {
-        neighbour[0] = number;
-        age[0] = (byte) itsAge;
-        writer.add(key, neighbour, age, 0, 1);
     }
 }

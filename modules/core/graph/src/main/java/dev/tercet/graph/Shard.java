@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Dates;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Shard implements AutoCloseable {
-    private record Frozen(Delta delta, Delta ages, FileIdentity identity, Digest digest) {}
+    private record Frozen(Delta delta, FileIdentity identity, Digest digest) {}
 
     private static final Delta NO_DELTA = new Delta();
 
@@ -27,7 +28,7 @@ public final class Shard implements AutoCloseable {
 
     private @Nullable Frozen frozen;
     private Delta active;
-    private Delta activeAges = new Delta();
+
     private Digest digest;
 
     public Shard(ShardFile file, PageCache cache) {
@@ -50,7 +51,7 @@ public final class Shard implements AutoCloseable {
 
     /** The native memory of the deltas, which a rewrite gives back. */
     public long deltaBytes() {
-        return active.bytes() + activeAges.bytes() + (frozen == null ? 0 : frozen.delta.bytes() + frozen.ages.bytes());
+        return active.bytes() + frozen().bytes();
     }
 
     /** The heap memory that finds pages: 24 bytes for each. */
@@ -83,13 +84,13 @@ public final class Shard implements AutoCloseable {
     /** Reads no pages. Fails with CORRUPT, and changes nothing, unless the shard stands just before these changes. */
     public void apply(Changes changes) {
         require(changes, changes.checksumBefore());
-        flip(changes, changes.sign());
+        edit(changes, false);
     }
 
     /** The reverse of {@link #apply}. It may go back past a freeze, or past the file's epoch. */
     public void undo(Changes changes) {
         require(changes, changes.checksumAfter());
-        flip(changes, -changes.sign());
+        edit(changes, true);
     }
 
     /**
@@ -102,20 +103,19 @@ public final class Shard implements AutoCloseable {
             throw new IllegalStateException("the shard is frozen already");
         }
         FileIdentity old = file().identity();
-        frozen = new Frozen(
-                active, activeAges, new FileIdentity(old.sharding(), old.shard(), old.duty(), epoch), digest);
+        frozen = new Frozen(active, new FileIdentity(old.sharding(), old.shard(), old.duty(), epoch), digest);
         active = new Delta();
-        activeAges = new Delta();
     }
 
     /**
      * Starts to merge the frozen delta into a new file. The rewrite may run on another thread, but must have stopped
      * before {@link #install} or {@link #close} frees that delta. If it fails, start another.
+     *
+     * @param kept what a file of the frozen epoch keeps of the dates
      */
-    public Rewrite rewrite(PageReader reader, PageSink sink) {
+    public Rewrite rewrite(PageReader reader, PageSink sink, Dates kept) {
         Frozen source = requireFrozen();
-        return new Rewrite(
-                file(), reader, source.delta, source.ages, source.digest, new ShardWriter(source.identity, sink));
+        return new Rewrite(file(), reader, source.delta, kept, source.digest, new ShardWriter(source.identity, sink));
     }
 
     /** Replaces the file and the frozen delta by the rewritten file, which may also come from a replica. */
@@ -132,7 +132,6 @@ public final class Shard implements AutoCloseable {
         halved = stored.through(halves);
         frozen = null;
         source.delta.close();
-        source.ages.close();
     }
 
     @Override
@@ -140,10 +139,9 @@ public final class Shard implements AutoCloseable {
         stored.forget();
         halves.close();
         active.close();
-        activeAges.close();
+
         if (frozen != null) {
             frozen.delta.close();
-            frozen.ages.close();
         }
     }
 
@@ -168,18 +166,6 @@ public final class Shard implements AutoCloseable {
         return active;
     }
 
-    Delta activeAges() {
-        return activeAges;
-    }
-
-    /** Brings the ages that the file has for a range of a row's ascending neighbours up to date. */
-    void adjustAges(long key, long[] neighbours, int from, int to, byte[] ages) {
-        if (frozen != null) {
-            frozen.ages.adjustAges(frozen.ages.find(key), neighbours, from, to, ages);
-        }
-        activeAges.adjustAges(activeAges.find(key), neighbours, from, to, ages);
-    }
-
     /** Empty unless a rewrite is due. */
     Delta frozen() {
         return frozen == null ? NO_DELTA : frozen.delta;
@@ -193,13 +179,13 @@ public final class Shard implements AutoCloseable {
         }
     }
 
-    private void flip(Changes changes, int sign) {
-        Entries entries = changes.entries();
-        active.flip(entries, sign);
-        if (changes.isOfAges()) {
-            activeAges.flip(changes.ageCells(), sign);
-        }
-        digest = new Digest(digest.entries() + (long) sign * entries.size(), digest.checksum() + sign * changes.sum());
+    private void edit(Changes changes, boolean isUndo) {
+        Changes loose = changes.loose();
+        int sign = isUndo ? -changes.sign() : changes.sign();
+        int gained = changes.isOfAges() ? 0 : sign;
+        active.apply(loose.edited(), loose.edits(isUndo), gained);
+        digest =
+                new Digest(digest.entries() + (long) gained * changes.size(), digest.checksum() + sign * changes.sum());
     }
 
     private Frozen requireFrozen() {

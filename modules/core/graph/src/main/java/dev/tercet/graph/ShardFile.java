@@ -20,10 +20,11 @@ public final class ShardFile {
 
     interface RowVisitor {
         /**
-         * @param neighbours which the visitor may change
-         * @param ages for the last neighbours, which have them: the neighbour, followed by the bits of its age
+         * The visitor may change both lists.
+         *
+         * @param values one for each neighbour
          */
-        void visit(long key, LongList neighbours, LongList ages);
+        void visit(long key, LongList neighbours, LongList values);
     }
 
     private interface PageVisitor {
@@ -71,6 +72,11 @@ public final class ShardFile {
         return trailer.digest();
     }
 
+    /** Two files of one identity have the same bytes if they agree in this. */
+    public long fingerprint() {
+        return digest().checksum() + trailer.datesHash();
+    }
+
     public int pages() {
         return trailer.pages();
     }
@@ -107,31 +113,26 @@ public final class ShardFile {
 
     /** Visits, in order, the rows in a range of data pages. A row that spans pages comes in pieces. */
     void scan(PageReader reader, int fromPage, int toPage, RowVisitor visitor) {
-        RunReader runs = new RunReader();
-        LongList neighbours = new LongList();
-        LongList ages = new LongList();
+        Probe scratch = new Probe();
         read(reader, fromPage, toPage, (page, bytes) -> {
             requireIntact(page, bytes);
-            visitRows(bytes, runs, neighbours, ages, visitor);
+            visitRows(bytes, scratch, visitor);
         });
     }
 
-    /** @param bytes an intact data page in native memory; the next three are scratch space */
-    static void visitRows(MemorySegment bytes, RunReader runs, LongList neighbours, LongList ages, RowVisitor visitor) {
-        for (int row = 0; row < Page.rows(bytes.address()); row++) {
+    /** @param bytes an intact data page in native memory */
+    static void visitRows(MemorySegment bytes, Probe scratch, RowVisitor visitor) {
+        long page = bytes.address();
+        LongList neighbours = scratch.unpacked;
+        scratch.dates.load(page);
+        for (int row = 0; row < Page.rows(page); row++) {
             neighbours.size = 0;
-            Page.loadRuns(bytes.address(), row, runs);
-            while (runs.next()) {
-                runs.unpack(neighbours);
+            Page.loadRuns(page, row, scratch.runs);
+            while (scratch.runs.next()) {
+                scratch.runs.unpack(neighbours);
             }
-            int agesAt = Page.agesAt(bytes.address(), row);
-            int agesEnd = Page.agesAt(bytes.address(), row + 1);
-            ages.size = 0;
-            for (int fromEnd = Math.min(neighbours.size, agesEnd - agesAt); fromEnd > 0; fromEnd--) {
-                ages.add(neighbours.values[neighbours.size - fromEnd] << Ages.BITS
-                        | Page.age(bytes.address(), agesAt, agesEnd, fromEnd));
-            }
-            visitor.visit(Page.key(bytes.address(), row), neighbours, ages);
+            Page.readValues(page, row, neighbours.size, scratch.dates, scratch.values);
+            visitor.visit(Page.key(page, row), neighbours, scratch.values);
         }
     }
 

@@ -49,8 +49,13 @@ public final class ShardGroup {
     }
 
     /** Starts a half-epoch. The shards must stand just before it, and stay so until the pass has finished. */
+    public Pass begin(HalfEpoch half, Valuation valuation) {
+        return new Pass(this, half, valuation);
+    }
+
+    /** The same for edges that get neither ages nor dates. */
     public Pass begin(HalfEpoch half) {
-        return new Pass(this, half);
+        return begin(half, Valuation.NONE);
     }
 
     /** The shard with the key's row, or with this group's slice of it. */

@@ -9,10 +9,11 @@ public final class ShardWriter {
     private final FileIdentity identity;
     private final PageSink sink;
     private final long[] run = new long[RunWriter.MAX_NUMBERS];
-    private final byte[] runAges = new byte[RunWriter.MAX_NUMBERS];
+    private final long[] runValues = new long[RunWriter.MAX_NUMBERS];
     private final AgeColumn ages = new AgeColumn();
+    private final DateColumn dates = new DateColumn();
     private final long[] single = new long[1];
-    private final byte[] singleAge = new byte[1];
+    private final long[] singleValue = new long[1];
     private final LongList directory = new LongList();
     private final RunWriter runs = new RunWriter();
     private final LongList fences = new LongList();
@@ -23,6 +24,7 @@ public final class ShardWriter {
     private int leadingEntries;
     private long entries;
     private long checksum;
+    private long datesHash;
 
     public ShardWriter(FileIdentity identity, PageSink sink) {
         this.identity = identity;
@@ -31,14 +33,14 @@ public final class ShardWriter {
 
     /** Entries must come in ascending order of key, and then of neighbour. */
     public void add(long nextKey, long neighbour) {
-        add(nextKey, neighbour, Ages.NONE);
+        add(nextKey, neighbour, Value.NONE);
     }
 
-    /** The same with an age from the {@link Calendar}. */
-    public void add(long nextKey, long neighbour, int age) {
+    /** The same with a {@link Value}. */
+    public void add(long nextKey, long neighbour, long value) {
         single[0] = neighbour;
-        singleAge[0] = (byte) age;
-        add(nextKey, single, singleAge, 0, 1);
+        singleValue[0] = value;
+        add(nextKey, single, singleValue, 0, 1);
     }
 
     /** Adds the whole of a row, or its next piece. */
@@ -46,8 +48,8 @@ public final class ShardWriter {
         add(nextKey, neighbours, null, from, to);
     }
 
-    /** @param rowAges in the same places as the neighbours, if any has one */
-    void add(long nextKey, long[] neighbours, byte @Nullable [] rowAges, int from, int to) {
+    /** @param values in the same places as the neighbours, if any has one */
+    void add(long nextKey, long[] neighbours, long @Nullable [] values, int from, int to) {
         if (from == to) {
             return;
         }
@@ -57,7 +59,7 @@ public final class ShardWriter {
         for (int i = from; i < to; previous = neighbours[i++]) {
             descents |= neighbours[i] - previous - 1 | neighbours[i];
             sum += Digest.hash(nextKey, neighbours[i]);
-            sum += rowAges == null ? 0 : Digest.hashOfAge(nextKey, neighbours[i], rowAges[i] & Ages.MASK);
+            sum += values == null ? 0 : Digest.hashOfAge(nextKey, neighbours[i], Value.age(values[i]));
         }
         if (descents < 0) {
             throw new IllegalArgumentException("an entry of shard " + identity.shard() + " is invalid or out of order");
@@ -70,7 +72,7 @@ public final class ShardWriter {
             if (runSize > 0 && !RunWriter.canFollow(run[runSize - 1], neighbours[i], runSize)) {
                 flushRun();
             }
-            runAges[runSize] = rowAges == null ? (byte) Ages.NONE : rowAges[i];
+            runValues[runSize] = values == null ? Value.NONE : values[i];
             run[runSize++] = neighbours[i];
         }
         entries += to - from;
@@ -88,7 +90,7 @@ public final class ShardWriter {
         if (directory.size > 0) {
             flushPage();
         }
-        Trailer trailer = new Trailer(identity, pages, digest());
+        Trailer trailer = new Trailer(identity, pages, digest(), datesHash);
         for (int from = 0; from < fences.size; from += 2 * Fences.PER_PAGE) {
             ByteBuffer page = Page.blank();
             page.asLongBuffer().put(fences.values, from, Math.min(2 * Fences.PER_PAGE, fences.size - from));
@@ -105,7 +107,7 @@ public final class ShardWriter {
             boolean listed = directory.size > 0 && (directory.values[directory.size - 1] & Sharding.KEY_MASK) == key;
             int room = Page.BYTES - Page.DIRECTORY_AT - Long.BYTES * (directory.size + (listed ? 0 : 1)) - runs.size;
             int to = runSize;
-            while (to > from && RunWriter.bytesOf(run, from, to) + ages.bytesWith(runAges, from, to, !listed) > room) {
+            while (to > from && !fits(from, to, listed, room)) {
                 to--;
             }
             if (to > from) {
@@ -119,6 +121,11 @@ public final class ShardWriter {
         runSize = 0;
     }
 
+    private boolean fits(int from, int to, boolean listed, int room) {
+        int left = room - RunWriter.bytesOf(run, from, to) - ages.bytesWith(runValues, from, to, !listed);
+        return left >= 0 && dates.fits(runValues, from, to, !listed, left);
+    }
+
     private void put(int from, int to, boolean listed) {
         if (directory.size == 0) {
             leadingNeighbour = run[from];
@@ -130,16 +137,20 @@ public final class ShardWriter {
             leadingEntries += to - from;
         }
         runs.writeRun(run, from, to);
-        ages.add(runAges, from, to, !listed);
+        ages.add(runValues, from, to, !listed);
+        dates.add(runValues, from, to, !listed);
     }
 
     private void flushPage() {
         fences.add(directory.values[0] & Sharding.KEY_MASK);
         fences.add(Fences.tail(leadingNeighbour, leadingEntries));
-        append(Page.of(directory, runs, ages));
+        ByteBuffer page = Page.of(directory, runs, ages, dates);
+        append(page);
+        datesHash += dates.isEmpty() ? 0 : Numbers.hash(page.getInt(0), pages);
         directory.size = 0;
         runs.clear();
         ages.clear();
+        dates.clear();
         leadingEntries = 0;
     }
 

@@ -66,8 +66,13 @@ final class Strand {
         shipper.shipOwed(changing);
     }
 
-    void finish() {
+    void finish(Valuation valuation) {
         group.duty.creditEdges(changing, group.sharding, sums);
-        log.add(Changes.Cause.EDGES, changing);
+        log.add(
+                Changes.Cause.EDGES,
+                changing,
+                half.departures()
+                        ? valuation.ofStored(group, rows, changing)
+                        : valuation.ofArriving(group.sharding, changing));
     }
 }

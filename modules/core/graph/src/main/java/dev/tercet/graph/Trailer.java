@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * 0     4       8         10         12     20       24      28        36
  * | CRC | magic | version | age bits | seed | shards | shard | duty | epoch |
- * 44           48        56
- * | data pages | entries | checksum |
+ * 44           48        56         64
+ * | data pages | entries | checksum | dates |
  * </pre>
  *
  * Age bits is the width of each entry's age for retention (see {@link Page}). This release writes 0 and reads no other.
+ *
+ * @param datesHash of the pages that have dates, which the {@link Digest} leaves out. It is 0 in a file without any.
  */
-record Trailer(FileIdentity identity, int dataPages, Digest digest) {
+record Trailer(FileIdentity identity, int dataPages, Digest digest, long datesHash) {
     private static final int MAGIC = 0x44524853;
     private static final short VERSION = 2;
     private static final short AGE_BITS = 0;
@@ -37,7 +39,8 @@ record Trailer(FileIdentity identity, int dataPages, Digest digest) {
                 .putLong(identity.epoch())
                 .putInt(dataPages)
                 .putLong(digest.entries())
-                .putLong(digest.checksum());
+                .putLong(digest.checksum())
+                .putLong(datesHash);
     }
 
     /** Returns null if the page is not an intact trailer that belongs at this place. */
@@ -60,7 +63,8 @@ record Trailer(FileIdentity identity, int dataPages, Digest digest) {
                 version == VERSION && ageBits == AGE_BITS,
                 "the file of shard " + identity.shard() + " has format " + version + " with " + ageBits
                         + " age bits, which this release cannot read");
-        Trailer trailer = new Trailer(identity, body.getInt(), new Digest(body.getLong(), body.getLong()));
+        Trailer trailer =
+                new Trailer(identity, body.getInt(), new Digest(body.getLong(), body.getLong()), body.getLong());
         Corrupt.unless(
                 trailer.dataPages >= 0 && trailer.pages() == place + 1, "a shard file's trailer gives another length");
         return trailer;

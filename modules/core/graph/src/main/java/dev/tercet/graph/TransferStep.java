@@ -12,14 +12,14 @@ import java.util.List;
  * end of the same epoch. So no record, erasure or expiry can come in between, and from then on both duties treat those
  * edges alike. A step that is repeated changes nothing.
  *
- * <p>A copy is a {@link Parcel} with each edge at its smaller end, and its age. The first also has the contacts that
+ * <p>A copy is a {@link Parcel} with each edge at its smaller end, and its {@link Value}. The first also has the contacts that
  * erasures under way have spared, since the gaining duty has not seen the records that spared them.
  */
 public final class TransferStep {
-    /** In place of an age. The entry's key is then the erasure's index among those that have steps left. */
+    /** In place of a value. The entry's key is then the erasure's index among those that have steps left. */
     private static final int SPARED = Ages.MASK;
 
-    private final Calendar calendar;
+    private final Valuation valuation;
     private final HalfEpoch half;
     private final List<Pending> erasures;
     private final boolean isFirst;
@@ -29,7 +29,7 @@ public final class TransferStep {
     /** @param agenda as it stands at the end of the epoch */
     public TransferStep(Transfer transfer, Calendar calendar, Agenda agenda, long epoch) {
         long stepEpochs = calendar.stepEpochs();
-        this.calendar = calendar;
+        this.valuation = new Valuation(calendar, epoch);
         this.half = HalfEpoch.arrivalsOf(epoch);
         this.erasures = agenda.erasures().stream()
                 .filter(pending -> pending.lastEpoch(stepEpochs) > epoch)
@@ -51,15 +51,14 @@ public final class TransferStep {
         Entries spared = new Entries();
         List<byte[]> routed = team.swap(team.compute(group -> route(group, Parcel.decode(List.of(copy)), spared)));
         Parcel edges = team.compute(_ -> Parcel.decode(routed));
-        byte[] ages = team.compute(_ -> edges.sort());
+        long[] values = team.compute(_ -> edges.sort());
         Entries absent = team.compute(group -> new Rows().select(group, edges.entries, false));
         List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, absent)));
         Entries gained = team.compute(_ -> joined(absent, reversed));
-        team.apply(team.compute(group -> new ChangeList(group, half)
-                .add(Changes.Cause.MOVE_IN, gained)
+        team.apply(team.compute(group -> revalue(group, edges.entries, values)
+                .add(Changes.Cause.MOVE_IN, gained, edges.valuesOf(gained, Value.NONE))
                 .add(Changes.Cause.MOVE_IN, spared)
                 .add(Changes.Cause.MOVE_IN, new Hubs(group, half, new Rows()).dueAfter(gained))
-                .addAges(edges.entries, agesOf(group, edges.entries), ages)
                 .toList()));
     }
 
@@ -67,9 +66,9 @@ public final class TransferStep {
     public void drop(Forgetting.Team team) {
         Entries edges = team.compute(group -> new Stretch(group, from, to).edges((a, b) -> !group.duty.holds(a, b)));
         List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, edges)));
+        Entries lost = team.compute(_ -> joined(edges, reversed));
         team.apply(team.compute(group -> new ChangeList(group, half)
-                .add(Changes.Cause.MOVE_OUT, joined(edges, reversed))
-                .addAges(edges, agesOf(group, edges), new byte[edges.size()])
+                .add(Changes.Cause.MOVE_OUT, lost, valuesOf(group, lost))
                 .toList()));
         forgetTurns(team);
     }
@@ -83,16 +82,16 @@ public final class TransferStep {
     private List<byte[]> copy(ShardGroup group, List<Long> classes) {
         long all = classes.stream().reduce(0L, (some, more) -> some | more);
         Entries edges = new Stretch(group, from, to).edges((a, b) -> group.duty.isAmong(all, a, b));
-        byte[] ages = agesOf(group, edges);
+        long[] values = valuesOf(group, edges);
         return Parcel.encode(
-                classes.stream().map(some -> pack(group, edges, ages, some)).toList());
+                classes.stream().map(some -> pack(group, edges, values, some)).toList());
     }
 
-    private Parcel pack(ShardGroup group, Entries edges, byte[] ages, long classes) {
+    private Parcel pack(ShardGroup group, Entries edges, long[] values, long classes) {
         Parcel parcel = new Parcel();
         for (int i = 0; i < edges.size(); i++) {
             if (group.duty.isAmong(classes, group.sharding.number(edges.key(i)), edges.neighbour(i))) {
-                parcel.add(edges.key(i), edges.neighbour(i), ages[i] & Ages.MASK);
+                parcel.add(edges.key(i), edges.neighbour(i), values[i]);
             }
         }
         for (int erasure = 0; isFirst && erasure < erasures.size(); erasure++) {
@@ -143,7 +142,24 @@ public final class TransferStep {
         return Entries.merge(own, others);
     }
 
-    private byte[] agesOf(ShardGroup group, Entries entries) {
-        return calendar.mayHaveAges() ? new Ages(group, calendar, half).read(entries) : new byte[entries.size()];
+    /** An edge that this duty has from a later record leaves, and comes again with the source's value. */
+    private ChangeList revalue(ShardGroup group, Entries edges, long[] values) {
+        long[] states = new Rows().states(group, edges, true);
+        Parcel before = new Parcel();
+        Parcel after = new Parcel();
+        for (int i = 0; i < states.length; i++) {
+            long value = valuation.faded(states[i]);
+            if (Value.isPresent(states[i]) && value != values[i]) {
+                before.add(edges.key(i), edges.neighbour(i), value);
+                after.add(edges.key(i), edges.neighbour(i), values[i]);
+            }
+        }
+        return new ChangeList(group, half)
+                .add(Changes.Cause.MOVE_OUT, before.entries, before.sort())
+                .add(Changes.Cause.MOVE_IN, after.entries, after.sort());
+    }
+
+    private long[] valuesOf(ShardGroup group, Entries entries) {
+        return valuation.ofStored(group, new Rows(), entries);
     }
 }

@@ -32,6 +32,22 @@ final class Wire {
         WORD.set(bytes, at, (long) WORD.get(bytes, at) & -1L << Integer.SIZE | Integer.toUnsignedLong(value));
     }
 
+    /** How many bits a number needs. */
+    static int bitsOf(int number) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(number);
+    }
+
+    /** A field of up to 56 bits that begins at any bit. */
+    static long bits(byte[] bytes, long at, int width) {
+        return (long) WORD.get(bytes, (int) (at >>> 3)) >>> (at & 7) & (1L << width) - 1;
+    }
+
+    /** Writes such a field over zeros. */
+    static void addBits(byte[] bytes, long at, long value) {
+        int index = (int) (at >>> 3);
+        WORD.set(bytes, index, (long) WORD.get(bytes, index) | value << (at & 7));
+    }
+
     static final class Writer {
         private byte[] bytes;
         private int size;
@@ -78,9 +94,13 @@ final class Wire {
         }
 
         Writer append(Writer other) {
-            reserve(other.size);
-            System.arraycopy(other.bytes, 0, bytes, size, other.size);
-            size += other.size;
+            return bytes(other.bytes, other.size);
+        }
+
+        Writer bytes(byte[] more, int length) {
+            reserve(length);
+            System.arraycopy(more, 0, bytes, size, length);
+            size += length;
             return this;
         }
 
@@ -151,6 +171,15 @@ final class Wire {
             Corrupt.unless(width <= end - at, "a message is cut short");
             at += width;
             return get(bytes, at - width, width);
+        }
+
+        /** The next bytes, followed by a word of zeros. */
+        byte[] padded(int length) {
+            Corrupt.unless(length <= end - at, "a message is cut short");
+            byte[] copy = new byte[length + PADDING];
+            System.arraycopy(bytes, at, copy, 0, length);
+            at += length;
+            return copy;
         }
 
         /** Appends a list of this length. */

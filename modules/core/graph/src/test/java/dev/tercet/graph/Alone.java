@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
-/** A duty of one group. */
+/** A duty of one group. The number of an epoch serves as the date of its calls. */
 final class Alone implements Forgetting.Team {
     private final Replica replica;
     private final ShardGroup group;
@@ -45,7 +45,9 @@ final class Alone implements Forgetting.Team {
         forgetting.finish(
                 records.size() == 0 && erasures.isEmpty() && !hasTransfer
                         ? List.of()
-                        : forgetting.arrive(1, _ -> records).changes());
+                        : forgetting
+                                .arrive(Arrivals.of(Math.toIntExact(epoch), 1, _ -> records))
+                                .changes());
         agenda = forgetting.agenda();
         position = epoch;
         return departures;
@@ -62,8 +64,8 @@ final class Alone implements Forgetting.Team {
     }
 
     @Override
-    public Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges) {
-        Pass pass = group.begin(half);
+    public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
+        Pass pass = group.begin(half, valuation);
         List<Message> messages = pass.deduplicate(edges.apply(group));
         while (!messages.isEmpty()) {
             messages = pass.exchange(messages);

@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +19,9 @@ class DeltaTest {
                 for (long key = 1; key <= (long) wave * KEYS_PER_WAVE; key++) {
                     entries.add(key, key + wave);
                 }
-                delta.flip(entries, 1);
+                long[] edits = new long[entries.size()];
+                Arrays.fill(edits, Value.gain(Value.NONE));
+                delta.apply(entries, edits, 1);
             }
             assertThat(delta.bytes()).isGreaterThan(8 << 20);
 

@@ -65,8 +65,10 @@ class FormatsTest {
         assertThat(HexFormat.of().formatHex(Parcel.encode(List.of(parcel)).getFirst()))
                 .isEqualTo("02" + "00000000" + "01000000" + "010a" + "0112" + "26" + "00".repeat(8));
 
-        Changes changes =
-                new Changes(0, HalfEpoch.arrivalsOf(300), Changes.Cause.AGES, 3, 6, parcel.entries, new byte[] {1, 38});
+        Changes changes = new Changes(
+                0, HalfEpoch.arrivalsOf(300), Changes.Cause.AGES, 3, 6, parcel.entries, ValueList.EMPTY, new byte[] {
+                    1, 38
+                });
         assertThat(HexFormat.of().formatHex(changes.encode()))
                 .isEqualTo("02" + "0000" + "5902000000000000" + "03" + "0300000000000000" + "0600000000000000"
                         + "01000000" + "010a" + "0112" + "0126" + "00".repeat(8));
@@ -74,11 +76,46 @@ class FormatsTest {
 
         List<byte[]> pages = new ArrayList<>();
         ShardWriter writer = new ShardWriter(Samples.IDENTITY, pages::add);
-        writer.add(5, new long[] {9, 10}, new byte[] {0, 38}, 0, 2);
+        writer.add(5, new long[] {9, 10}, new long[] {0, 38}, 0, 2);
         writer.finish();
         // The run, and then where the row's ages end, and the age of its last entry alone.
         assertThat(HexFormat.of().formatHex(pages.getFirst()).replaceFirst("(00)++$", ""))
                 .endsWith("09000000000000" + "0101" + "02" + "0100" + "26");
+    }
+
+    @Test
+    void values() {
+        Parcel parcel = new Parcel();
+        parcel.add(5, 9, Value.of(38, 30_000_001));
+        parcel.add(5, 10, Value.NONE);
+        parcel.add(5, 11, Value.of(39, 29_998_080));
+        assertThat(HexFormat.of().formatHex(parcel.encode(0)))
+                .isEqualTo("02" + "00000000" + "03000000" + "01000a" + "1101120202" + "260027" + "ff0000bcc9010b"
+                        + "8207400000" + "00".repeat(8));
+        Changes changes = new Changes(
+                0,
+                HalfEpoch.arrivalsOf(300),
+                Changes.Cause.EDGES,
+                3,
+                6,
+                parcel.entries,
+                ValueList.of(parcel.sort(), 0, 3));
+        assertThat(HexFormat.of().formatHex(changes.encode()))
+                .isEqualTo("02" + "0000" + "5902000000000000" + "00" + "0300000000000000" + "0600000000000000"
+                        + "03000000" + "01000a" + "1101120202" + "260200bcc9010b" + "091e001800" + "00".repeat(8));
+        damage(changes.encode(), some -> Changes.decode(some).edits(false));
+
+        List<byte[]> pages = new ArrayList<>();
+        ShardWriter writer = new ShardWriter(Samples.IDENTITY, pages::add);
+        writer.add(5, parcel.entries.neighbours.values, parcel.sort(), 0, 3);
+        writer.finish();
+        assertThat(pages.stream().map(page -> HexFormat.of().formatHex(page).replaceFirst("(00)++$", "")))
+                .containsExactly(
+                        "ea7e2e6b01400a0005000000000000000900000000000002010a" + "0300260027"
+                                + "81c3c9016051000002020093",
+                        "c5b81b8905000000000000000900000000000c",
+                        "a9e2f7bf534852440200000007000000000000000100000000000000ffffffffffffffff"
+                                + "03000000000000000100000003000000000000001b963832559a9b15cb08fbbb441ceafa");
     }
 
     @Test
@@ -121,6 +158,10 @@ class FormatsTest {
             byte[] cut = Arrays.copyOf(intact, length);
             assertThatThrownBy(() -> decoder.accept(cut)).isInstanceOf(TercetException.class);
         }
+        damage(intact, decoder);
+    }
+
+    private static void damage(byte[] intact, Consumer<byte[]> decoder) {
         Random random = new Random(1);
         for (int attempt = 0; attempt < 30_000; attempt++) {
             byte[] bytes = intact.clone();

@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Dates;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,7 +79,7 @@ class HalfPagesTest {
         ShardWriter writer = new ShardWriter(Samples.IDENTITY, pages::add);
         Entries all = Samples.entries(rows);
         for (int i = 0; i < all.size(); i++) {
-            writer.add(all.key(i), all.neighbour(i), ageOf(all, i));
+            writer.add(all.key(i), all.neighbour(i), Value.of(ageOf(all, i), dateOf(all, i)));
         }
         writer.finish();
         return disk.open(disk.add(pages), Samples.ONE_SHARD, 0);
@@ -89,6 +90,13 @@ class HalfPagesTest {
         boolean hasAge = entries.neighbour(index) > Samples.ONE_SHARD.number(entries.key(index))
                 && entries.key(index) < Sharding.KEY_MASK / 2;
         return hasAge ? (int) (entries.neighbour(index) % 200) : Ages.NONE;
+    }
+
+    /** Some pages have dates and ages, some have only one of the two, and some have neither. */
+    private static int dateOf(Entries entries, int index) {
+        boolean hasDate = entries.neighbour(index) > Samples.ONE_SHARD.number(entries.key(index))
+                && entries.key(index) / (Sharding.KEY_MASK / 4) % 2 == 0;
+        return hasDate ? 30_000_000 + (int) (entries.neighbour(index) % 100) : Dates.NONE;
     }
 
     private void fill(long bytes) {
@@ -109,17 +117,19 @@ class HalfPagesTest {
                         .toArray()));
         Entries asked = Samples.entries(wanted);
         Rows batch = new Rows();
-        byte[] ages = new byte[asked.size()];
+        long[] states = new long[asked.size()];
         int wrong = 0;
         for (int start = 0, end; start < asked.size(); start = end) {
             end = batch.takeForLookup(group, asked, start);
-            batch.readAges(asked, ages);
+            for (int row = 0; row < batch.size(); row++) {
+                batch.readStates(row, asked.neighbours.values, batch.from(row), batch.to(row), false, states);
+            }
             batch.markPresent(asked);
             for (int i = start; i < end; i++) {
                 long[] row = rows.get(Samples.ONE_SHARD.number(asked.key(i)));
                 boolean isPresent = Arrays.binarySearch(row, asked.neighbour(i)) >= 0;
                 wrong += batch.probe.mark(i - start) ^ (isPresent ? 1 : 0);
-                wrong += (ages[i] & Ages.MASK) == (isPresent ? ageOf(asked, i) : Ages.NONE) ? 0 : 1;
+                wrong += Value.age(states[i]) == (isPresent ? ageOf(asked, i) : Ages.NONE) ? 0 : 1;
             }
         }
         assertThat(wrong).isZero();

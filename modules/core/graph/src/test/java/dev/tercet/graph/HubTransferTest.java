@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.Assignment;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.Plan;
@@ -194,7 +195,9 @@ class HubTransferTest {
         duty.each(member -> {
             Forgetting forgetting = new Forgetting(member, CALENDAR, member.agenda, epoch, erasures);
             forgetting.depart();
-            forgetting.finish(forgetting.arrive(1, _ -> dealt.get(member.index)).changes());
+            forgetting.finish(forgetting
+                    .arrive(Arrivals.of(Dates.NONE, 1, _ -> dealt.get(member.index)))
+                    .changes());
             member.agenda = forgetting.agenda();
             return true;
         });

@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.Credits;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
@@ -69,7 +70,8 @@ class LargeEpochTest {
         List<List<Credits>> credits = team.each(member -> {
             Forgetting forgetting = new Forgetting(member, calendar, member.agenda, epoch, List.of());
             Credits departures = forgetting.depart();
-            Pass.Outcome arrivals = forgetting.arrive(passes, pass -> every(passes, pass, dealt.get(member.index)));
+            Pass.Outcome arrivals = forgetting.arrive(
+                    Arrivals.of(Dates.NONE, passes, pass -> every(passes, pass, dealt.get(member.index))));
             forgetting.finish(arrivals.changes());
             member.agenda = forgetting.agenda();
             return List.of(departures, arrivals.credits());

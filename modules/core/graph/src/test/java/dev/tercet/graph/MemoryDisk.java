@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Dates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
@@ -53,8 +54,12 @@ final class MemoryDisk implements PageReader {
     }
 
     ShardFile rewrite(Shard shard) {
+        return rewrite(shard, Dates.UNFADED);
+    }
+
+    ShardFile rewrite(Shard shard, Dates kept) {
         List<byte[]> pages = new ArrayList<>();
-        complete(shard.rewrite(this, pages::add));
+        complete(shard.rewrite(this, pages::add, kept));
         FileIdentity identity = shard.file().identity();
         return open(add(pages), identity.sharding(), identity.shard());
     }

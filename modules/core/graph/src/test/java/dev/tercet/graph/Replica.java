@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Credits;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Workers;
 import java.util.ArrayList;
@@ -104,9 +105,13 @@ final class Replica implements AutoCloseable {
     }
 
     void rewriteAll(long epoch) {
+        rewriteAll(epoch, Dates.UNFADED);
+    }
+
+    void rewriteAll(long epoch, Dates kept) {
         for (Shard shard : shards) {
             shard.freeze(epoch);
-            shard.install(disk.rewrite(shard));
+            shard.install(disk.rewrite(shard, kept));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.model.Dates;
 import dev.tercet.model.Numbers;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ class ShardTest {
         shard.freeze(10);
         ShardFile expected = disk.write(new FileIdentity(Samples.ONE_SHARD, 0, Samples.ALL_CLASSES, 10), rows);
         List<byte[]> pages = new ArrayList<>();
-        Rewrite rewrite = shard.rewrite(disk, pages::add);
+        Rewrite rewrite = shard.rewrite(disk, pages::add, Dates.UNFADED);
         int epoch = 11;
         while (rewrite.advance()) {
             churn(random, epoch++);
@@ -64,7 +65,7 @@ class ShardTest {
                 after[i] = all.key(i) % 3 > 0 && random.nextInt(4) == 0 ? (byte) random.nextInt() : after[i];
             }
             new ChangeList(group, HalfEpoch.arrivalsOf(epoch))
-                    .addAges(all, before, after)
+                    .addAges(all, new Rows().states(group, all, false), after)
                     .toList()
                     .forEach(shard::apply);
             Map<Long, long[]> coming = new TreeMap<>();
@@ -86,7 +87,7 @@ class ShardTest {
         MemoryDisk other = new MemoryDisk();
         other.add(disk.pagesOf(shard.file()));
         List<byte[]> pages = new ArrayList<>();
-        Rewrite rewrite = shard.rewrite(other, pages::add);
+        Rewrite rewrite = shard.rewrite(other, pages::add, Dates.UNFADED);
         CompletableFuture<Void> done = CompletableFuture.runAsync(() -> MemoryDisk.complete(rewrite));
         churn(random, 5);
         done.join();
@@ -102,7 +103,7 @@ class ShardTest {
         change(HalfEpoch.arrivalsOf(4), Samples.entries(Map.of(subscriber, new long[] {rows.get(subscriber)[0]})));
         shard.freeze(4);
         List<byte[]> pages = new ArrayList<>();
-        assertThatThrownBy(() -> MemoryDisk.complete(shard.rewrite(disk, pages::add)))
+        assertThatThrownBy(() -> MemoryDisk.complete(shard.rewrite(disk, pages::add, Dates.UNFADED)))
                 .hasMessageContaining("running checksum");
         assertThatThrownBy(() -> disk.open(disk.add(pages), Samples.ONE_SHARD, 0))
                 .isInstanceOf(DamagedPageException.class);
@@ -255,11 +256,10 @@ class ShardTest {
     }
 
     private static byte[] readAges(ShardGroup group, Entries entries) {
-        Rows batch = new Rows();
+        long[] states = new Rows().states(group, entries, true);
         byte[] ages = new byte[entries.size()];
-        for (int start = 0; start < entries.size(); ) {
-            start = batch.take(group, entries, start);
-            batch.readAges(entries, ages);
+        for (int i = 0; i < ages.length; i++) {
+            ages[i] = (byte) Value.age(states[i]);
         }
         return ages;
     }

@@ -46,8 +46,8 @@ final class Together {
         }
 
         @Override
-        public Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges) {
-            Pass pass = compute(group -> group.begin(half));
+        public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
+            Pass pass = compute(group -> group.begin(half, valuation));
             List<Message> messages = compute(group -> {
                 Edges taken = edges.apply(group);
                 largestPass = Math.max(largestPass, taken.size());
@@ -68,6 +68,7 @@ final class Together {
         public void apply(List<Changes> changes) {
             synchronized (replica) {
                 changes.forEach(some -> replica.shards.get(some.shard()).apply(Changes.decode(some.encode())));
+                changes.forEach(some -> replica.log.add(some.encode()));
                 changed += changes.stream().mapToInt(Changes::size).sum();
             }
         }

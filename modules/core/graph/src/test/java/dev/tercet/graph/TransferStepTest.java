@@ -55,6 +55,7 @@ class TransferStepTest {
                 }
                 if (epoch >= SINCE + STEPS - 1) {
                     assertThat(rows(gaining)).as("epoch %d", epoch).isEqualTo(rows(source));
+                    assertThat(values(to)).as("epoch %d", epoch).isEqualTo(values(from));
                 }
                 if (epoch == SINCE + STEPS) {
                     assertThat(rows(gaining)).anyMatch(row -> row.size() > 10);
@@ -117,5 +118,14 @@ class TransferStepTest {
                 .mapToObj(number ->
                         Arrays.stream(replica.neighbours(number)).boxed().toList())
                 .toList();
+    }
+
+    private static long[] values(Alone duty) {
+        Entries all = new Entries();
+        Arrays.stream(NUMBERS)
+                .forEach(a -> Arrays.stream(NUMBERS)
+                        .forEach(b -> all.add(GROUPING.sharding().key(a), b)));
+        all.sort();
+        return duty.compute(group -> Valuation.NONE.ofStored(group, new Rows(), all));
     }
 }

@@ -2,6 +2,7 @@ package dev.tercet.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Packs edges into {@link Sections}, one for each class. Thread-safe.
@@ -10,24 +11,32 @@ import java.util.List;
  * region's range. Numbers from elsewhere become a column's exceptions. {@link Bits} defines number and column.
  *
  * <pre>
- * body  = version (4 bits) | number: edges | number: the first smaller | block*
+ * body  = version (4 bits) | number: edges | in version 2, number: date | number: the first smaller | block*
  * block = column: gaps between smallers | number: least larger - first smaller | column: larger - least larger
  * </pre>
+ *
+ * The date is that of the calls (see {@link Dates}), or 0 for the batch's stamp. In version 1 it is not known.
  */
 public final class EdgeCodec {
-    private static final int VERSION = 1;
+    /** As a date: the calls were made at the batch's stamp, as which any later date counts too. */
+    public static final int AT_STAMP = Integer.MAX_VALUE;
+
+    private static final int UNDATED = 1;
+    private static final int DATED = 2;
     private static final int VERSION_BITS = 4;
     private static final int BLOCK_EDGES = Bits.MAX_COLUMN;
     /** Every edge takes a byte or more, so a payload cannot claim more edges than it has bytes. */
     private static final int MIN_LARGER_WIDTH = 8;
 
     private static final int MAX_EDGE_BYTES = 13;
-    private static final int MAX_HEADER_BYTES = 32;
+    private static final int MAX_HEADER_BYTES = 40;
     private static final long SMALLER_MASK = (1L << Bits.MAX_WIDTH) - 1;
 
     public interface Visitor {
         void edge(long smaller, long larger);
     }
+
+    private record Head(int count, int date) {}
 
     private final Homes homes;
 
@@ -35,8 +44,13 @@ public final class EdgeCodec {
         this.homes = homes;
     }
 
-    /** Drops loops and repeats. The bytes depend only on the set of edges, not on their order or direction. */
+    /** For calls whose date is not known. */
     public byte[] encode(Edges edges) {
+        return encode(edges, Dates.NONE);
+    }
+
+    /** Drops loops and repeats. The bytes depend only on the set of edges, not on their order or direction. */
+    public byte[] encode(Edges edges, int date) {
         // Each pair is (class and smaller, larger), so one sort also groups the classes.
         long[] pairs = new long[2 * edges.size()];
         int count = classify(edges, pairs);
@@ -50,8 +64,11 @@ public final class EdgeCodec {
             while (to < count && pairs[2 * to] >>> Bits.MAX_WIDTH == edgeClass) {
                 to++;
             }
-            out.write(VERSION, VERSION_BITS);
+            out.write(date == Dates.NONE ? UNDATED : DATED, VERSION_BITS);
             out.writeNumber(to - from);
+            if (date != Dates.NONE) {
+                out.writeNumber(date == AT_STAMP ? 0 : date);
+            }
             out.writeNumber(pairs[2 * from] & SMALLER_MASK);
             for (int block = from; block < to; block += BLOCK_EDGES) {
                 long previous = pairs[2 * Math.max(from, block - 1)];
@@ -70,11 +87,17 @@ public final class EdgeCodec {
 
     /** Visits the edges that {@link #decode} would append. */
     public static void forEach(byte[] payload, long classes, Visitor visitor) {
+        forEachByDate(payload, classes, _ -> visitor);
+    }
+
+    /** The same, with a visitor for the date of each section. */
+    public static void forEachByDate(byte[] payload, long classes, IntFunction<Visitor> visitors) {
         long[] gaps = new long[Math.min(count(payload, classes), BLOCK_EDGES)];
         long[] offsets = new long[gaps.length];
         Sections.forEach(payload, classes, (_, bytes, offset, length) -> {
             Bits.Reader in = new Bits.Reader(bytes, offset, length);
-            readBlocks(in, readCount(in, length), gaps, offsets, visitor);
+            Head head = readHead(in, length);
+            readBlocks(in, head.count, gaps, offsets, visitors.apply(head.date));
         });
     }
 
@@ -84,7 +107,8 @@ public final class EdgeCodec {
         Sections.forEach(
                 payload,
                 classes,
-                (_, bytes, offset, length) -> count[0] += readCount(new Bits.Reader(bytes, offset, length), length));
+                (_, bytes, offset, length) ->
+                        count[0] += readHead(new Bits.Reader(bytes, offset, length), length).count);
         return count[0];
     }
 
@@ -132,16 +156,17 @@ public final class EdgeCodec {
         out.writeColumn(column, count, MIN_LARGER_WIDTH);
     }
 
-    private static int readCount(Bits.Reader in, int lengthBytes) {
+    private static Head readHead(Bits.Reader in, int lengthBytes) {
         long version = in.read(VERSION_BITS);
-        if (version != VERSION) {
+        if (version != UNDATED && version != DATED) {
             throw Bits.corrupt("version " + version + " is unknown");
         }
         long count = in.readNumber();
         if (count > lengthBytes) {
             throw Bits.corrupt("they claim more edges than fit");
         }
-        return (int) count;
+        long date = version == UNDATED ? Dates.NONE : in.readNumber();
+        return new Head((int) count, version == DATED && date == 0 ? AT_STAMP : (int) Math.min(date, AT_STAMP));
     }
 
     private static void readBlocks(Bits.Reader in, int count, long[] gaps, long[] offsets, Visitor visitor) {

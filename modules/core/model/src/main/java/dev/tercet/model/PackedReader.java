@@ -56,6 +56,11 @@ public final class PackedReader {
         return new PackedReader(bytes, skip(length), (int) length);
     }
 
+    /** Another reader of the bytes that are left. */
+    public PackedReader copy() {
+        return new PackedReader(bytes, position, end - position);
+    }
+
     private int skip(long length) {
         if (length > end - position) {
             throw damaged();

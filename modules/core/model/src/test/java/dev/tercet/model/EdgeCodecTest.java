@@ -3,6 +3,7 @@ package dev.tercet.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -79,8 +80,26 @@ class EdgeCodecTest {
             byte[] cut = Sections.of(0, body, length);
             assertThatThrownBy(() -> decode(cut, Sections.ALL)).hasMessageContaining("damaged");
         }
-        payload[Sections.HEADER_BYTES]++;
-        assertThatThrownBy(() -> decode(payload, Sections.ALL)).hasMessageContaining("version 2");
+        payload[Sections.HEADER_BYTES] += 2;
+        assertThatThrownBy(() -> decode(payload, Sections.ALL)).hasMessageContaining("version 3");
+    }
+
+    @Test
+    void eachSectionKeepsTheDateOfItsBatch() {
+        List<Integer> dates = List.of(30_000_001, Dates.NONE, EdgeCodec.AT_STAMP);
+        byte[] payload = Sections.select(
+                dates.stream()
+                        .map(date -> CODEC.encode(Edges.wrap(100, 1_000_000), date))
+                        .toList(),
+                Sections.ALL);
+        List<Integer> found = new ArrayList<>();
+
+        EdgeCodec.forEachByDate(payload, Sections.ALL, date -> (_, _) -> found.add(date));
+
+        assertThat(found).isEqualTo(dates);
+        assertThat(HexFormat.of().formatHex(payload))
+                .isEqualTo("000000000f12cc0287931f64004071073d020000" + "000000000b113cc80080e20e7a040000"
+                        + "000000000c12040e3200a0b8831e010000");
     }
 
     @Test

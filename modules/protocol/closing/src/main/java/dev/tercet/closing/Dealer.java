@@ -5,30 +5,32 @@ import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Share;
 import dev.tercet.graph.Grouping;
 import dev.tercet.model.EdgeCodec;
-import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
-import dev.tercet.model.PackedReader;
 import dev.tercet.model.PackedWriter;
 import dev.tercet.model.SmallHeap;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Splits a lane's records among a duty's parts. It runs on the node through which the lane reaches this site, and
  * remembers its latest results, so a record is decoded once for each duty however many parts there are.
  *
  * <p>If an epoch has any erasure, or any record for the duty, every part gets a share, even an empty one. That is how all parts agree
- * on the epochs in which they exchange messages.
+ * on the epochs in which they exchange messages. {@link Shares} reads them.
  *
  * <pre>
- * share  = varint: count | erasure* | varint: load | varint: count | record*
+ * share  = varint: count | erasure* | varint: load | run*
  * load   = records in the largest part's share; a fraction of that unless some node has a {@link SmallHeap}
  * erasure = varint: number | varint: steps | varint: 1 if it ends surges
+ * run    = varint: date | varint: count | varint: bytes | record*     every part gets one for each date in the lane
  * record = their lengths (4 bits each) | change of the smaller number, zigzag | larger number - smaller number
  * </pre>
  */
@@ -74,65 +76,6 @@ final class Dealer implements Share.Dealer {
         recentBytes = 0;
     }
 
-    /** How many passes an epoch with these shares takes. All parts of the duty get the same number. */
-    static int passes(List<byte[]> shares, Grouping grouping) {
-        long most = shares.stream()
-                .mapToLong(share -> afterErasures(share).varint())
-                .sum();
-        return (int) Math.max(1, Math.ceilDiv(most, grouping.passRecords()));
-    }
-
-    /** Those records of the shares that one of the passes takes. */
-    static Edges unpack(List<byte[]> shares, int pass, int passes) {
-        long all = shares.stream().mapToLong(share -> recordsOf(share).varint()).sum();
-        long from = all * pass / passes;
-        long to = all * (pass + 1) / passes;
-        Edges records = new Edges((int) (to - from));
-        for (byte[] share : shares) {
-            PackedReader in = recordsOf(share);
-            long count = in.varint();
-            long smaller = 0;
-            for (long i = 0, end = from < count ? Math.min(count, to) : 0; i < end; i++) {
-                int lengths = (int) in.fixed(1);
-                long zigzag = in.fixed(lengths & 7);
-                smaller += zigzag >>> 1 ^ -(zigzag & 1);
-                long larger = smaller + in.fixed(lengths >>> 4 & 7);
-                if (i >= from) {
-                    records.add(smaller, larger);
-                }
-            }
-            from -= count;
-            to -= count;
-        }
-        return records;
-    }
-
-    static List<Erasure> erasures(List<byte[]> shares) {
-        List<Erasure> erasures = new ArrayList<>();
-        shares.forEach(share -> erasures.addAll(readErasures(new PackedReader(share))));
-        return erasures;
-    }
-
-    private static PackedReader recordsOf(byte[] share) {
-        PackedReader in = afterErasures(share);
-        in.varint();
-        return in;
-    }
-
-    private static PackedReader afterErasures(byte[] share) {
-        PackedReader in = new PackedReader(share);
-        readErasures(in);
-        return in;
-    }
-
-    private static List<Erasure> readErasures(PackedReader in) {
-        List<Erasure> erasures = new ArrayList<>();
-        for (long left = in.varint(); left > 0; left--) {
-            erasures.add(new Erasure(in.varint(), (int) in.varint(), in.varint() == 1));
-        }
-        return erasures;
-    }
-
     /** The work belongs to the node and not to the first reader, since the others wait for it even if that one leaves. */
     private List<byte[]> sharesOf(Key key, byte[] payload) {
         Deal deal = recent.get(key);
@@ -162,22 +105,52 @@ final class Dealer implements Share.Dealer {
             return List.of();
         }
         // Every lane's records may be dealt at the same time, so they are never unpacked.
-        Packer[] shares = new Packer[grouping.groups()];
-        Arrays.setAll(shares, _ -> new Packer(count / shares.length));
-        EdgeCodec.forEach(
-                payload, classes, (smaller, larger) -> shares[grouping.groupOf(smaller)].add(smaller, larger));
-        int largest = Arrays.stream(shares).mapToInt(share -> share.count).max().orElseThrow();
+        Map<Integer, Packer[]> runs = new TreeMap<>();
+        EdgeCodec.forEachByDate(payload, classes, date -> {
+            // Most epochs have only one date.
+            int expected = runs.isEmpty() ? count / grouping.groups() : 0;
+            Packer[] byPart = runs.computeIfAbsent(
+                    date,
+                    _ -> Stream.generate(() -> new Packer(date, expected))
+                            .limit(grouping.groups())
+                            .toArray(Packer[]::new));
+            return (smaller, larger) -> byPart[grouping.groupOf(smaller)].add(smaller, larger);
+        });
+        List<List<Packer>> shares = IntStream.range(0, grouping.groups())
+                .mapToObj(part ->
+                        runs.values().stream().map(byPart -> byPart[part]).toList())
+                .toList();
+        int largest = shares.stream()
+                .mapToInt(share -> share.stream().mapToInt(run -> run.count).sum())
+                .max()
+                .orElseThrow();
         int load = SmallHeap.isIn(payload) ? largest : Math.ceilDiv(largest, LARGE_PASS_FACTOR);
-        return Arrays.stream(shares).map(share -> share.pack(erasures, load)).toList();
+        return shares.stream().map(share -> pack(erasures, load, share)).toList();
     }
 
-    /** Writes one share. */
+    private static byte[] pack(List<Erasure> erasures, int load, List<Packer> runs) {
+        PackedWriter out = new PackedWriter(32
+                        + runs.stream().mapToInt(run -> 16 + run.records.size()).sum())
+                .varint(erasures.size());
+        erasures.forEach(
+                erasure -> out.varint(erasure.number()).varint(erasure.steps()).varint(erasure.endsSurges() ? 1 : 0));
+        out.varint(load);
+        runs.forEach(run -> out.varint(run.date)
+                .varint(run.count)
+                .varint(run.records.size())
+                .append(run.records));
+        return out.toArray();
+    }
+
+    /** Writes one run. */
     private static final class Packer {
+        private final int date;
         private final PackedWriter records;
         private int count;
         private long previous;
 
-        Packer(int expected) {
+        Packer(int date, int expected) {
+            this.date = date;
             records = new PackedWriter(16 + 9 * expected);
         }
 
@@ -189,13 +162,6 @@ final class Dealer implements Share.Dealer {
             records.fixed(first | second << 4 | zigzag << 8, 1 + first).fixed(larger - smaller, second);
             previous = smaller;
             count++;
-        }
-
-        byte[] pack(List<Erasure> erasures, int load) {
-            PackedWriter out = new PackedWriter(32 + records.size()).varint(erasures.size());
-            erasures.forEach(erasure ->
-                    out.varint(erasure.number()).varint(erasure.steps()).varint(erasure.endsSurges() ? 1 : 0));
-            return out.varint(load).varint(count).append(records).toArray();
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.tercet.graph.HalfEpoch;
 import dev.tercet.graph.Message;
 import dev.tercet.graph.Pass;
 import dev.tercet.graph.ShardGroup;
+import dev.tercet.graph.Valuation;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
@@ -71,17 +72,17 @@ final class EpochCloser implements Forgetting.Team {
      *     an epoch that only has a step of departures or of a transfer.
      */
     Closed close(List<byte[]> shares, Agenda agenda, Calendar calendar, Transfers transfers) {
-        Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, Dealer.erasures(shares));
+        Shares dealt = new Shares(shares, store.grouping(), calendar.stampOf(epoch));
+        Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, dealt.erasures());
         Credits departures = forgetting.depart();
         // Copied edges count as records do, in that the sweep for expired edges must not end before they have left.
         boolean hasTransfer = transfers.hasStep(epoch);
-        int passes = Dealer.passes(shares, store.grouping());
-        Pass.Outcome arrivals = shares.isEmpty() && !hasTransfer
-                ? new Pass.Outcome(Credits.NONE, List.of())
-                : forgetting.arrive(passes, pass -> Dealer.unpack(shares, pass, passes));
+
+        Pass.Outcome arrivals =
+                shares.isEmpty() && !hasTransfer ? new Pass.Outcome(Credits.NONE, List.of()) : forgetting.arrive(dealt);
         Supplier<byte[]> credits = () -> sumOverParts(arrivals.credits(), departures, forgetting.erased());
         List<byte[]> sections = new ArrayList<>();
-        if (hasTransfer || forgetting.takesRound(arrivals.changes())) {
+        if (hasTransfer) {
             forgetting.finish(arrivals.changes());
             sections.addAll(transfers.step(this, calendar, forgetting.agenda(), epoch, stopwatch));
             sections.addFirst(stopwatch.during(Stage.CREDITING, credits));
@@ -116,9 +117,9 @@ final class EpochCloser implements Forgetting.Team {
     }
 
     @Override
-    public Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges) {
+    public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
         Step step = store.compute(group -> {
-            Pass pass = group.begin(half);
+            Pass pass = group.begin(half, valuation);
             return step(pass, pass.deduplicate(edges.apply(group)));
         });
         while (step.outcome == null) {

@@ -10,6 +10,7 @@ import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Share;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
+import dev.tercet.model.Dates;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
@@ -18,6 +19,7 @@ import dev.tercet.model.Regions;
 import dev.tercet.model.Sections;
 import dev.tercet.model.SmallHeap;
 import dev.tercet.model.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -50,7 +52,7 @@ class DealerTest {
 
         for (int part = 0; part < PARTS; part++) {
             int own = part;
-            assertThat(pairs(Dealer.unpack(deal(0, 5, payload, WITHIN_A, part), 0, 1)))
+            assertThat(pairs(read(deal(0, 5, payload, WITHIN_A, part)).records(0)))
                     .isNotEmpty()
                     .containsExactlyInAnyOrderElementsOf(pairs(records).stream()
                             .filter(pair -> grouping.groupOf(pair.getFirst()) == own)
@@ -70,15 +72,16 @@ class DealerTest {
             List<byte[]> shares = List.of(
                     deal(0, 5, fromSmallHeap(lanes.get(0)), WITHIN_A, part).getFirst(),
                     deal(1, 5, fromSmallHeap(lanes.get(1)), WITHIN_A, part).getFirst());
-            int passes = Dealer.passes(shares, cramped);
+            Shares dealt = new Shares(shares, cramped, 0);
+            int passes = dealt.passes();
             assertThat(passes).isEqualTo(Math.ceilDiv(500, cramped.passRecords()));
             for (int pass = 0; pass < passes; pass++) {
-                Edges records = Dealer.unpack(shares, pass, passes);
+                Edges records = dealt.records(pass);
                 assertThat(records.size()).isLessThanOrEqualTo(cramped.passRecords());
                 taken.addAll(records);
             }
         }
-        assertThat(Dealer.passes(deal(0, 6, codec.encode(lanes.get(1)), WITHIN_A, 0), cramped))
+        assertThat(new Shares(deal(0, 6, codec.encode(lanes.get(1)), WITHIN_A, 0), cramped, 0).passes())
                 .as("with large heaps")
                 .isEqualTo(Math.ceilDiv(370, 4 * cramped.passRecords()));
         assertThat(pairs(taken))
@@ -94,7 +97,8 @@ class DealerTest {
         for (int part = 0; part < PARTS; part++) {
             assertThat(deal(0, 5, one, WITHIN_A, part)).hasSize(1);
             assertThat(deal(0, 5, one, WITHIN_B, part)).isEmpty();
-            assertThat(Dealer.erasures(deal(0, 6, Erasure.encode(erasures), WITHIN_B, part)))
+            assertThat(read(deal(0, 6, Erasure.encode(erasures), WITHIN_B, part))
+                            .erasures())
                     .isEqualTo(erasures);
         }
     }
@@ -104,9 +108,45 @@ class DealerTest {
         int part = grouping.groupOf(1_000_001);
         for (int i = 0; i < 4; i++) {
             byte[] payload = codec.encode(Edges.wrap(1_000_001, 1_000_002 + i));
-            assertThat(pairs(Dealer.unpack(deal(i % 2, 5 + i / 2, payload, WITHIN_A, part), 0, 1)))
+            assertThat(pairs(read(deal(i % 2, 5 + i / 2, payload, WITHIN_A, part))
+                            .records(0)))
                     .containsExactly(List.of(1_000_001L, 1_000_002L + i));
         }
+    }
+
+    @Test
+    void passesTakeTheRecordsOfAllLanesByDateAndNoCallIsLaterThanItsStamp() {
+        int now = 30_000_000;
+        int part = grouping.groupOf(1_000_001);
+        List<Integer> dates = List.of(EdgeCodec.AT_STAMP, now - 5, now + 7, Dates.NONE, now - 9, now - 5);
+        List<byte[]> batches = IntStream.range(0, dates.size())
+                .mapToObj(i -> codec.encode(Edges.wrap(1_000_001, 1_000_002 + i), dates.get(i)))
+                .toList();
+        for (int some = 0; some < PARTS; some++) {
+            List<byte[]> shares =
+                    new ArrayList<>(deal(0, 5, Sections.select(batches.subList(0, 3), Sections.ALL), WITHIN_A, some));
+            shares.addAll(deal(1, 5, Sections.select(batches.subList(3, 6), Sections.ALL), WITHIN_A, some));
+            Shares dealt = new Shares(shares, grouping, Dates.stampOf(now) + 59_999);
+            List<List<Long>> taken = new ArrayList<>();
+            dealt.forEach(0, (_, larger, date) -> taken.add(List.of(larger - 1_000_002, (long) date)));
+
+            assertThat(List.of(dealt.earliestDate(), dealt.latestDate())).containsExactly(Dates.NONE, now);
+            assertThat(taken)
+                    .isEqualTo(
+                            some != part
+                                    ? List.of()
+                                    : List.of(
+                                            List.of(3L, 0L),
+                                            List.of(4L, now - 9L),
+                                            List.of(1L, now - 5L),
+                                            List.of(5L, now - 5L),
+                                            List.of(2L, (long) now),
+                                            List.of(0L, (long) now)));
+        }
+    }
+
+    private Shares read(List<byte[]> shares) {
+        return new Shares(shares, grouping, 0);
     }
 
     private byte[] fromSmallHeap(Edges records) {

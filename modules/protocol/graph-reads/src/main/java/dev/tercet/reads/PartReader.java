@@ -101,7 +101,7 @@ final class PartReader {
                 visits.addAll(take(store, read, (shards, staged) -> {
                     Visit visit = reads.take(shards, tuning.entriesPerTurn);
                     if (withAges) {
-                        visit.takeAges(shards.apply(visit.shard()), staged);
+                        visit.takeValues(shards.apply(visit.shard()), staged);
                     }
                     return List.of(visit);
                 }));

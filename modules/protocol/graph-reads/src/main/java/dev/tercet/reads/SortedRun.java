@@ -20,15 +20,14 @@ import java.util.function.LongFunction;
  *
  * <pre>
  * entry = shard (bits 50-61), key (0-49) | epochs after the base (52-63), its sign plus one (50-51), neighbour (0-49)
+ *       | its change, as a {@link Changes.Visitor} gets it
  * </pre>
- *
- * A run that has changes of ages ends with two more bytes for each entry: the bits of its age that change, or 0 if the
- * entry itself comes or goes.
  */
 final class SortedRun implements AutoCloseable {
     private static final int NUMBER_BITS = 50;
     private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
-    private static final int ENTRY_BYTES = 2 * Long.BYTES;
+    private static final int ENTRY_WORDS = 3;
+    private static final int ENTRY_BYTES = ENTRY_WORDS * Long.BYTES;
 
     /** What a binary search counts for in a slice of a read. */
     private static final int SEARCH_COST_BYTES = 256;
@@ -48,7 +47,7 @@ final class SortedRun implements AutoCloseable {
         private long base;
         private long[] keys = new long[16];
         private long[] values = new long[16];
-        private char[] ageBits = new char[16];
+        private long[] changed = new long[16];
         private int size;
 
         /**
@@ -75,35 +74,32 @@ final class SortedRun implements AutoCloseable {
             }
             long shard = (long) changes.shard() << NUMBER_BITS;
             long when = (epoch - base << 2 | Visit.signOf(changes) + 1) << NUMBER_BITS;
-            changes.forEach((key, neighbour) -> add(shard | key, when | neighbour, 0));
-            if (withAges) {
-                changes.forEachAge((key, neighbour, bits) -> add(shard | key, when | neighbour, bits));
+            if (withAges || !changes.isOfAges()) {
+                changes.forEachChange((key, neighbour, change) -> add(shard | key, when | neighbour, change));
             }
         }
 
-        private void add(long key, long value, int bits) {
+        private void add(long key, long value, long change) {
             if (size == MAX_ENTRIES) {
                 flush();
             } else if (size == keys.length) {
                 keys = Arrays.copyOf(keys, 2 * size);
                 values = Arrays.copyOf(values, 2 * size);
-                ageBits = Arrays.copyOf(ageBits, 2 * size);
+                changed = Arrays.copyOf(changed, 2 * size);
             }
             keys[size] = key;
             values[size] = value;
-            ageBits[size++] = (char) bits;
+            changed[size++] = change;
         }
 
         void flush() {
             if (size > 0) {
                 int[] order = KeyOrder.sort(keys, size);
-                SortedRun run = new SortedRun(files, base, size, withAges);
+                SortedRun run = new SortedRun(files, base, size);
                 for (int i = 0; i < size; i++) {
-                    run.entries.setLong(2L * i, keys[i]);
-                    run.entries.setLong(2L * i + 1, values[order[i]]);
-                    if (withAges) {
-                        run.entries.setChar(run.placeOfAge(i), ageBits[order[i]]);
-                    }
+                    run.entries.setLong((long) ENTRY_WORDS * i, keys[i]);
+                    run.entries.setLong((long) ENTRY_WORDS * i + 1, values[order[i]]);
+                    run.entries.setLong((long) ENTRY_WORDS * i + 2, changed[order[i]]);
                 }
                 out.accept(base + blockEpochs, run);
                 size = 0;
@@ -113,14 +109,12 @@ final class SortedRun implements AutoCloseable {
 
     private final long base;
     private final int size;
-    private final boolean withAges;
     private final Optional<Disk.Scratch> scratch;
     private final Optional<NativePool> checksums;
     private final Cells entries;
 
-    private SortedRun(LongFunction<Optional<Disk.Scratch>> files, long base, int size, boolean withAges) {
-        long bytes = Cells.wholeLines((long) size * (ENTRY_BYTES + (withAges ? Character.BYTES : 0)));
-        this.withAges = withAges;
+    private SortedRun(LongFunction<Optional<Disk.Scratch>> files, long base, int size) {
+        long bytes = Cells.wholeLines((long) size * ENTRY_BYTES);
         this.base = base;
         this.size = size;
         this.scratch = bytes < SCRATCH_FROM_BYTES ? Optional.empty() : files.apply(bytes);
@@ -141,17 +135,19 @@ final class SortedRun implements AutoCloseable {
         int first = lowerBound(shard | excerpt.after().key());
         int i = first;
         for (; i < size; i++) {
-            long key = entries.getLong(2L * i) - shard;
+            long key = entries.getLong((long) ENTRY_WORDS * i) - shard;
             if (key > Math.min(NUMBER_MASK, excerpt.through().key())) {
                 break;
             }
-            long value = entries.getLong(2L * i + 1);
+            long value = entries.getLong((long) ENTRY_WORDS * i + 1);
             long when = value >>> NUMBER_BITS;
-            int ageBits = withAges ? entries.getChar(placeOfAge(i)) : 0;
-            if (ageBits != 0) {
-                visit.seeAge(base + (when >>> 2), key, value & NUMBER_MASK, ageBits);
-            } else if (excerpt.covers(key, value & NUMBER_MASK)) {
-                visit.see(base + (when >>> 2), (int) (when & 3) - 1, key, value & NUMBER_MASK);
+            if (excerpt.covers(key, value & NUMBER_MASK)) {
+                visit.see(
+                        base + (when >>> 2),
+                        (int) (when & 3) - 1,
+                        key,
+                        value & NUMBER_MASK,
+                        entries.getLong((long) ENTRY_WORDS * i + 2));
             }
         }
         return SEARCH_COST_BYTES + (long) (i - first) * ENTRY_BYTES;
@@ -163,15 +159,11 @@ final class SortedRun implements AutoCloseable {
         checksums.ifPresent(NativePool::close);
     }
 
-    private long placeOfAge(int entry) {
-        return (long) size * ENTRY_BYTES / Character.BYTES + entry;
-    }
-
     private int lowerBound(long key) {
         int low = 0;
         for (int high = size; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (entries.getLong(2L * middle) < key) {
+            if (entries.getLong((long) ENTRY_WORDS * middle) < key) {
                 low = middle + 1;
             } else {
                 high = middle;

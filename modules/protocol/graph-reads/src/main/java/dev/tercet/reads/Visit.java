@@ -1,10 +1,11 @@
 package dev.tercet.reads;
 
-import dev.tercet.graph.AgeExcerpt;
 import dev.tercet.graph.Calendar;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Shard;
+import dev.tercet.graph.Value;
+import dev.tercet.graph.ValueExcerpt;
 import dev.tercet.store.PartStore;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +20,7 @@ final class Visit {
     private final long epoch;
     private final boolean notesAll;
     private final LongStream.Builder events = LongStream.builder();
-    private @Nullable AgeExcerpt ages;
+    private @Nullable ValueExcerpt values;
     private long position;
 
     /**
@@ -47,15 +48,15 @@ final class Visit {
         return excerpt;
     }
 
-    /** Takes the entries' ages too, while the shard is still locked. They then go to the epoch with the entries. */
-    void takeAges(Shard from, List<Changes> staged) {
-        ages = AgeExcerpt.before(undo(staged), from, excerpt);
+    /** Takes the entries' values too, while the shard is still locked. They then go to the epoch with the entries. */
+    void takeValues(Shard from, List<Changes> staged) {
+        values = ValueExcerpt.before(undo(staged), from, excerpt);
     }
 
     /** Says where the shard stood when the excerpt was taken. That may be before the epoch, if it had been rewound. */
     void takenAt(PartStore.Reading<?> reading) {
         position = reading.position();
-        if (ages == null) {
+        if (values == null) {
             undo(reading.staged());
         }
     }
@@ -78,22 +79,21 @@ final class Visit {
     }
 
     void see(Changes changes) {
-        excerpt.forEachIn(changes, (key, neighbour) -> see(changes.half().epoch(), signOf(changes), key, neighbour));
-        if (ages != null) {
-            changes.forEachAge((key, neighbour, bits) -> seeAge(changes.half().epoch(), key, neighbour, bits));
+        if (values != null || !changes.isOfAges()) {
+            excerpt.forEachChangeIn(
+                    changes,
+                    (key, neighbour, change) -> see(changes.half().epoch(), signOf(changes), key, neighbour, change));
         }
     }
 
-    /** One change of an age. It must have {@link #takeAges taken} them. */
-    void seeAge(long at, long key, long neighbour, int bits) {
-        if (isOnTheWay(at)) {
-            Objects.requireNonNull(ages).flip(key, neighbour, bits);
-        }
+    /** Once it has seen all changes. It must have {@link #takeValues taken} the values. */
+    int date(long key, long larger) {
+        return Objects.requireNonNull(values).date(key, larger);
     }
 
     /** Once it has seen all changes. The calendar is that of the epoch asked about. */
     long lastSeen(Calendar calendar, Excerpt.Place entry) {
-        return Objects.requireNonNull(ages).lastSeen(calendar, epoch, entry.key(), entry.neighbour());
+        return Objects.requireNonNull(values).lastSeen(calendar, epoch, entry.key(), entry.neighbour());
     }
 
     private boolean isOnTheWay(long at) {
@@ -101,7 +101,13 @@ final class Visit {
     }
 
     /** One change to an entry that the excerpt covers. */
-    void see(long at, int sign, long key, long neighbour) {
+    void see(long at, int sign, long key, long neighbour, long change) {
+        if (values != null && isOnTheWay(at)) {
+            values.see(key, neighbour, change, at - epoch);
+        }
+        if (!Value.flips(change)) {
+            return;
+        }
         if (isOnTheWay(at)) {
             excerpt.flip(key, neighbour);
         }

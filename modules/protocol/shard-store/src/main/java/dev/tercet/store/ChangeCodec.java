@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
@@ -44,5 +46,22 @@ final class ChangeCodec {
             }
         });
         return changes;
+    }
+
+    /**
+     * Whether two payloads do the same to every shard's checksum. Their bytes may differ even so: an older format logged
+     * ages apart from their entries, and a file that is far ahead of a rewound shard has let some dates fade.
+     */
+    static boolean haveSameEffect(byte[] one, byte[] other) {
+        return Arrays.equals(one, other) || checksumsAfter(one).equals(checksumsAfter(other));
+    }
+
+    private static Map<Integer, Long> checksumsAfter(byte[] payload) {
+        Map<Integer, Long> byShard = new TreeMap<>();
+        Sections.forEach(payload, Sections.ALL, (_, bytes, offset, length) -> {
+            Changes changes = Changes.decode(Arrays.copyOfRange(bytes, offset, offset + length));
+            byShard.put(changes.shard(), changes.checksumAfter());
+        });
+        return byShard;
     }
 }

@@ -47,8 +47,12 @@ final class FileSalvage {
             scheduler.offload(() -> draft.file.truncate(0));
             Source own = (first, count) -> replica.files.read(damaged, first, count);
             byte[] lastPage = own.read(damaged.pages - 1, 1);
-            Salvage salvage =
-                    new Salvage(replica.shape.identity(damaged.shard, damaged.epoch), damaged.pages, lastPage, draft);
+            Salvage salvage = new Salvage(
+                    replica.shape.identity(damaged.shard, damaged.epoch),
+                    replica.shape.datesKeptAt(damaged.epoch),
+                    damaged.pages,
+                    lastPage,
+                    draft);
             read(salvage.survey(), own);
             if (salvage.needsDonor()) {
                 addDonor(salvage);

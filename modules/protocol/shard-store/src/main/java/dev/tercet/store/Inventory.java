@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 record Inventory(String node, long start, long logged, boolean isComplete, List<File> files) {
-    /** @param checksum of its entries; null if that cannot be read, and the number of pages is then a guess */
+    /** @param checksum of its entries and their dates; null if that cannot be read, and the number of pages is then a guess */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record File(
             int shard,

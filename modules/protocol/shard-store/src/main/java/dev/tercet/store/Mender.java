@@ -251,7 +251,10 @@ final class Mender {
         }
         for (Inventory other : inventories) {
             Inventory.File donor = other.file(old.shard).orElse(null);
-            if (donor == null || donor.pages() == 0 || !old.uselessDonors.add(other.node() + " " + donor)) {
+            if (donor == null
+                    || donor.pages() == 0
+                    || hasFadedSince(old, donor)
+                    || !old.uselessDonors.add(other.node() + " " + donor)) {
                 continue;
             }
             try {
@@ -276,5 +279,11 @@ final class Mender {
                 files.deleteDrafts(old.shard, ShardFolder.SALVAGE, List.of());
             }
         }
+    }
+
+    /** A salvage would then not give the damaged file's bytes. But the other replica can mend its file with this one. */
+    private boolean hasFadedSince(StoredFile old, Inventory.File donor) {
+        return donor.epoch() > old.epoch
+                && !replica.shape.datesKeptAt(donor.epoch()).equals(replica.shape.datesKeptAt(old.epoch));
     }
 }

@@ -4,6 +4,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.graph.FileIdentity;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Part;
 import dev.tercet.platform.tuning.StoreTuning;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
  * @param origin the graph is empty at this epoch
  * @param firstEpoch the lanes start after it
  */
-record PartShape(Part part, Grouping grouping, long origin, long firstEpoch) {
+record PartShape(Part part, Grouping grouping, long origin, long firstEpoch, long epochMs) {
     static PartShape of(ClusterRecord record, Part part, StoreTuning tuning) {
         int parts = record.layout().parts();
         Sharding sharding =
@@ -25,7 +26,8 @@ record PartShape(Part part, Grouping grouping, long origin, long firstEpoch) {
                 part,
                 new Grouping(sharding, parts, tuning.longRow, tuning.hubRow, tuning.roundBytes),
                 record.origin(),
-                record.firstEpoch());
+                record.firstEpoch(),
+                record.settings().epochMs());
     }
 
     Sharding sharding() {
@@ -42,6 +44,11 @@ record PartShape(Part part, Grouping grouping, long origin, long firstEpoch) {
 
     FileIdentity identity(int shard, long epoch) {
         return new FileIdentity(sharding(), shard, part.duty(), epoch);
+    }
+
+    /** What a file of this epoch keeps. */
+    Dates datesKeptAt(long epoch) {
+        return Dates.keptAt(epoch * epochMs);
     }
 
     /** Different for each part of each cluster. */

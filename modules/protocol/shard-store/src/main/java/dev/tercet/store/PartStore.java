@@ -18,7 +18,6 @@ import dev.tercet.platform.Read;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -359,7 +358,7 @@ public final class PartStore implements AutoCloseable {
         boolean agrees = logged.size() == computed.size()
                 && (logged.isEmpty()
                         || logged.getFirst().epoch() == computed.getFirst().epoch()
-                                && Arrays.equals(
+                                && ChangeCodec.haveSameEffect(
                                         logged.getFirst().payload(),
                                         computed.getFirst().payload()));
         if (!agrees) {

@@ -66,12 +66,7 @@ final class StoredFile {
     }
 
     Inventory.File describe() {
-        return new Inventory.File(
-                shard,
-                epoch,
-                pages,
-                !isDamaged,
-                content == null ? null : content.digest().checksum());
+        return new Inventory.File(shard, epoch, pages, !isDamaged, content == null ? null : content.fingerprint());
     }
 
     <T> T using(Supplier<T> work) {

@@ -1,0 +1,78 @@
+# The entry of format 9
+
+**Problem.** Two needs change the same thing.
+
+- With retention on a settled graph, a record makes 0.28 changes in one copy, and 0.19 of them are [ages](retention.md). An age was a change of its own, in a delta of its own, even for an edge that had just arrived or was just leaving.
+- Alerts could date an edge only from the change log, which at the customer's rate reaches back 40 s. So an edge must know when its first call was made: to the minute for a day, and to the day for 90 days. That may cost 15% of the disk and 5% of the processor time.
+
+Figures marked (M) were measured, and the others are computed. They assume the customer's graph: 100 billion edges at 9.1 bytes each (M), of which 8.6 billion are new each day, and one record in 20 new.
+
+## The choice
+
+An entry is a key, a neighbour and a **value**: one byte of age, and a *date*, which is a minute since 1970. Only the entry at the edge's smaller end has a value. It comes, moves and goes *in the same change* as its entry.
+
+| Where | How the value is kept | Cost |
+|---|---|--:|
+| Lane | One date for each section of a batch. It may say "the stamp", or nothing | 1 to 4 bytes a section |
+| The dealer's share | Records in runs of one date. A part takes its runs from the earliest date on | 8 bytes a run |
+| Change | A `ValueList` behind the entries, as wide as the record's range of values needs | 3 bits an entry for arrivals, and up to 26 for departures |
+| Renewed age | As before: a change of its own, with the old and the new byte | 13 bytes |
+| Delta | One delta in place of two. A cell is a neighbour and an *edit* | 12 bytes a cell, where it was 8 |
+| Shard file | The ages as before, and behind them a `DateColumn` | 7 bits an edge, and 12 more while it has its minute |
+| A hub's move, a transfer | In the message or parcel that carries the entry | No round of its own any more |
+| Backup | See [below](#backups) | |
+
+Every new field comes last and is left out when it is empty. So **a page, a change, a parcel or a batch without dates has exactly the bytes of formats 5 to 8**. Nothing is converted, there is no second reader, and an old edge simply has no date.
+
+## Dates fade
+
+| | Option | Bits an edge | More disk | More changes a record |
+|--:|---|--:|--:|--:|
+| 1 | The minute, for 90 days, in a fixed width | 17 | 23% | 0 |
+| 2 | The day for ever, and the minute for two days | 12 after three years, and growing | 16% | 0 |
+| 3 | A sweep that logs each coarsening | 9 | 12% | 0.08 |
+| 4 | **A rewrite coarsens what it writes** | 9 | 12% | 0 |
+| 5 | As 4, at both ends of an edge | 18 | 25% | 0 |
+
+Option 3 is the purest: checksums would cover dates, and every undo would be exact. But each edge would change twice more, which is a third more changes than we are left with, and a cluster without retention would need sweeps.
+
+So a date *fades*, by `Dates`: it keeps its minute today and yesterday (UTC), its day for 90 days, and is then gone. Fading twice is the same as fading once at the later moment, so a file's bytes still follow from its epoch and its entries.
+Files and changes fade 12 hours later than answers do. An answer at T is thus the same from every replica, unless T is over 12 hours behind the graph. Then it may be coarser than T would allow, though never coarser than the clock allows.
+
+That has four consequences.
+
+1. **The running checksum covers entries and ages, as before, and not dates.** So replicas compare equal whenever each has rewritten, and the checksums of format 8 go on unchanged. Dates have the CRCs of pages and logs, and the simulation's judges.
+   A sum for each day in the trailer would let a rewrite check them too. It was not built: it covers no minutes, and every comparison would have to agree on which days still count.
+2. **A change sets a date, and does not flip it.** Presence and age are still flipped, so changes could be applied in any order. With dates the order matters, to a salvage and to a read of the past.
+3. **An epoch that is computed again is compared with the log by its checksums**, where the bytes differ. A shard that was rewound far behind its file may have lost some minutes. The same rule lets format 9 compute an epoch again that format 8 has logged.
+4. **Two files of one epoch could, very rarely, differ in a minute,** after a long rewind across the fading hour. Repairs mix the pages of such files. So the trailer has a hash of the dated pages, which repairs compare, and a salvage takes no donor that has faded further.
+
+## The earliest call of an epoch
+
+An edge's date is the earliest among all batches of the epoch in which it arrives, and a batch without a date counts as earliest. Carrying a date with each record through the pass would widen every sort and message, for the 5% that are new.
+Instead nearly every epoch has one date, which all its new edges get. If it has several, the records with an earlier one than the latest are listed beside the pass, and new edges are looked up there. While there are hubs, that list takes one more round.
+A large epoch takes several passes, so its records are taken in the order of their dates. The first pass that has an edge then has its earliest call.
+
+## The delta
+
+| Option | Cells for a new edge: retention off, on | Bytes for a new edge; for a renewal | Why not |
+|---|--:|--:|---|
+| Format 8, without dates | 2, 3 | 16 or 24; 8 | |
+| Dates in the second delta, as ages were | 4, 5 | 32 or 40; 8 | A date needs two cells of 14 free bits. It doubles the work of applying, in four replicas |
+| An index into a table of values, in the 14 free bits | 2, 2 | 16; 8 | The table overflows with a long `erasure_s` or a short window, and then needs a second mechanism |
+| **Cells of 12 bytes** | 2, 2 | 24; 12 | It was chosen, although a dense delta without retention grows by up to half |
+
+A row's header shrank from 8 bytes to 4, so a row with one change takes 16 bytes as before, and that is the usual row at the real size. Ages no longer need slots of their own, and a lookup finds presence and age in one search.
+Arrivals and departures no longer change an age, which takes the changes from 0.28 to 0.24 a record, and from 0.40 to 0.31 if as many edges leave as arrive. The remaining 0.15 are renewals, whose number follows from the slack. That is part of the contract, and stays.
+
+**For packed deltas.** A layer is a sorted list of (key, neighbour, edit), and `Value.then` joins two edits into one. It is associative, and 0 means that nothing is left, so any number of layers can be merged in order, in memory or as files.
+An edit has one bit of presence, a byte of age and perhaps a date, which `ValueList` packs. An edit that does not flip presence is a renewal, or a departure and a return. A layer that is saved need not fade, since readers fade what they read.
+`Delta.edit`, `Delta.read` and `Delta.overlay` are all that lookups, rewrites and passes ask of a layer.
+
+**For alerts.** All dates of a group of subscribers lie in the rows of its own members, so `duty.edges` gives them without another read. A ring's least member has every one of its ring edges in its own row. When an edge arrives, that row has just been read whole,
+so a pass could count the common neighbours that are a day old or less, and name candidates for slow rings without any log. One subscriber's contacts need a lookup in the row of each smaller contact, as its triangles do. That is the price of leaving out option 5.
+
+## Backups
+
+A backup's edge is a pair of numbers, with a byte of age in the second. The date joins it there, as a code of 12 bits that stays the same from one backup to the next until the date fades.
+So an edge is in at most three incremental backups because of its date. A table of its own would have listed every dated edge twice.

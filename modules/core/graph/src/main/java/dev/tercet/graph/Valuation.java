@@ -1,0 +1,76 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Dates;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives the {@link Value}s of the entries that one group gains or loses in a pass or a transfer. Their dates are faded as
+ * of the epoch, so they do not depend on when this replica has rewritten its files. Any number of threads may use it.
+ */
+public final class Valuation {
+    /** For a graph whose edges get neither ages nor dates. */
+    static final Valuation NONE = new Valuation(null, 0, Dates.NONE, new Parcel());
+
+    private final @Nullable Calendar calendar;
+    private final long epoch;
+    private final Dates kept;
+    private final int usualDate;
+    private final Parcel otherDates;
+
+    /** @param otherDates sorted: the edges that would not arrive with the usual date */
+    Valuation(@Nullable Calendar calendar, long epoch, int usualDate, Parcel otherDates) {
+        this.calendar = calendar;
+        this.epoch = epoch;
+        this.kept = calendar == null ? Dates.UNFADED : Dates.keptAt(calendar.stampOf(epoch));
+        this.usualDate = usualDate;
+        this.otherDates = otherDates;
+    }
+
+    /** For a step in which no edge arrives. */
+    Valuation(Calendar calendar, long epoch) {
+        this(calendar, epoch, Dates.NONE, new Parcel());
+    }
+
+    long faded(long state) {
+        return Value.faded(state, kept);
+    }
+
+    /** Of sorted entries whose edges arrive in this epoch. */
+    long[] ofArriving(Sharding sharding, Entries entries) {
+        long[] values = otherDates.valuesOf(entries, Value.of(Ages.NONE, usualDate));
+        for (int i = 0; i < values.length; i++) {
+            long isSmaller = sharding.number(entries.key(i)) - entries.neighbour(i) >> 63;
+            values[i] = faded(values[i]) & isSmaller;
+            if (calendar != null && calendar.isOn() && isSmaller != 0) {
+                values[i] |= calendar.ageOf(entries.key(i), entries.neighbour(i), epoch);
+            }
+        }
+        return values;
+    }
+
+    /** Of sorted entries as the group has them. It reads only the rows of smaller ends. */
+    long[] ofStored(ShardGroup group, Rows rows, Entries entries) {
+        Entries smaller = new Entries(entries.size());
+        int[] places = new int[entries.size()];
+        for (int i = 0; i < entries.size(); i++) {
+            places[smaller.size()] = i;
+            int isSmaller = (int) (group.sharding.number(entries.key(i)) - entries.neighbour(i) >>> 63);
+            smaller.addIf(isSmaller, entries.key(i), entries.neighbour(i));
+        }
+        long[] states = rows.states(group, smaller, true);
+        long[] values = new long[entries.size()];
+        for (int i = 0; i < states.length; i++) {
+            values[places[i]] = Value.isPresent(states[i]) ? faded(states[i]) : Value.NONE;
+        }
+        return values;
+    }
+
+    /** Of sorted entries of one row, some of whose ascending neighbours only arrive in this epoch. */
+    long[] ofMoving(ShardGroup group, Rows rows, Entries entries, long[] arriving) {
+        long[] values = ofStored(group, rows, entries);
+        long[] fresh = ofArriving(group.sharding, entries);
+        Arrays.setAll(values, i -> Arrays.binarySearch(arriving, entries.neighbour(i)) >= 0 ? fresh[i] : values[i]);
+        return values;
+    }
+}

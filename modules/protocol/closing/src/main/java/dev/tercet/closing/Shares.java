@@ -1,0 +1,87 @@
+package dev.tercet.closing;
+
+import dev.tercet.graph.Arrivals;
+import dev.tercet.graph.Grouping;
+import dev.tercet.model.Dates;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Erasure;
+import dev.tercet.model.PackedReader;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** What the {@link Dealer}s of all lanes have given one part for an epoch. Records are unpacked only as passes ask. */
+final class Shares implements Arrivals {
+    /** Records of one date and lane. */
+    private record Run(int date, long count, PackedReader bytes) {}
+
+    private final List<Erasure> erasures = new ArrayList<>();
+    private final List<Run> runs = new ArrayList<>();
+    private final int passes;
+    private final long count;
+
+    /** @param stamp the epoch's. No call is later. */
+    Shares(List<byte[]> shares, Grouping grouping, long stamp) {
+        long load = 0;
+        for (byte[] share : shares) {
+            PackedReader in = new PackedReader(share);
+            for (long left = in.varint(); left > 0; left--) {
+                erasures.add(new Erasure(in.varint(), (int) in.varint(), in.varint() == 1));
+            }
+            load += in.varint();
+            while (in.hasMore()) {
+                runs.add(new Run((int) Math.min(in.varint(), Dates.of(stamp)), in.varint(), in.slice(in.varint())));
+            }
+        }
+        runs.sort(Comparator.comparingInt(Run::date));
+        passes = (int) Math.max(1, Math.ceilDiv(load, grouping.passRecords()));
+        count = runs.stream().mapToLong(Run::count).sum();
+    }
+
+    List<Erasure> erasures() {
+        return erasures;
+    }
+
+    @Override
+    public int passes() {
+        return passes;
+    }
+
+    @Override
+    public int earliestDate() {
+        return runs.isEmpty() ? Dates.NONE : runs.getFirst().date;
+    }
+
+    @Override
+    public int latestDate() {
+        return runs.isEmpty() ? Dates.NONE : runs.getLast().date;
+    }
+
+    @Override
+    public Edges records(int pass) {
+        Edges records = new Edges((int) (count / passes) + 1);
+        forEach(pass, (smaller, larger, _) -> records.add(smaller, larger));
+        return records;
+    }
+
+    @Override
+    public void forEach(int pass, Visitor visitor) {
+        long from = count * pass / passes;
+        long to = count * (pass + 1) / passes;
+        for (Run run : runs) {
+            PackedReader in = run.bytes.copy();
+            long smaller = 0;
+            for (long i = 0, end = from < run.count ? Math.min(run.count, to) : 0; i < end; i++) {
+                int lengths = (int) in.fixed(1);
+                long zigzag = in.fixed(lengths & 7);
+                smaller += zigzag >>> 1 ^ -(zigzag & 1);
+                long larger = smaller + in.fixed(lengths >>> 4 & 7);
+                if (i >= from) {
+                    visitor.record(smaller, larger, run.date);
+                }
+            }
+            from -= run.count;
+            to -= run.count;
+        }
+    }
+}
