@@ -1,10 +1,11 @@
-# Sourced by the other scripts: sets JAVA_HOME to a JDK 25 or newer, or says how to get one.
+# Sourced by the other scripts: sets JAVA_HOME to a JDK 25.0.3 or newer, or says how to get one.
 
+# Before 25.0.3, a virtual thread can miss its wake-up and hang (JDK-8369227).
 is_jdk_25() {
-  local version
+  local feature update
   [ -x "$1/bin/java" ] && [ -r "$1/release" ] || return 1
-  version=$(sed -n 's/^JAVA_VERSION="\([0-9]*\).*/\1/p' "$1/release")
-  [ "${version:-0}" -ge 25 ]
+  IFS=. read -r feature _ update _ <<<"$(sed -n 's/^JAVA_VERSION="\([0-9.]*\).*/\1/p' "$1/release")"
+  [ "${feature:-0}" -gt 25 ] || { [ "${feature:-0}" -eq 25 ] && [ "${update:-0}" -ge 3 ]; }
 }
 
 find_jdk() {
@@ -25,7 +26,7 @@ find_jdk() {
 require_jdk() {
   find_jdk && return
   cat >&2 <<'TEXT'
-tercet: no JDK 25 was found in JAVA_HOME, on the PATH or in the usual folders. Get one with either of
+tercet: no JDK 25.0.3 or newer was found in JAVA_HOME, on the PATH or in the usual folders. Get one with either of
     sudo apt install openjdk-25-jdk-headless     (Debian 13, Ubuntu 24.04 and later)
     https://adoptium.net/temurin/releases/?version=25     (unpack it, and set JAVA_HOME)
 TEXT

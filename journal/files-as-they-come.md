@@ -5,7 +5,7 @@ But being forgiving once [counted the wrong person](bugs/two-parsers.md), and an
 
 ## Call records
 
-Commons CSV finds the two fields, libphonenumber rewrites them, and `CsvRecords` still has the last word. libphonenumber alone would guess: it reads letters as keypad digits,
+The reader finds the two fields, libphonenumber rewrites them, and `SubscriberReader` has the last word. libphonenumber alone would guess: it reads letters as keypad digits,
 and the point in `201555012.0` as punctuation. So only digits, `+`, spaces, hyphens and brackets reach it.
 
 Bare digits can be national, or international without the `+`, and real files mix the two. Of 10,000 random valid national numbers in each country, this many were
@@ -27,7 +27,7 @@ A schema registry that is down ends the source instead, because the message is n
 ## Counting a file
 
 `tercet count FILE` has a small counter of its own, on one thread. The cluster's counter is built for updates, and the recount that checks clusters has to stay independent.
-Ids there may be 0 and never reach a cluster, so its parser is a separate and forgiving one.
+Ids there may be 0 and never reach a cluster, so its parser was at first a separate and forgiving one. That was a mistake: see [one reader](#one-reader).
 
 Each figure is a whole process, reading included, in seconds. The machine was badly overloaded (a load of 88 to 133 on 32 cores), so trust only large ratios.
 The ranges are of three runs. NetworkX 3.6.1 ran once on the last graph, where both also wrote every vertex's count.
@@ -49,3 +49,26 @@ Later, beside igraph 0.10.2 through Python (`Read_Ncol`, `simplify`, `transitivi
 | 10M lines among 1M phone numbers | 5,659,393 | 10.8 to 12.6 | 70 to 88 |
 
 igraph's time includes looking the numbers up as names, which it needs for ids that are not dense. We did not time its counting alone.
+
+## One reader
+
+The forgiving parser [gave wrong counts](bugs/count-read-the-wrong-columns.md), and `ingest` itself had three paths that [each refused something else](bugs/ordinary-files-were-refused.md).
+Now `Heading` finds the header and the delimiter, `TextRows` splits the rows, and an `Ids` turns fields into ids. The two commands differ in their `Ids`, and in that `count` allows the habits of graph files.
+
+- **Commons CSV no longer splits the rows.** It has no runs of blanks as a delimiter, and does not give a row's own lines, which the check for stray quotes and the file of rejects need. `Fields` does it in about a hundred lines.
+- **`ingest` guesses less than `count`.** We first let both take `from` and `to` from any header. But in `number,from,to` those are times, which look like telephone numbers, and an ingest cannot be undone.
+- **Positions need `--no-header`.** Reading `--columns 1,2` as names where the first row has them would have taken the edge `1 2` for a header.
+- **A row of totals is known by its sums.** Among small ids that alone is wrong: `1 2`, `1 3`, `2 5` is an ordinary start. So small sums need five rows, and must exceed every id before them.
+- **Other formats of integers are told by their shape,** in `EdgeListDoubts`. Such a rule can be wrong, so it only ever refuses, and the message says how to overrule it.
+- **The first row settles whether ids are names.** If every field could be a name, `NA` would be a vertex. Letting the first *id* settle it was wrong: one withheld caller in the first row made every later row bad.
+
+Whole processes on two cores of a busy machine, old and new in turn, in seconds of wall time. The ingests went to a stand-in for a node.
+
+| | Before | After |
+|---|--:|--:|
+| `count`, 10M lines among 1M ids, at first | 7.1, 7.8 | 9.4, 8.5 |
+| The same, once ids were looked up 4,096 at a time | 6.2, 5.2, 6.9 | 6.1, 5.7, 5.5 |
+| `ingest`, 10M bare pairs | 4.7, 4.6 | 6.0, 5.2 |
+| `ingest`, 3M rows of four columns | 4.1, 4.0 | 3.6, 3.1 |
+
+Bare pairs used to go through the HTTP API's parser, which allocates nothing, and now take about half as much CPU again. That is still about four times a reference site's rate.

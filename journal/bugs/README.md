@@ -320,6 +320,11 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Two clusters each got half of a Kafka topic](two-clusters-split-a-topic.md)
 - [Files and Kafka counted the wrong person](two-parsers.md)
 - [A resumed watch named a watermark that T had not reached](watch-invented-a-watermark.md)
+- [Withheld callers, short codes and totals became subscribers](placeholders-became-subscribers.md)
+- [Two stray quotes swallowed the rows between them](stray-quote-swallowed-rows.md)
+- [`tercet count FILE` printed a wrong count, and exited with 0](count-read-the-wrong-columns.md)
+- [Ordinary files were refused, for reasons that misled](ordinary-files-were-refused.md)
+- [The launcher accepted JDKs on which reading Parquet can hang](jdk-on-which-parquet-hangs.md)
 
 ## Backups, restores and upgrades
 

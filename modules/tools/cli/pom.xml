@@ -66,7 +66,7 @@
     <dependency>
       <groupId>com.googlecode.libphonenumber</groupId>
       <artifactId>libphonenumber</artifactId>
-      <version>9.0.43</version>
+      <version>9.0.46</version>
     </dependency>
     <dependency>
       <groupId>me.tongfei</groupId>
@@ -84,7 +84,7 @@
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
-      <version>1.0.1.Final</version>
+      <version>1.1.0.Final</version>
     </dependency>
     <!-- Hardwood only reads. This is Apache Parquet's own writer, with stand-ins for the few Hadoop classes that it needs. -->
     <dependency>

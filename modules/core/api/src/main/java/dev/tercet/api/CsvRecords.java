@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /**
- * The parser of text records, for HTTP, files and Kafka alike.
+ * The parser of text records that are sent over HTTP.
  *
  * <p>A line holds two numbers with a comma or a tab between them, and ends with LF or CRLF. Spaces around a number,
  * empty lines, and comments that begin with {@code "# "} are skipped. One edge cannot be taken back, so whatever has a

@@ -9,19 +9,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "count", description = "Count the triangles and edges of a cluster's graph, or of a file.")
 final class CountCommand implements Callable<Void> {
+    private static final String FILES = "files";
     private static final List<String> FILE_OPTIONS = List.of("--top", "--per-vertex");
 
     /** A smaller file is read in about a second. */
@@ -33,13 +36,18 @@ final class CountCommand implements Callable<Void> {
             long vertices,
             long repeats,
             long selfLoops,
-            @Nullable List<Graph.Vertex> top) {}
+            @Nullable Long rejected,
+            @Nullable List<Vertex> top) {}
 
-    @Parameters(
-            arity = "0..1",
-            paramLabel = "FILE",
-            description = "An edge list to count here, with no cluster; gzipped or not, or - for standard input.")
-    private @Nullable Path file;
+    /** @param vertex a number or a name */
+    private record Vertex(Object vertex, long triangles, int contacts) {
+        Vertex(Graph.Vertex row, LongFunction<Object> names) {
+            this(names.apply(row.vertex()), row.triangles(), row.contacts());
+        }
+    }
+
+    @Mixin(name = FILES)
+    private RecordFiles files;
 
     @Option(names = "--top", paramLabel = "N", description = "With FILE: show the N vertices in most triangles.")
     private int top;
@@ -65,11 +73,11 @@ final class CountCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         refuseOptionsThatDoNotApply();
-        if (file == null) {
+        if (!files.areGiven()) {
             Answers.Count count = target.ask(client -> client.count(when.moment()));
             output.print(count, () -> Words.count(count));
         } else {
-            count(new InputFile(file.toString()));
+            countFiles();
         }
         return null;
     }
@@ -77,21 +85,27 @@ final class CountCommand implements Callable<Void> {
     private void refuseOptionsThatDoNotApply() {
         for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
             String name = option.longestName();
-            if (!name.equals("--json") && FILE_OPTIONS.contains(name) == (file == null)) {
+            boolean isForFile = FILE_OPTIONS.contains(name)
+                    || Objects.requireNonNull(spec.mixins().get(FILES)).findOption(name) != null;
+            if (!name.equals("--json") && isForFile != files.areGiven()) {
                 throw new TercetException(
-                        ErrorCode.BAD_REQUEST,
-                        name + (file == null ? " needs a FILE" : " is for a cluster, not a FILE"));
+                        ErrorCode.BAD_REQUEST, name + (isForFile ? " needs a FILE" : " is for a cluster, not a FILE"));
             }
         }
     }
 
-    private void count(InputFile input) throws IOException {
+    private void countFiles() throws IOException {
         if (perVertex != null) {
-            input.checkIsNot(perVertex);
+            files.checkNoneIs(perVertex);
         }
-        Graph graph = read(input).build();
+        Graph.Builder edges = new Graph.Builder();
+        Rejects rejects = files.openRejects();
+        LongFunction<Object> names = read(edges, rejects);
+        rejects.report(output);
+        files.requireNoneMisread();
+        Graph graph = edges.build();
         if (perVertex != null) {
-            write(graph, perVertex);
+            write(graph.byId().map(row -> new Vertex(row, names)), perVertex);
         }
         Result result = new Result(
                 graph.triangles(),
@@ -99,28 +113,37 @@ final class CountCommand implements Callable<Void> {
                 graph.vertices(),
                 graph.repeats(),
                 graph.selfLoops(),
-                top > 0 ? graph.byTriangles().limit(top).toList() : null);
+                files.hasRejects() ? rejects.count() : null,
+                top > 0
+                        ? graph.byTriangles()
+                                .limit(top)
+                                .map(row -> new Vertex(row, names))
+                                .toList()
+                        : null);
         output.print(result, () -> describe(result));
     }
 
-    private Graph.Builder read(InputFile input) throws IOException {
-        long size = input.isRegular() ? Files.size(Path.of(input.name())) : 0;
-        AtomicLong read = new AtomicLong();
-        try (JobProgress progress =
-                new JobProgress(output, () -> (double) read.get() / size, () -> Words.bytes(read.get()) + " read")) {
+    private LongFunction<Object> read(Graph.Builder edges, Rejects rejects) throws IOException {
+        long size = files.totalBytes();
+        try (rejects;
+                JobProgress progress = new JobProgress(
+                        output,
+                        () -> (double) files.bytesRead() / size,
+                        () -> Words.bytes(files.bytesRead()) + " read")) {
             if (size > SHOWS_PROGRESS_BYTES) {
                 progress.start();
             }
-            return EdgeList.read(input, read::addAndGet);
+            return files.readGraph(edges::add, rejects);
         }
     }
 
-    private static void write(Graph graph, Path path) throws IOException {
+    private static void write(Stream<Vertex> vertices, Path path) throws IOException {
         try (Writer out = Files.newBufferedWriter(path)) {
             out.write("vertex,triangles,contacts\n");
-            for (Iterator<Graph.Vertex> rows = graph.byId().iterator(); rows.hasNext(); ) {
-                Graph.Vertex row = rows.next();
-                out.write(row.vertex() + "," + row.triangles() + "," + row.contacts() + "\n");
+            for (Iterator<Vertex> rows = vertices.iterator(); rows.hasNext(); ) {
+                Vertex row = rows.next();
+                Object id = row.vertex() instanceof String name ? CSVFormat.RFC4180.format(name) : row.vertex();
+                out.write(id + "," + row.triangles() + "," + row.contacts() + "\n");
             }
         }
     }

@@ -24,19 +24,35 @@ final class Graph {
         private final LongIntHashMap indexes = new LongIntHashMap();
         private final LongArrayList ids = new LongArrayList();
         private final IntArrayList ends = new IntArrayList();
+        /** Look-ups that follow each other closely wait for memory together, so ids are gathered first. */
+        private final long[] pending = new long[4096];
+
+        private int pendingIds;
         private long selfLoops;
 
         void add(long first, long second) {
-            int index = indexOf(first);
-            if (first == second) {
-                selfLoops++;
-            } else {
-                ends.add(index, indexOf(second));
+            pending[pendingIds++] = first;
+            pending[pendingIds++] = second;
+            if (pendingIds == pending.length) {
+                addPending();
             }
         }
 
         Graph build() {
+            addPending();
             return new Graph(this);
+        }
+
+        private void addPending() {
+            for (int i = 0; i < pendingIds; i += 2) {
+                int index = indexOf(pending[i]);
+                if (pending[i] == pending[i + 1]) {
+                    selfLoops++;
+                } else {
+                    ends.add(index, indexOf(pending[i + 1]));
+                }
+            }
+            pendingIds = 0;
         }
 
         private int indexOf(long id) {

@@ -67,6 +67,9 @@ final class IngestCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         TercetClient client = backfill ? target.client(TIMEOUT).forBackfill() : target.client(TIMEOUT);
+        if (wait) {
+            requireMayWait(client);
+        }
         Producer producer = new Producer(
                 client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()), output::note);
         Rejects rejects = files.openRejects();
@@ -78,10 +81,7 @@ final class IngestCommand implements Callable<Void> {
             throwAnyDoubtBehind(e, producer);
             throw e;
         } finally {
-            if (rejects.count() > 0) {
-                output.note(Words.number(rejects.count()) + " lines rejected, and written to " + files.rejectsPath()
-                        + ":\n" + rejects.summary());
-            }
+            rejects.report(output);
         }
         Producer.Progress sent = producer.progress();
         Answers.Count count = wait ? awaitCount(client, sent) : null;
@@ -102,6 +102,19 @@ final class IngestCommand implements Callable<Void> {
                                         ? "; every answer from T = " + sent.stamp() + " on includes them"
                                         : ""));
         return null;
+    }
+
+    /** Only a plain no stops the ingest. Records can be saved while no count can be had. */
+    private static void requireMayWait(TercetClient client) {
+        try {
+            client.withPatience(Duration.ZERO).count(Moment.LATEST);
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.FORBIDDEN) {
+                throw new TercetException(
+                        e.code(),
+                        "nothing was sent, because --wait needs a token that may ask for the count: " + e.getMessage());
+            }
+        }
     }
 
     /** A failure here must not pass for one of the ingest. */

@@ -8,8 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -18,6 +17,7 @@ import org.apache.commons.io.input.ProxyInputStream;
 /** A file that was named on the command line, gzipped or not. The name {@code -} means standard input. */
 record InputFile(String name) {
     private static final int BUFFER_BYTES = 1 << 16;
+    private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
 
     /** The bytes as they are stored. */
     InputStream openRaw() throws IOException {
@@ -79,13 +79,12 @@ record InputFile(String name) {
         }
     }
 
-    int indexOf(String column, List<String> header) {
-        if (Collections.frequency(header, column) != 1) {
-            throw new TercetException(
-                    ErrorCode.BAD_REQUEST,
-                    label() + " must have exactly one column named " + column + "; it has " + header);
-        }
-        return header.indexOf(column);
+    TercetException badRequest(String what) {
+        return new TercetException(ErrorCode.BAD_REQUEST, label() + " " + what);
+    }
+
+    TercetException badLine(long line, String why) {
+        return badRecord("line " + line + ": " + why);
     }
 
     TercetException badRecord(String whereAndWhy) {
@@ -96,8 +95,18 @@ record InputFile(String name) {
         return isStandardInput() ? "standard input" : name;
     }
 
-    boolean isParquet() {
-        return name.endsWith(".parquet");
+    boolean isParquet() throws IOException {
+        if (!isRegular()) {
+            return false;
+        }
+        try (InputStream in = openRaw()) {
+            byte[] start = in.readNBytes(PARQUET_MAGIC.length + 1);
+            // A header may begin with the same letters, but in Parquet a control character follows them.
+            return name.endsWith(".parquet")
+                    || start.length > PARQUET_MAGIC.length
+                            && Arrays.equals(Arrays.copyOf(start, PARQUET_MAGIC.length), PARQUET_MAGIC)
+                            && start[PARQUET_MAGIC.length] < ' ';
+        }
     }
 
     boolean isRegular() {

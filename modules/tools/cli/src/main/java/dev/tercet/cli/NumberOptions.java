@@ -57,6 +57,11 @@ final class NumberOptions {
         return SubscriberReader.international(international ? SiteCountries.NONE : site.get());
     }
 
+    /** Whether the user has said that the ids are telephone numbers. */
+    boolean saysHowNumbersAreWritten() {
+        return region != null || national || international;
+    }
+
     boolean hasRegion() {
         return region != null;
     }

@@ -7,6 +7,7 @@ import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /** Reads two columns of a Parquet file. Rows are numbered from 1, and take the place of lines. */
 final class ParquetRows {
@@ -23,7 +25,7 @@ final class ParquetRows {
     private ParquetRows() {}
 
     /** @param bytesRead is given each row's share of the file's size */
-    static void read(InputFile file, List<String> columns, RowParser parser, Rejects rejects, LongConsumer bytesRead)
+    static void read(InputFile file, Layout layout, Records records, Rejects rejects, LongConsumer bytesRead)
             throws IOException {
         LIBRARY_LOG.setLevel(Level.WARNING);
         Path path = Path.of(file.name());
@@ -32,7 +34,8 @@ final class ParquetRows {
             List<String> header = parquet.getFileSchema().getRootNode().children().stream()
                     .map(SchemaNode::name)
                     .toList();
-            columns.forEach(column -> file.indexOf(column, header));
+            Columns found = Columns.of(file, layout, header);
+            List<String> columns = List.of(header.get(found.first()), header.get(found.second()));
             double bytesPerRow = (double) bytes / parquet.getFileMetaData().numRows();
             try (RowReader rows = parquet.buildRowReader()
                     .projection(projection(parquet.getFileSchema(), columns))
@@ -42,9 +45,9 @@ final class ParquetRows {
                     Object caller = rows.getValue(columns.get(0));
                     Object callee = rows.getValue(columns.get(1));
                     try {
-                        parser.addValues(caller, callee);
+                        records.add(caller, callee, "");
                     } catch (Rejected e) {
-                        rejects.add(file, row, e.reason(), caller + "," + callee);
+                        rejects.add(file, row, e.reason(), shown(caller) + "," + shown(callee));
                     }
                     bytesRead.accept((long) (row * bytesPerRow) - (long) ((row - 1) * bytesPerRow));
                 }
@@ -56,6 +59,10 @@ final class ParquetRows {
             throw new IOException(
                     file.label() + " cannot be read as Parquet: " + Objects.toString(e.getMessage(), e.toString()), e);
         }
+    }
+
+    private static String shown(@Nullable Object value) {
+        return value instanceof byte[] bytes ? new String(bytes, StandardCharsets.UTF_8) : String.valueOf(value);
     }
 
     /** Hardwood takes a name with a dot for a path, and any other for the first field of that name at any depth. */

@@ -2,44 +2,72 @@ package dev.tercet.cli;
 
 import dev.tercet.api.BadRecord;
 import dev.tercet.api.BinaryRecords;
-import dev.tercet.api.CsvRecords;
 import dev.tercet.api.RecordSink;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads records from a file or standard input, gzipped or not, in bounded memory. */
-final class RecordFile {
+/**
+ * Reads the records of one file or of standard input, whatever its format, in bounded memory.
+ *
+ * @param format null to go by the name and the content
+ * @param bytesRead is told how much more of the file has been read, before decompression
+ */
+record RecordFile(InputFile file, @Nullable Format format, Layout layout, LongConsumer bytesRead) {
     enum Format {
         CSV,
         /** Pairs of little-endian 64-bit integers. */
         BINARY
     }
 
-    private RecordFile() {}
-
-    /** @param format null to go by the name */
+    /** Reads pairs of any ids, and stops at the first bad one. */
     static void read(String name, @Nullable Format format, RecordSink sink) throws IOException {
-        InputFile file = new InputFile(name);
-        boolean binary = isBinary(file, format);
-        try (InputStream raw = file.openRaw();
-                InputStream in = file.decompress(raw, !binary)) {
-            read(file, in, binary, sink);
+        new RecordFile(new InputFile(name), format, Layout.PAIRS, _ -> {})
+                .read(SubscriberReader.ANY_ID, () -> SubscriberReader.ANY_ID, sink, new Rejects(null));
+    }
+
+    boolean isBinary() {
+        return format == null ? file.name().matches("(?i).*\\.bin(\\.gz)?") : format == Format.BINARY;
+    }
+
+    /**
+     * @param inPairs reads the ids of bare pairs
+     * @param inTable reads those of a file with columns
+     */
+    void read(Ids inPairs, Supplier<Ids> inTable, RecordSink sink, Rejects rejects) throws IOException {
+        if (format == null && !isBinary() && file.isParquet()) {
+            ParquetRows.read(file, layout, new Records(inTable.get(), sink), rejects, bytesRead);
+            return;
+        }
+        // A count is shown only once the whole file has been read, so it need not wait for the checksum.
+        try (InputStream raw = file.openRaw(bytesRead);
+                InputStream in = layout.isEdgeList()
+                        ? file.decompress(raw, !isBinary())
+                        : file.decompressChecked(raw, !isBinary())) {
+            if (isBinary()) {
+                readBinary(in, inPairs, sink);
+            } else {
+                Lines lines = new Lines(file, in);
+                Heading heading = Heading.read(file, layout, lines);
+                Records records = new Records(heading.columns() == null ? inPairs : inTable.get(), sink);
+                new TextRows(file, layout, lines, heading, records, rejects).read();
+            }
         }
     }
 
-    static boolean isBinary(InputFile file, @Nullable Format format) {
-        return format == null ? file.name().matches(".*\\.bin(\\.gz)?") : format == Format.BINARY;
-    }
-
-    /** @param in already decompressed */
-    static void read(InputFile file, InputStream in, boolean binary, RecordSink sink) throws IOException {
+    private void readBinary(InputStream in, Ids ids, RecordSink sink) throws IOException {
+        long[] record = {1};
         try {
-            if (binary) {
-                BinaryRecords.read(in, sink);
-            } else {
-                CsvRecords.read(in, sink);
-            }
+            BinaryRecords.read(in, (first, second) -> {
+                try {
+                    sink.add(ids.checked(first), ids.checked(second));
+                } catch (Rejected e) {
+                    throw new BadRecord(record[0], null, e.reason());
+                }
+                record[0]++;
+            });
         } catch (BadRecord e) {
             throw file.badRecord(e.getMessage());
         }

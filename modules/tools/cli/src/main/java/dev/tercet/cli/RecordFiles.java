@@ -4,59 +4,53 @@ import dev.tercet.api.RecordSink;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Which files to ingest, and how to find the records in them. */
+/** Which files to ingest or to count, and how to find the records in them. */
 final class RecordFiles {
     /** In a smaller file, the bad lines can be the majority by chance. */
     private static final int MANY_LINES = 100;
 
     @Parameters(
             paramLabel = "FILE",
-            description =
-                    "Lines of a,b, CSV or *.parquet with --columns, or *.bin. Text and *.bin may be gzipped. Default: standard input.")
-    private List<String> names = List.of("-");
+            description = "Lines of a,b, CSV, Parquet or *.bin; - is standard input. Text and *.bin may be gzipped.")
+    private List<String> names = List.of();
 
-    @Option(names = "--format", paramLabel = "csv|binary", description = "Default: by the file's name.")
+    @Option(names = "--format", paramLabel = "csv|binary", description = "Default: by the file's name and content.")
     private RecordFile.@Nullable Format format;
 
     @Option(
             names = "--columns",
             paramLabel = "CALLER,CALLEE",
-            description = "The files have a header, and these two columns hold the numbers.")
+            description = "The two columns that hold the ids. Default: a usual pair of names, such as caller,callee.")
     private @Nullable String columns;
 
-    @Option(names = "--delimiter", paramLabel = "CHAR", description = "Between the columns. Default: a comma.")
-    private @Nullable Character delimiter;
+    @Option(names = "--no-header", description = "The files have no header, and --columns gives positions from 1.")
+    private boolean noHeader;
 
-    // Turn this on when the records hold numbers as they were dialled, which are otherwise rejected or misread; that
-    // gain was not measured. It is off because only the user knows the country, and because it is slow: 600,000 rows of
-    // a file took 31 s of CPU on an overloaded machine (journal/files-as-they-come.md).
     @Option(
-            names = "--region",
-            paramLabel = "CC",
-            description = "Read numbers as they are dialled in this country, such as NO, and reject invalid ones.")
-    private @Nullable String region;
+            names = "--delimiter",
+            paramLabel = "CHAR",
+            description = "Between the columns; \\t is a tab. Default: a comma, a tab, a semicolon or a bar.")
+    private @Nullable String delimiter;
 
-    // This accepts national numbers that are also valid international ones: 1.4% to 8.9% of random numbers in four
-    // countries (journal/files-as-they-come.md). It is off because a wrong guess silently counts the wrong person. Turn
-    // it on only if every foreign number has a + or a prefix such as 00.
-    @Option(names = "--national", description = "With --region: every foreign number has a + or a prefix such as 00.")
-    private boolean national;
+    // This reads files whose free text has unescaped quotes. It is off because the lines of a properly quoted text
+    // could
+    // then pass for rows (journal/bugs/stray-quote-swallowed-rows.md). Turn it on if the file's writer never quotes.
+    @Option(names = "--no-quotes", description = "A quote is plain text, and every line is a row.")
+    private boolean noQuotes;
 
-    // This accepts digits without a + that could also be a national number at the site; how many records that saves was
-    // not measured. It is off because such a national number would be saved as somebody else's
-    // (journal/bugs/national-number-saved-as-another.md). Turn it on only if every number has its country code.
-    @Option(names = "--international", description = "Every number has its country code, also where it has no +.")
-    private boolean international;
+    @Mixin
+    private NumberOptions numbers;
 
     // This lets an ingest go on past bad lines; the gain was not measured. It is off so that no record is left out
     // unnoticed (journal/bugs/every-line-rejected-and-exit-0.md). Turn it on for files that are known to have a few bad
@@ -69,8 +63,8 @@ final class RecordFiles {
 
     private final AtomicLong bytesRead = new AtomicLong();
     private final List<String> misread = new ArrayList<>();
-    private long rowsTaken;
-    private @Nullable PhoneNumbers numbers;
+    private long taken;
+    private @Nullable SiteCountries countries;
 
     /** Checks the options and the files' names first, so that a mistake in them changes nothing. */
     Rejects openRejects() throws IOException {
@@ -79,49 +73,62 @@ final class RecordFiles {
                         && (columnNames().size() != 2
                                 || columnNames().getFirst().equals(columnNames().getLast())),
                 "--columns takes two different names, as in caller,callee");
-        refuseIf(delimiter != null && columns == null, "--delimiter needs --columns");
         refuseIf(
-                delimiter != null && "\"\r\n".indexOf(delimiter) >= 0, "a quote or a line end cannot be the delimiter");
-        refuseIf(national && region == null, "--national needs --region");
-        refuseIf(international && region != null, "give either --international or --region");
-        numbers = region == null ? null : new PhoneNumbers(region, national);
+                noHeader && (columns == null || !columnNames().stream().allMatch(at -> at.matches("[1-9][0-9]{0,5}"))),
+                "--no-header needs two positions from 1, as in --columns 2,3");
+        Layout layout = layout(false);
+        numbers.reader(() -> SiteCountries.NONE);
         for (InputFile file : files()) {
             refuseIf(
-                    isRowByRow() && RecordFile.isBinary(file, format),
+                    (columns != null || numbers.hasRegion() || rejectsPath != null)
+                            && open(file, layout).isBinary(),
                     "--columns, --region and --rejects are not for binary files");
-            refuseIf(file.isParquet() && columns == null, "a Parquet file needs --columns");
-            if (rejectsPath != null) {
-                file.checkIsNot(rejectsPath);
-            }
+        }
+        if (rejectsPath != null) {
+            checkNoneIs(rejectsPath);
         }
         return new Rejects(rejectsPath);
     }
 
-    /** @param site is asked only if the options do not say how the columns' numbers are written */
-    void read(RecordSink sink, Rejects rejects, Supplier<SiteCountries> site) throws IOException {
-        SiteCountries countries = columns == null || region != null || international ? SiteCountries.NONE : site.get();
-        RowParser parser = new RowParser(numbers, countries, (first, second) -> {
-            rowsTaken++;
-            sink.add(first, second);
-        });
+    /** Fails if writing the output would destroy one of the files. */
+    void checkNoneIs(Path output) throws IOException {
         for (InputFile file : files()) {
-            long takenBefore = rowsTaken;
+            file.checkIsNot(output);
+        }
+    }
+
+    /** @param site is asked only if the options do not say how a table's numbers are written */
+    void read(RecordSink sink, Rejects rejects, Supplier<SiteCountries> site) throws IOException {
+        read(
+                layout(false),
+                numbers.reader(() -> SiteCountries.NONE),
+                () -> numbers.reader(() -> askOnce(site)),
+                sink,
+                rejects);
+    }
+
+    /** Takes any id, unless the options speak of telephone numbers. Returns what the files call each vertex. */
+    LongFunction<Object> readGraph(RecordSink sink, Rejects rejects) throws IOException {
+        GraphIds anyId = new GraphIds(numbers.isAnyId());
+        Ids ids = numbers.saysHowNumbersAreWritten() ? numbers.reader(() -> SiteCountries.NONE) : anyId;
+        read(layout(true), ids, () -> ids, sink, rejects);
+        return anyId::written;
+    }
+
+    private void read(Layout layout, Ids inPairs, Supplier<Ids> inTable, RecordSink sink, Rejects rejects)
+            throws IOException {
+        for (InputFile file : files()) {
             long rejectedBefore = rejects.count();
-            if (file.isParquet()) {
-                ParquetRows.read(file, columnNames(), parser, rejects, bytesRead::addAndGet);
-            } else if (isRowByRow()) {
-                try (InputStream raw = file.openRaw(bytesRead::addAndGet);
-                        InputStream text = file.decompressChecked(raw, true)) {
-                    readRows(new TextRows(file, text, parser, rejects));
-                }
-            } else {
-                boolean binary = RecordFile.isBinary(file, format);
-                try (InputStream raw = file.openRaw(bytesRead::addAndGet);
-                        InputStream in = file.decompressChecked(raw, !binary)) {
-                    RecordFile.read(file, in, binary, sink);
-                }
-            }
-            long taken = rowsTaken - takenBefore;
+            taken = 0;
+            open(file, layout)
+                    .read(
+                            inPairs,
+                            inTable,
+                            (first, second) -> {
+                                taken++;
+                                sink.add(first, second);
+                            },
+                            rejects);
             long rejected = rejects.count() - rejectedBefore;
             if (rejected > taken && (taken == 0 || rejected >= MANY_LINES)) {
                 misread.add(file.label() + " had " + Words.number(rejected) + " of " + Words.number(taken + rejected)
@@ -138,9 +145,12 @@ final class RecordFiles {
         }
     }
 
-    @Nullable
-    Path rejectsPath() {
-        return rejectsPath;
+    boolean areGiven() {
+        return !names.isEmpty();
+    }
+
+    boolean hasRejects() {
+        return rejectsPath != null;
     }
 
     /** How much of the files has been read, before decompression. Any thread may ask. */
@@ -157,24 +167,38 @@ final class RecordFiles {
                 : 0;
     }
 
-    private void readRows(TextRows rows) throws IOException {
-        if (columns == null) {
-            rows.readPairs();
-        } else {
-            rows.readColumns(columnNames(), delimiter == null ? ',' : delimiter);
+    private SiteCountries askOnce(Supplier<SiteCountries> site) {
+        if (countries == null) {
+            countries = site.get();
         }
+        return countries;
+    }
+
+    private RecordFile open(InputFile file, Layout layout) {
+        return new RecordFile(file, format, layout, bytesRead::addAndGet);
+    }
+
+    private Layout layout(boolean isEdgeList) {
+        Character between = switch (delimiter) {
+            case null -> null;
+            case "\\t", "tab" -> '\t';
+            case " " -> isEdgeList ? Fields.BLANKS : ' ';
+            default -> {
+                refuseIf(
+                        delimiter.length() != 1 || "\"\r\n".contains(delimiter),
+                        "the delimiter is one character or \\t, and not a quote or a line end");
+                yield delimiter.charAt(0);
+            }
+        };
+        return new Layout(columnNames(), noHeader, between, !noQuotes, isEdgeList);
     }
 
     private List<InputFile> files() {
-        return names.stream().map(InputFile::new).toList();
+        return (areGiven() ? names : List.of("-")).stream().map(InputFile::new).toList();
     }
 
     private List<String> columnNames() {
         return columns == null ? List.of() : List.of(columns.strip().split("\\s*,\\s*"));
-    }
-
-    private boolean isRowByRow() {
-        return columns != null || region != null || rejectsPath != null;
     }
 
     private static void refuseIf(boolean wrong, String why) {

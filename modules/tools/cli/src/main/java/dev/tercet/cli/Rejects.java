@@ -11,7 +11,7 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
-/** Where rejected lines go. Without a file for them, the first one stops the ingest, so that none is lost unseen. */
+/** Where rejected lines go. Without a file for them, the first one stops the reading, so that none is lost unseen. */
 final class Rejects implements Closeable {
     private static final CSVFormat FORMAT = CSVFormat.RFC4180
             .builder()
@@ -19,17 +19,19 @@ final class Rejects implements Closeable {
             .setHeader("file", "line", "reason", "text")
             .get();
 
+    private final @Nullable Path path;
     private final @Nullable CSVPrinter printer;
     private final Map<String, Long> byReason = new HashMap<>();
     private final AtomicLong count = new AtomicLong();
 
     Rejects(@Nullable Path path) throws IOException {
+        this.path = path;
         printer = path == null ? null : new CSVPrinter(Files.newBufferedWriter(path), FORMAT);
     }
 
     void add(InputFile file, long line, String reason, String text) throws IOException {
         if (printer == null) {
-            throw file.badRecord("line " + line + ": " + reason + "; --rejects FILE sets such lines aside");
+            throw file.badLine(line, reason + "; --rejects FILE sets such lines aside");
         }
         printer.printRecord(file.label(), line, reason, text);
         byReason.merge(reason, 1L, Long::sum);
@@ -41,8 +43,12 @@ final class Rejects implements Closeable {
         return count.get();
     }
 
-    Table summary() {
-        return summary(">LINES", byReason);
+    /** Tells the user, if there were any. */
+    void report(Output output) {
+        if (count() > 0) {
+            output.note(Words.number(count()) + " lines rejected, and written to " + path + ":\n"
+                    + summary(">LINES", byReason));
+        }
     }
 
     /** The most common reason first. */

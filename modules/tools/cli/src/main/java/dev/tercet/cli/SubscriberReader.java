@@ -6,15 +6,21 @@ import dev.tercet.model.Numbers;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a field of a file or a message into a subscriber, or says why it is none. One edge cannot be taken back, so
  * whatever has a second reading is rejected. No reason quotes the field, so reasons can be counted. Threads may share it.
  */
-final class SubscriberReader {
+final class SubscriberReader implements Ids {
+    static final long TOO_MANY_DIGITS = 100_000_000_000_000_000L;
+
     static final SubscriberReader ANY_ID = new SubscriberReader(null, SiteCountries.NONE, false);
 
+    private static final String RANGE = BadRecord.RANGE + "; docs/clients.md says how to send longer pseudonyms";
+    private static final Pattern FORMATTED =
+            Pattern.compile("[0-9]+([.,'\\u00a0\\u202f][0-9]+){1,5}([eE][+-]?[0-9]+)?|[0-9][eE][+-][0-9]+");
     private static final String OTHER_IDS = "; give --any-id if the ids are not telephone numbers";
 
     private final @Nullable PhoneNumbers region;
@@ -37,7 +43,8 @@ final class SubscriberReader {
     }
 
     /** @param field text, its UTF-8 bytes, or a whole number; null if it is missing */
-    long read(@Nullable Object field) throws Rejected {
+    @Override
+    public long read(@Nullable Object field) throws Rejected {
         String text = text(field);
         if (text.isEmpty()) {
             throw new Rejected("a number is missing");
@@ -51,8 +58,7 @@ final class SubscriberReader {
         if (number < 0 && hasPlus && isTelephone) {
             return checked(digits(PhoneNumbers.INTERNATIONAL.normalise(text)));
         } else if (number < 0) {
-            throw new Rejected(
-                    isTelephone ? "without --region, a number has only digits and a leading +" : BadRecord.RANGE);
+            throw notDigits(text, isTelephone ? "without --region, a number has only digits and a leading +" : RANGE);
         } else if (text.charAt(hasPlus ? 1 : 0) == '0') {
             throw new Rejected(
                     isTelephone ? "a number begins with its country code, never with 0" : "an id never begins with 0");
@@ -78,9 +84,10 @@ final class SubscriberReader {
     }
 
     /** For a number that has its country code. Returns it. */
-    long checked(long number) throws Rejected {
+    @Override
+    public long checked(long number) throws Rejected {
         if (!Numbers.isValid(number)) {
-            throw new Rejected(BadRecord.RANGE);
+            throw new Rejected(RANGE);
         } else if (isTelephone) {
             requireNoPlaceholder(number);
             if (PhoneNumbers.isTooShort(number)) {
@@ -104,22 +111,34 @@ final class SubscriberReader {
         };
     }
 
+    /** Names what a spreadsheet has done to a field, or else gives the other reason. */
+    static Rejected notDigits(String text, String otherwise) {
+        if (TextRows.isError(text)) {
+            return new Rejected("a spreadsheet's error stands in place of a number");
+        }
+        return new Rejected(
+                FORMATTED.matcher(text).matches()
+                        ? "the number has a point, an exponent or thousands separators, so it may have been rounded;"
+                                + " save the column as text"
+                        : otherwise);
+    }
+
     private static void requireNoPlaceholder(long number) throws Rejected {
         if (PhoneNumbers.isPlaceholder(number)) {
             throw new Rejected("a placeholder for a withheld or unknown number" + OTHER_IDS);
         }
     }
 
-    /** Returns -1 unless the text is digits after an optional plus sign, and too much for too many of them. */
-    private static long digits(String text) {
-        int from = text.charAt(0) == '+' ? 1 : 0;
+    /** Returns -1 unless the text is digits after an optional plus sign, and at most {@link #TOO_MANY_DIGITS}. */
+    static long digits(String text) {
+        int from = text.startsWith("+") ? 1 : 0;
         long number = from < text.length() ? 0 : -1;
         for (int i = from; i < text.length(); i++) {
             int digit = text.charAt(i) - '0';
             if (digit < 0 || digit > 9) {
                 return -1;
             }
-            number = Math.min(10 * number + digit, Numbers.MAX + 1);
+            number = Math.min(10 * number + digit, TOO_MANY_DIGITS);
         }
         return number;
     }

@@ -1,117 +1,228 @@
 package dev.tercet.cli;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.io.Reader;
-import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
-import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.input.BOMInputStream;
-import org.apache.commons.io.input.ProxyReader;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one text file row by row, in bounded memory, so that a bad row can be set aside and the next one read. */
+/** Reads the rows below a text file's heading, so that a bad row can be set aside and the next one read. */
 final class TextRows {
-    /** A quote that is never closed would otherwise pull the rest of the file into memory. */
-    private static final int MAX_ROW_CHARS = 1 << 20;
+    private static final String NO_QUOTES = "; give --no-quotes if quotes are plain text in this file";
+    private static final Pattern SPREADSHEET_ERROR =
+            Pattern.compile("#(N/A|NV|[\\p{Lu}/0_¡¿]+[!?]|#+\\s*[,;\t]\\s*\\d)");
+    private static final Pattern SPACED_NUMBERS =
+            Pattern.compile("\\s*([+(]|([0-9 -]{7,}|[0-9]+ [0-9 -]+)[,;\t|]\\s*[0-9+(][0-9()-]* +[0-9])");
 
     private final InputFile file;
-    private final Reader text;
-    private final RowParser parser;
+    private final Layout layout;
+    private final Lines lines;
+    private final Heading heading;
+    private final Records records;
     private final Rejects rejects;
-    private long line = 1;
-    private long charsSinceRowBegan;
+    private final EdgeListDoubts doubts;
+    /** The lines of the current row after its first. */
+    private final List<String> furtherLines = new ArrayList<>();
+    /** How many fields each row of a table has. It is 0 until the first row. */
+    private int width;
 
-    TextRows(InputFile file, InputStream in, RowParser parser, Rejects rejects) throws IOException {
+    private boolean hasPairs;
+    private boolean mayHaveBlanks;
+
+    TextRows(InputFile file, Layout layout, Lines lines, Heading heading, Records records, Rejects rejects) {
         this.file = file;
-        this.parser = parser;
+        this.layout = layout;
+        this.lines = lines;
+        this.heading = heading;
+        this.records = records;
         this.rejects = rejects;
-        this.text = new ProxyReader(decode(in)) {
-            @Override
-            protected void afterRead(int chars) {
-                charsSinceRowBegan += chars;
-                if (charsSinceRowBegan > MAX_ROW_CHARS) {
-                    throw file.badRecord("line " + line + ": the row does not end within a million characters");
-                }
-            }
-        };
+        this.doubts = new EdgeListDoubts(file);
     }
 
-    /** Lines of {@code a,b} with no header. As over HTTP, only LF ends a line. */
-    void readPairs() throws IOException {
-        StringBuilder row = new StringBuilder();
-        char[] buffer = new char[8192];
-        for (int length; (length = text.read(buffer)) >= 0; ) {
-            for (int i = 0; i < length; i++) {
-                if (buffer[i] == '\n') {
-                    addPair(row.toString());
-                    row.setLength(0);
+    /** In call records, {@code #31#4791234567} is something that was dialled. */
+    static boolean isComment(String line, Layout layout) {
+        String text = line.stripLeading();
+        if (text.isEmpty() || text.charAt(0) != '#') {
+            return layout.isEdgeList() && text.startsWith("%");
+        }
+        return layout.isEdgeList() ? !isError(text) : text.equals("#") || text.startsWith("# ");
+    }
+
+    /** Whether the text begins as a spreadsheet's cell does when its formula has failed. */
+    static boolean isError(String text) {
+        return SPREADSHEET_ERROR.matcher(text).lookingAt();
+    }
+
+    void read() throws IOException {
+        Columns columns = heading.columns();
+        String line = heading.firstRow() != null ? heading.firstRow() : lines.beginRow();
+        for (; line != null; line = lines.beginRow()) {
+            furtherLines.clear();
+            try {
+                if (columns == null) {
+                    addPair(line);
                 } else {
-                    row.append(buffer[i]);
+                    addRow(line, columns);
                 }
+            } catch (Rejected e) {
+                furtherLines.addFirst(line);
+                rejects.add(file, lines.rowLine(), e.reason(), String.join("\n", furtherLines));
             }
         }
-        addPair(row.toString());
+        doubts.atEnd();
     }
 
-    /** CSV with a header. Broken quoting always stops it, because nobody can tell where the next row begins. */
-    void readColumns(List<String> columns, char delimiter) throws IOException {
-        CSVFormat format = CSVFormat.RFC4180.builder().setDelimiter(delimiter).get();
-        try (CSVParser csv = format.parse(text)) {
-            Iterator<CSVRecord> rows = csv.iterator();
-            List<String> header =
-                    rows.hasNext() ? rows.next().stream().map(String::strip).toList() : List.of();
-            int caller = file.indexOf(columns.get(0), header);
-            int callee = file.indexOf(columns.get(1), header);
-            for (beginRow(csv.getCurrentLineNumber() + 1); rows.hasNext(); beginRow(csv.getCurrentLineNumber() + 1)) {
-                CSVRecord row = rows.next();
-                try {
-                    if (row.size() == header.size()) {
-                        parser.addFields(row.get(caller), row.get(callee));
-                    } else if (row.size() > 1 || !row.get(0).isBlank()) {
-                        // A stray delimiter may have shifted another number into one of the two columns.
-                        throw new Rejected("the row does not have the header's " + header.size() + " fields");
-                    }
-                } catch (Rejected e) {
-                    rejects.add(
-                            file, line, e.reason(), format.format(row.toList().toArray()));
-                }
-            }
-        } catch (UncheckedIOException e) {
-            if (e.getCause() instanceof CSVException broken) {
-                throw file.badRecord("line " + line + ": the quoting is broken: " + broken.getMessage());
-            }
-            throw e;
+    private void addPair(String line) throws IOException, Rejected {
+        if (line.isBlank() || isComment(line, layout)) {
+            return;
         }
+        char delimiter = delimiterOfPair(line);
+        List<String> row =
+                layout.hasQuotes() ? Fields.split(line, delimiter, () -> null) : Fields.splitPlainly(line, delimiter);
+        while (!row.isEmpty() && row.getLast().isBlank()) {
+            row.removeLast();
+        }
+        if (row.isEmpty()) {
+            return;
+        } else if (row.size() < 2) {
+            throw new Rejected("expected two ids and a delimiter between them, as in 4791234567,4798765432");
+        } else if (delimiter == Fields.BLANKS
+                && row.get(0).startsWith("+")
+                && !row.get(1).startsWith("+")) {
+            throw new Rejected("this may be one telephone number with spaces in it");
+        } else if (layout.isEdgeList()) {
+            doubts.add(row, lines.rowLine());
+        } else if (row.size() > 2) {
+            throw new Rejected("the row has more than two fields; choose two with --no-header --columns 1,2");
+        }
+        records.add(row.get(0), row.get(1), "");
     }
 
-    private void addPair(String row) throws IOException {
+    /** Spaces part the ids only in an edge list that began without commas, since they also part a number's digits. */
+    private char delimiterOfPair(String line) {
+        if (layout.delimiter() != null) {
+            return layout.delimiter();
+        }
+        int at = 0;
+        while (at < line.length()
+                && (Character.isDigit(line.charAt(at)) || Fields.USUAL_DELIMITERS.indexOf(line.charAt(at)) < 0)) {
+            at++;
+        }
+        boolean isFirst = !hasPairs;
+        hasPairs = true;
+        char found = at < line.length() ? line.charAt(at) : Fields.BLANKS;
+        boolean isBlanks = found == Fields.BLANKS
+                || (found == '\t' || line.substring(0, at).strip().contains(" "))
+                        && !(line.contains(" ") && SPACED_NUMBERS.matcher(line).lookingAt());
+        if (isFirst) {
+            mayHaveBlanks = layout.isEdgeList() && isBlanks;
+        }
+        return isBlanks && mayHaveBlanks ? Fields.BLANKS : found == Fields.BLANKS ? ',' : found;
+    }
+
+    private void addRow(String line, Columns columns) throws IOException, Rejected {
+        if (isCommentInTable(line, columns)) {
+            return;
+        }
+        List<String> row = split(line, columns);
+        int filled = 0;
+        while (filled < row.size() && row.get(filled).isBlank()) {
+            filled++;
+        }
+        if (filled == row.size() || isHeaderAgain(row, columns)) {
+            return;
+        }
+        requireWidth(row, columns);
+        records.add(
+                row.get(columns.first()), row.get(columns.second()), columns.contains(filled) ? "" : row.get(filled));
+    }
+
+    /** A row's first field may begin with #, as a ticket's number or a hashtag does. */
+    private boolean isCommentInTable(String line, Columns columns) {
+        return isComment(line, layout)
+                && (columns.contains(0) && line.stripLeading().startsWith(" ", 1)
+                        || Fields.splitPlainly(line, heading.delimiter()).size() < columns.reach());
+    }
+
+    /** Files that were joined keep their headers. */
+    private boolean isHeaderAgain(List<String> row, Columns columns) {
+        return !heading.names().isEmpty()
+                && row.size() == heading.names().size()
+                && row.get(columns.first()).strip().equals(heading.names().get(columns.first()))
+                && row.stream().map(String::strip).toList().equals(heading.names());
+    }
+
+    /** Doubt about the quoting always stops the reading, because nobody can tell where the next row begins. */
+    private List<String> split(String line, Columns columns) throws IOException {
+        if (!layout.hasQuotes()) {
+            return Fields.splitPlainly(line, heading.delimiter());
+        }
+        List<String> row;
         try {
-            parser.addLine(row);
+            row = Fields.split(line, heading.delimiter(), this::furtherLine);
         } catch (Rejected e) {
-            rejects.add(file, line, e.reason(), row.stripTrailing());
+            throw file.badLine(lines.rowLine(), e.reason() + NO_QUOTES);
         }
-        beginRow(line + 1);
+        if (!furtherLines.isEmpty()
+                && Stream.concat(Stream.of(line), furtherLines.stream())
+                                .filter(each -> looksLikeRow(each, columns))
+                                .count()
+                        > 1) {
+            throw file.badLine(
+                    lines.rowLine(),
+                    "a quote joins " + (1 + furtherLines.size()) + " lines that look like rows of their own"
+                            + NO_QUOTES);
+        }
+        return row;
     }
 
-    private void beginRow(long atLine) {
-        line = atLine;
-        charsSinceRowBegan = 0;
+    private @Nullable String furtherLine() throws IOException {
+        String line = lines.continueRow();
+        if (line != null) {
+            furtherLines.add(line);
+        }
+        return line;
     }
 
-    private static Reader decode(InputStream in) throws IOException {
-        BOMInputStream unmarked = BOMInputStream.builder()
-                .setInputStream(in)
-                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
-                .get();
-        return new InputStreamReader(
-                unmarked, unmarked.hasBOM() ? Charset.forName(unmarked.getBOMCharsetName()) : StandardCharsets.UTF_8);
+    private boolean looksLikeRow(String line, Columns columns) {
+        List<String> row = Fields.splitPlainly(line, heading.delimiter());
+        return row.size() >= Math.max(columns.reach(), heading.names().size())
+                && Stream.of(columns.first(), columns.second())
+                        .map(column -> row.get(column).strip())
+                        .allMatch(
+                                field -> Heading.isNumber(field) || layout.isEdgeList() && field.matches("[^\\s\"]+"));
+    }
+
+    /** A stray delimiter may have shifted another number into one of the two columns. */
+    private void requireWidth(List<String> row, Columns columns) throws IOException, Rejected {
+        List<String> names = heading.names();
+        if (row.size() < columns.reach()) {
+            throw new Rejected("the row has too few fields");
+        } else if (names.isEmpty()) {
+            width = width == 0 ? row.size() : width;
+            if (row.size() != width && columns.reach() > 2) {
+                throw new Rejected("the row does not have the first row's " + width + " fields");
+            }
+            return;
+        }
+        boolean differsOnlyInEmptyEnd =
+                row.size() != names.size() && isEmptyFrom(row, names.size()) && isEmptyFrom(names, row.size());
+        if (width == 0) {
+            // One row cannot tell a delimiter that ends every row from a stray one.
+            String next = differsOnlyInEmptyEnd ? lines.peek() : null;
+            width = differsOnlyInEmptyEnd && (next == null || widthOf(next) == row.size()) ? row.size() : names.size();
+        }
+        if (row.size() != names.size() && !(differsOnlyInEmptyEnd && (row.size() == width || columns.reach() == 2))) {
+            throw new Rejected("the row does not have the header's " + names.size() + " fields");
+        }
+    }
+
+    private int widthOf(String line) throws IOException {
+        return Heading.fields(line, heading.delimiter(), layout).size();
+    }
+
+    private static boolean isEmptyFrom(List<String> fields, int from) {
+        return fields.stream().skip(from).allMatch(String::isBlank);
     }
 }

@@ -23,9 +23,8 @@ class CountFileTest {
     void countsAnUntidyEdgeList() throws IOException {
         Path file = folder.resolve("graph");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
-            out.write(
-                    "\uFEFF# SNAP\n% KONECT\nsource,target\n0\t1\r\n 1  2 0.5\n\n2, 0,x\n1;0\n7 7\n2 9223372036854775807"
-                            .getBytes(StandardCharsets.UTF_8));
+            out.write("\uFEFF# SNAP\n% KONECT\n0\t1\r\n 1  2 0.5\n\n2, 0,x\n1;0\n7 7\n2 9223372036854775807"
+                    .getBytes(StandardCharsets.UTF_8));
         }
         Path counts = folder.resolve("counts.csv");
         assertThat(tercet("count", file, "--json", "--top", 1, "--per-vertex", counts)
@@ -46,7 +45,7 @@ class CountFileTest {
 
     @Test
     void aBadLineIsNamed() throws IOException {
-        for (String line : List.of("5", "1,,2", "1 2.5", "-1 2", "a b", "1 9223372036854775808")) {
+        for (String line : List.of("5", "1,,2", "1 2.5", "-1 2", "a b", "1 18446744073709551616")) {
             Run run = tercet("count", Files.writeString(folder.resolve("graph"), "1 2\n" + line));
             assertThat(run.exitCode()).as(line).isEqualTo(Exit.BAD_INPUT.code());
             assertThat(run.err()).contains("line 2");

@@ -29,6 +29,7 @@ class IngestCommandTest {
 
     private final AtomicLong saved = new AtomicLong();
     private volatile String replyToBatches = "{\"stamp\": 700}";
+    private volatile boolean mayAskAtFirst = true;
     private HttpServer node;
 
     @BeforeEach
@@ -36,9 +37,11 @@ class IngestCommandTest {
         node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
             try (exchange) {
                 saved.addAndGet(exchange.getRequestBody().readAllBytes().length / (2 * Long.BYTES));
+                boolean isRefused =
+                        exchange.getRequestURI().getPath().equals("/v1/count") && (saved.get() > 0 || !mayAskAtFirst);
                 String json =
                         exchange.getRequestURI().getPath().matches("/v1/(edges|batches/.*)") ? replyToBatches : STATUS;
-                exchange.sendResponseHeaders(exchange.getRequestURI().getPath().equals("/v1/count") ? 403 : 200, 0);
+                exchange.sendResponseHeaders(isRefused ? 403 : 200, 0);
                 exchange.getResponseBody().write(json.getBytes(StandardCharsets.UTF_8));
             }
         });
@@ -106,8 +109,17 @@ class IngestCommandTest {
         assertThat(run.err()).contains("3 records are acknowledged", "T = 700");
     }
 
+    @Test
+    void aTokenThatMayNotWaitIsToldBeforeAnythingIsSent() throws IOException {
+        mayAskAtFirst = false;
+        Run run = ingest(file(3, 0), "--wait", "--backfill");
+        assertThat(run.exitCode()).isEqualTo(Exit.DENIED.code());
+        assertThat(run.err()).contains("nothing was sent", "--wait");
+        assertThat(saved).hasValue(0);
+    }
+
     private Path file(int good, int bad) throws IOException {
-        return file("1,2\n".repeat(good) + "1.0,2.0\n".repeat(bad));
+        return file("+4791234567,+4791234568\n".repeat(good) + "1.0,2.0\n".repeat(bad));
     }
 
     private Path file(String rows) throws IOException {

@@ -41,22 +41,23 @@ class IngestFilesTest {
         read(
                 "\uFEFFto,note,\"from\"\r\n2,\"two\r\n7,lines,8\",\"+1\"\r\n\r\n4,x,VIPPS\r\n6,a,5,9\r\n,x,5\r\n8,x,07\r\n4,, 3",
                 "--columns=from,to",
+                "--any-id",
                 "--rejects=" + rejects);
         assertThat(records).containsExactly("1,2", "3,4");
         assertThat(Files.readAllLines(rejects))
                 .map(line -> line.replace(file + ",", ""))
                 .containsExactly(
                         "file,line,reason,text",
-                        "5,\"without --region, a number has only digits and a leading +\",\"4,x,VIPPS\"",
+                        "5,a subscriber is an integer from 1 to 999999999999999; docs/clients.md says how to send longer pseudonyms,\"4,x,VIPPS\"",
                         "6,the row does not have the header's 3 fields,\"6,a,5,9\"",
-                        "7,a number is missing,\"\"\"\"\",x,5\"",
-                        "8,\"a number begins with its country code, never with 0\",\"8,x,07\"");
+                        "7,a number is missing,\",x,5\"",
+                        "8,an id never begins with 0,\"8,x,07\"");
     }
 
     @Test
     void readsASpreadsheetsUtf16WithSemicolons() throws IOException {
         Files.writeString(file, "\uFEFFa;b\n1;2\n", StandardCharsets.UTF_16LE);
-        readFile("--columns=a,b", "--delimiter=;");
+        readFile("--columns=a,b", "--delimiter=;", "--any-id");
         assertThat(records).containsExactly("1,2");
     }
 
@@ -93,14 +94,15 @@ class IngestFilesTest {
 
     @Test
     void withoutRejectsTheFirstBadLineStopsIt() {
-        assertThatThrownBy(() -> read("a,b\n1,2\nx,3\n4,5", "--columns=a,b")).hasMessageContaining("line 3");
+        assertThatThrownBy(() -> read("a,b\n1,2\nx,3\n4,5", "--columns=a,b", "--any-id"))
+                .hasMessageContaining("line 3");
         assertThat(records).containsExactly("1,2");
     }
 
     @Test
     void brokenQuotingStopsItEvenWithRejects() {
         for (String rest : List.of("3,\"4\n5,6\n", "3,\"4\"5\n", "3,\"" + "5,6\n".repeat(300_000) + "\"")) {
-            assertThatThrownBy(() -> read("a,b\n1,2\n" + rest, "--columns=a,b", "--rejects=" + rejects))
+            assertThatThrownBy(() -> read("a,b\n1,2\n" + rest, "--columns=a,b", "--any-id", "--rejects=" + rejects))
                     .hasMessageContaining("line 3");
         }
         assertThat(records).containsOnly("1,2");
@@ -110,6 +112,7 @@ class IngestFilesTest {
     void aFieldCannotSmuggleInOtherRecords() throws IOException {
         read(
                 "a,b\n\"1,2\n3\",4\n# 1,2\n47 91234567,2\n4791234567.0,2\n1000000000000000,2\n",
+                "--any-id",
                 "--columns=a,b",
                 "--rejects=" + rejects);
         assertThat(records).isEmpty();
@@ -117,7 +120,7 @@ class IngestFilesTest {
 
     @Test
     void plainLinesCanBeSetAsideOrNormalisedToo() throws IOException {
-        read("# comment\n1,2\r\n47 91234567\n5\r6,7\n3\t4", "--rejects=" + rejects);
+        read("# comment\n1,2\r\n47 91234567\n5;6,7\n3\t4", "--any-id", "--rejects=" + rejects);
         read("# a, b\n912 34 567,0034 612-345-678\r\n", "--region=no");
         assertThat(records).containsExactly("1,2", "3,4", "4791234567,34612345678");
         assertThat(Files.readString(rejects)).contains(file + ",3,", file + ",4,");

@@ -192,7 +192,9 @@ class CommandLineTest {
     private void aBackupRestoresOntoFewerMachines() throws Exception {
         Path backups = folder.resolve("backups");
         tercet("backup", "--to", backups).exitsWith(0);
-        tercet("ingest").reading(bytes("4791,3492\n3492,193\n193,4791\n")).exitsWith(0);
+        tercet("ingest", "--any-id")
+                .reading(bytes("4791,3492\n3492,193\n193,4791\n"))
+                .exitsWith(0);
         watch(555);
         watch(556);
         JsonNode second = tercet("backup", "--to", backups, "--json").json(JsonNode.class);

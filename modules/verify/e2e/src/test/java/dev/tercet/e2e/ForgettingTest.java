@@ -134,7 +134,7 @@ class ForgettingTest {
         for (long a : members) {
             LongStream.of(members).filter(b -> b < a).forEach(b -> lines.add(a + "," + b));
         }
-        tercet("ingest", Files.write(folder.resolve("calls.csv"), lines), "--wait")
+        tercet("ingest", Files.write(folder.resolve("calls.csv"), lines), "--any-id", "--wait")
                 .exitsWith(0);
     }
 

@@ -1,0 +1,80 @@
+package dev.tercet.cli;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Graph files of several other formats are also lines of integers, and say nothing about themselves. This refuses a file
+ * without a header whose first two columns do not look like the ends of edges.
+ */
+final class EdgeListDoubts {
+    private static final String OVERRULE = ". If each line does begin with an edge, give --no-header --columns 1,2";
+    private static final int SAMPLE_ROWS = 1_000;
+
+    /** Fewer rows fit any pattern by chance. */
+    private static final int ENOUGH_ROWS = 4;
+
+    private final InputFile file;
+    private final List<Set<String>> sample = List.of(new HashSet<>(), new HashSet<>(), new HashSet<>());
+    private List<String> firstRow = List.of();
+    private long firstLine;
+    private long rows;
+    private long mayBeVertices;
+    private boolean mayBeMatrix = true;
+
+    EdgeListDoubts(InputFile file) {
+        this.file = file;
+    }
+
+    /** @param row at least two fields */
+    void add(List<String> row, long line) {
+        if (rows++ == 0) {
+            firstRow = row;
+            firstLine = line;
+            mayBeVertices = number(row, 0);
+        } else if (row.size() != firstRow.size() && hasOnlyIntegers(row.size() > firstRow.size() ? row : firstRow)) {
+            throw file.badLine(
+                    line,
+                    "it has " + row.size() + " numbers, and line " + firstLine + " has " + firstRow.size()
+                            + ". Lists of neighbours, as METIS has them, are not read" + OVERRULE);
+        } else if (mayBeVertices > 0 && Math.max(number(row, 0), number(row, 1)) > mayBeVertices) {
+            mayBeVertices = 0;
+        }
+        mayBeMatrix = mayBeMatrix && rows <= row.size() && number(row, (int) rows - 1) == 0;
+        if (rows <= SAMPLE_ROWS && row.size() >= sample.size()) {
+            for (int column = 0; column < sample.size(); column++) {
+                sample.get(column).add(row.get(column));
+            }
+        }
+    }
+
+    void atEnd() {
+        if (mayBeMatrix && rows > 2 && rows == firstRow.size()) {
+            throw file.badRequest("may be an adjacency matrix, which is not read" + OVERRULE);
+        } else if (rows < ENOUGH_ROWS) {
+            return;
+        } else if (mayBeVertices > 0 && number(firstRow, 1) == rows - 1) {
+            throw file.badLine(
+                    firstLine, "this may be the numbers of vertices and edges; if so, put # before it" + OVERRULE);
+        }
+        Set<String> later = new HashSet<>(sample.get(1));
+        later.addAll(sample.get(2));
+        int shared = sample.get(1).size() + sample.get(2).size() - later.size();
+        boolean firstIsApart =
+                sample.getFirst().size() > later.size() || Collections.disjoint(sample.getFirst(), later);
+        if (firstIsApart && shared > 0 && 3 * shared >= later.size()) {
+            throw file.badRequest("may begin each line with a time or a row number, since its second and third columns"
+                    + " have the same ids. If so, give --no-header --columns 2,3" + OVERRULE);
+        }
+    }
+
+    private static boolean hasOnlyIntegers(List<String> row) {
+        return row.stream().allMatch(field -> SubscriberReader.digits(field.strip()) >= 0);
+    }
+
+    private static long number(List<String> row, int column) {
+        return SubscriberReader.digits(row.get(column).strip());
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tercet.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Splits a row of text into fields, with the quotes of RFC 4180. */
+final class Fields {
+    /** As a delimiter: a run of spaces, or a tab. Each further tab ends an empty field. */
+    static final char BLANKS = Character.MAX_VALUE;
+
+    static final String USUAL_DELIMITERS = ",\t;|";
+
+    /** Gives the next line when a quoted field goes on, or null if there is none. */
+    interface More {
+        @Nullable
+        String line() throws IOException;
+    }
+
+    private final char delimiter;
+    private final More more;
+    private String line;
+    private int at;
+
+    private Fields(String line, char delimiter, More more) {
+        this.line = line;
+        this.delimiter = delimiter;
+        this.more = more;
+    }
+
+    /** Fails if the quoting is broken. Spaces before a field are left out. */
+    static List<String> split(String line, char delimiter, More more) throws IOException, Rejected {
+        Fields row = new Fields(line, delimiter, more);
+        List<String> fields = new ArrayList<>();
+        do {
+            row.skipSpaces();
+            fields.add(row.isAt('"') ? row.quoted() : row.plain());
+        } while (row.passDelimiter());
+        return fields;
+    }
+
+    /** The same, where a quote is a character like any other. */
+    static List<String> splitPlainly(String line, char delimiter) {
+        Fields row = new Fields(line, delimiter, () -> null);
+        List<String> fields = new ArrayList<>();
+        do {
+            row.skipSpaces();
+            fields.add(row.plain());
+        } while (row.passDelimiter());
+        return fields;
+    }
+
+    private String plain() {
+        int from = at;
+        if (delimiter == BLANKS) {
+            while (at < line.length() && !isAt(' ') && !isAt('\t')) {
+                at++;
+            }
+        } else {
+            int end = line.indexOf(delimiter, at);
+            at = end < 0 ? line.length() : end;
+        }
+        return line.substring(from, at);
+    }
+
+    private String quoted() throws IOException, Rejected {
+        StringBuilder field = new StringBuilder();
+        at++;
+        while (true) {
+            int quote = line.indexOf('"', at);
+            if (quote < 0) {
+                field.append(line, at, line.length()).append('\n');
+                String next = more.line();
+                if (next == null) {
+                    throw new Rejected("the quoting is broken: a quote is never closed");
+                }
+                line = next;
+                at = 0;
+                continue;
+            }
+            field.append(line, at, quote);
+            at = quote + 1;
+            if (!isAt('"')) {
+                break;
+            }
+            field.append('"');
+            at++;
+        }
+        if (!plain().isBlank()) {
+            throw new Rejected("the quoting is broken: text follows a closing quote");
+        }
+        return field.toString();
+    }
+
+    private boolean passDelimiter() {
+        if (delimiter != BLANKS) {
+            return at++ < line.length();
+        }
+        skipSpaces();
+        if (isAt('\t')) {
+            at++;
+            return true;
+        }
+        return at < line.length();
+    }
+
+    private void skipSpaces() {
+        while (delimiter != ' ' && isAt(' ')) {
+            at++;
+        }
+    }
+
+    private boolean isAt(char character) {
+        return at < line.length() && line.charAt(at) == character;
+    }
+}

@@ -1,0 +1,112 @@
+package dev.tercet.cli;
+
+import com.carrotsearch.hppc.ObjectIntHashMap;
+import dev.tercet.api.RecordSink;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ids of a graph that is only counted: integers of 64 bits, with or without a sign, or else names. The first row
+ * settles which, so that a stray word or a rounded number is refused, and does not become a vertex.
+ */
+final class GraphIds implements Ids {
+    private static final String AS_WRITTEN = "; --any-id takes each id as it is written";
+    private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
+    private static final Pattern NAME =
+            Pattern.compile("(?s)(?![+-]?[0-9]([.,][0-9]+[eE][+-]?|[eE][+-])[0-9]+$).*\\p{L}.*");
+    private static final Pattern MISSING = Pattern.compile("NA|N/A|n/a|NaN|nan|NULL|null|None|<NA>|\\\\N");
+
+    /** Data sets write -1, -2 or -999 for nobody. A hash is almost never so near to 0. */
+    private static final long LEAST_PLACEHOLDER = -9_999;
+
+    /** A hash in hexadecimal may happen to look like a number. */
+    private static final Pattern HASH = Pattern.compile("[0-9a-fA-F]{8,}");
+
+    /** Different names could become the same through it. */
+    private static final char UNDECODABLE = '\uFFFD';
+
+    private final ObjectIntHashMap<String> indexes = new ObjectIntHashMap<>();
+    private final List<String> names = new ArrayList<>();
+    private final boolean asWritten;
+    private boolean hasNames;
+    private boolean hasIntegers;
+    private boolean hasNegative;
+    private boolean hasUnsigned;
+
+    /** @param asWritten every id is a name, whatever it looks like */
+    GraphIds(boolean asWritten) {
+        this.asWritten = asWritten;
+        this.hasNames = asWritten;
+    }
+
+    @Override
+    public void readPair(String first, String second, RecordSink sink) throws Rejected {
+        hasNames |= !hasIntegers && !hasNames && isName(first) && isName(second);
+        sink.add(read(first), read(second));
+    }
+
+    @Override
+    public long read(@Nullable Object field) throws Rejected {
+        String text = SubscriberReader.text(field);
+        if (text.isEmpty()) {
+            throw new Rejected("an id is missing");
+        } else if (hasNames) {
+            return named(text);
+        }
+        long id = SubscriberReader.digits(text);
+        if (id < 0 || id >= SubscriberReader.TOO_MANY_DIGITS) {
+            if (INTEGER.matcher(text).matches()) {
+                id = wide(new BigInteger(text));
+            } else if (text.startsWith("+") && text.contains(" ")) {
+                id = Long.parseLong(PhoneNumbers.INTERNATIONAL.normalise(text));
+            } else {
+                throw SubscriberReader.notDigits(
+                        text, "expected an integer as an id; --region reads telephone numbers" + AS_WRITTEN);
+            }
+        }
+        hasIntegers = true;
+        return id;
+    }
+
+    /** The id as the file has it: a number or a string. */
+    Object written(long id) {
+        if (hasNames) {
+            return names.get((int) id);
+        }
+        return hasUnsigned ? new BigInteger(Long.toUnsignedString(id)) : (Object) id;
+    }
+
+    private long wide(BigInteger id) throws Rejected {
+        boolean isNegative = id.signum() < 0;
+        boolean isUnsigned = !isNegative && id.bitLength() == Long.SIZE;
+        if (id.bitLength() >= Long.SIZE && !isUnsigned || isNegative && hasUnsigned || isUnsigned && hasNegative) {
+            throw new Rejected("the ids do not fit in 64 bits" + AS_WRITTEN);
+        } else if (isNegative && id.longValue() >= LEAST_PLACEHOLDER) {
+            throw new Rejected("a small negative id often stands for nobody" + AS_WRITTEN);
+        }
+        hasNegative |= isNegative;
+        hasUnsigned |= isUnsigned;
+        return id.longValue();
+    }
+
+    private static boolean isName(String text) {
+        return NAME.matcher(text).matches() && !MISSING.matcher(text).matches() && !TextRows.isError(text);
+    }
+
+    private long named(String name) throws Rejected {
+        int index = indexes.getOrDefault(name, names.size());
+        if (index < names.size()) {
+            return index;
+        } else if (name.indexOf(UNDECODABLE) >= 0) {
+            throw new Rejected("the id is not UTF-8");
+        } else if (!asWritten && !isName(name) && !HASH.matcher(name).matches()) {
+            throw new Rejected("the file's first ids are names, but this is a number or a gap" + AS_WRITTEN);
+        }
+        indexes.put(name, index);
+        names.add(name);
+        return index;
+    }
+}

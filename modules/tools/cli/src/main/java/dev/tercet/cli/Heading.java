@@ -1,0 +1,217 @@
+package dev.tercet.cli;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What stands above the rows of a text file: titles, comments and a header.
+ *
+ * @param names the header; empty if there is none
+ * @param columns null if each row is just a pair, which may have a delimiter of its own
+ * @param firstRow a line that has been read, and turned out to be a row
+ */
+record Heading(
+        List<String> names,
+        @Nullable Columns columns,
+        char delimiter,
+        @Nullable String firstRow) {
+    private static final int MAX_TITLE_LINES = 20;
+    private static final Pattern NUMBER = Pattern.compile("[-+(]*[0-9][0-9 ().-]*([eE][+-]?[0-9]+)?");
+    private static final Pattern BEGINS_WITH_NUMBER = Pattern.compile("[\\s\"'=+(-]*[0-9]");
+    private static final Pattern NOT_TEXT = Pattern.compile("[\\x00-\\x08\\x0e-\\x1a]");
+    private static final Pattern TWO_MODES = Pattern.compile("%\\s*bip\\b.*");
+
+    static Heading read(InputFile file, Layout layout, Lines lines) throws IOException {
+        return new Search(file, layout, lines).run();
+    }
+
+    static boolean isNumber(String field) {
+        return NUMBER.matcher(field).matches();
+    }
+
+    /** A look at one line. An open quote is closed at its end, and other broken quoting is taken as plain text. */
+    static List<String> fields(String line, char delimiter, Layout layout) throws IOException {
+        List<String> fields;
+        try {
+            fields = layout.hasQuotes()
+                    ? Fields.split(line, delimiter, () -> "\"")
+                    : Fields.splitPlainly(line, delimiter);
+        } catch (Rejected _) {
+            fields = Fields.splitPlainly(line, delimiter);
+        }
+        return fields.stream().map(String::strip).toList();
+    }
+
+    private static final class Search {
+        private final InputFile file;
+        private final Layout layout;
+        private final Lines lines;
+        private final List<String> comments = new ArrayList<>();
+        private final List<String> titles = new ArrayList<>();
+
+        /** The last line that has only one field, and so cannot be a header. */
+        private @Nullable String loneWords;
+
+        Search(InputFile file, Layout layout, Lines lines) {
+            this.file = file;
+            this.layout = layout;
+            this.lines = lines;
+        }
+
+        Heading run() throws IOException {
+            for (String line; titles.size() < MAX_TITLE_LINES && (line = lines.beginRow()) != null; ) {
+                if (line.isBlank()) {
+                    continue;
+                }
+                Optional<Heading> header = layout.noHeader() ? Optional.empty() : asHeader(line);
+                if (header.isPresent()) {
+                    return header.get();
+                } else if (TextRows.isComment(line, layout)) {
+                    addComment(line.strip());
+                } else if (layout.noHeader() || isRow(line)) {
+                    return above(line);
+                } else if (NOT_TEXT.matcher(line).find() && layout.delimiter() == null) {
+                    throw file.badRequest("is not text. Save it as CSV, plain or gzipped. Parquet is read only from a"
+                            + " plain file, and pairs of 64-bit integers need --format binary");
+                } else if (fields(line, delimiterOf(line)).stream()
+                                .filter(field -> !field.isEmpty())
+                                .count()
+                        > 1) {
+                    titles.add(line);
+                } else if (line.chars().anyMatch(Character::isLetterOrDigit)) {
+                    loneWords = line;
+                }
+            }
+            if (titles.isEmpty() && loneWords != null) {
+                titles.add(loneWords);
+            }
+            if (!titles.isEmpty()) {
+                // With no row of numbers below them, these lines may all be rows of names.
+                List<String> names = fields(titles.getFirst(), delimiterOf(titles.getFirst()));
+                if (layout.columns().isEmpty()) {
+                    throw file.badRequest("has neither numbers nor a known header. Name two columns with --columns, or"
+                            + " give --no-header --columns 1,2 if it has no header");
+                }
+                Columns.of(file, layout, names);
+            } else if (!layout.columns().isEmpty() && !layout.noHeader()) {
+                throw file.badRequest("is empty: it has not even a header");
+            }
+            return new Heading(List.of(), null, ',', null);
+        }
+
+        /** A header has the columns that were named, or else the usual ones. */
+        private Optional<Heading> asHeader(String line) throws IOException {
+            boolean isNamed = !layout.columns().isEmpty();
+            if (!isNamed && (TextRows.isComment(line, layout) || isRow(line))) {
+                return Optional.empty();
+            }
+            for (char delimiter : delimiters()) {
+                List<String> names = fields(line, delimiter);
+                Optional<Columns> columns =
+                        isNamed ? Columns.named(layout.columns(), names) : Columns.usual(names, layout);
+                // Below other words, a pair such as a,b may be one more row of names.
+                if (columns.isPresent()
+                        && !(delimiter == Fields.BLANKS && TextRows.isComment(line, layout))
+                        && (isNamed
+                                || titles.isEmpty()
+                                || isRow(Optional.ofNullable(lines.peek()).orElse("")))) {
+                    return Optional.of(new Heading(names, columns.get(), delimiter, null));
+                }
+            }
+            return Optional.empty();
+        }
+
+        private Heading above(String row) throws IOException {
+            char delimiter = delimiterOf(row);
+            List<String> fields = fields(row, delimiter);
+            if (layout.noHeader()) {
+                List<Integer> at =
+                        layout.columns().stream().map(Integer::valueOf).toList();
+                return new Heading(List.of(), new Columns(at.getFirst() - 1, at.getLast() - 1), delimiter, row);
+            } else if (!titles.isEmpty()) {
+                delimiter = delimiterOf(titles.getLast());
+                List<String> names = fields(titles.getLast(), delimiter);
+                return new Heading(names, Columns.of(file, layout, names), delimiter, row);
+            } else if (comments.stream().anyMatch(comment -> comment.startsWith("%%MatrixMarket"))) {
+                if (fields.size() != 3 || !fields.get(0).equals(fields.get(1))) {
+                    throw file.badLine(lines.rowLine(), "only a square matrix of coordinates is read as a graph");
+                }
+                return new Heading(List.of(), Columns.LEADING, delimiter, null);
+            }
+            for (String comment : comments.reversed()) {
+                String text = comment.replaceFirst("^[#%]+\\s*((?i)(columns|fields|format)\\s*:\\s*)?", "");
+                List<String> names = fields(text, delimiterOf(text));
+                if (names.size() == fields.size() && namesOtherColumns(names)) {
+                    return new Heading(names, Columns.of(file, layout, names), delimiter, row);
+                }
+            }
+            return new Heading(
+                    List.of(), layout.columns().isEmpty() ? null : Columns.of(file, layout, fields), delimiter, row);
+        }
+
+        /** Whether a comment is a header, and one that the first two columns would not do for. */
+        private boolean namesOtherColumns(List<String> names) {
+            if (!layout.columns().isEmpty()) {
+                return Columns.named(layout.columns(), names).isPresent();
+            }
+            return layout.isEdgeList()
+                    && names.size() > 2
+                    && Columns.usual(names, layout)
+                            .map(columns -> columns.reach() > 2)
+                            .orElse(Columns.isAttribute(names.get(0)) || Columns.isAttribute(names.get(1)));
+        }
+
+        private void addComment(String comment) {
+            if (TWO_MODES.matcher(comment).matches()) {
+                throw file.badLine(
+                        lines.rowLine(),
+                        "\"bip\" says that the two columns are numbered separately. Such a graph has no triangles");
+            } else if (comments.size() == MAX_TITLE_LINES) {
+                comments.remove(1);
+            }
+            comments.add(comment);
+        }
+
+        /** Above a header that was named, a line with one number may still be a title. */
+        private boolean isRow(String line) throws IOException {
+            return fields(line, delimiterOf(line)).stream()
+                                    .filter(Heading::isNumber)
+                                    .count()
+                            >= (layout.columns().isEmpty() ? 1 : 2)
+                    || layout.columns().isEmpty()
+                            && BEGINS_WITH_NUMBER.matcher(line).lookingAt()
+                    || TextRows.isError(line);
+        }
+
+        /** The one that gives most fields. Blanks are the last resort, since other fields may hold them. */
+        private char delimiterOf(String line) throws IOException {
+            List<Character> delimiters = delimiters();
+            List<Integer> widths = new ArrayList<>();
+            for (char delimiter : delimiters) {
+                int width = fields(line, delimiter).size();
+                widths.add(delimiter == Fields.BLANKS ? Math.min(width, 2) : width);
+            }
+            return delimiters.get(widths.indexOf(
+                    widths.stream().max(Comparator.naturalOrder()).orElseThrow()));
+        }
+
+        private List<Character> delimiters() {
+            if (layout.delimiter() != null) {
+                return List.of(layout.delimiter());
+            }
+            return (Fields.USUAL_DELIMITERS + (layout.isEdgeList() ? Fields.BLANKS : ""))
+                    .chars()
+                    .mapToObj(delimiter -> (char) delimiter)
+                    .toList();
+        }
+
+        private List<String> fields(String line, char delimiter) throws IOException {
+            return Heading.fields(line, delimiter, layout);
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package dev.tercet.cli;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the user has said about a file's shape.
+ *
+ * @param columns none, or two names; without a header, two positions from 1
+ * @param delimiter null if the file must show it
+ * @param isEdgeList the file is only counted, so the looser habits of graph files are allowed
+ */
+record Layout(
+        List<String> columns, boolean noHeader, @Nullable Character delimiter, boolean hasQuotes, boolean isEdgeList) {
+    static final Layout PAIRS = new Layout(List.of(), false, null, true, false);
+}

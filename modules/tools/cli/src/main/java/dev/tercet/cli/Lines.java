@@ -1,0 +1,77 @@
+package dev.tercet.cli;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
+import org.apache.commons.io.input.ProxyReader;
+import org.jspecify.annotations.Nullable;
+
+/** The numbered lines of a text file, in bounded memory. */
+final class Lines {
+    /** A quote that is never closed would otherwise pull the rest of the file into memory. */
+    private static final int MAX_ROW_CHARS = 1 << 20;
+
+    private final BufferedReader text;
+    private @Nullable String peeked;
+    private long linesRead;
+    private long rowLine;
+    private long rowChars;
+
+    Lines(InputFile file, InputStream in) throws IOException {
+        text = new BufferedReader(new ProxyReader(decode(in)) {
+            @Override
+            protected void afterRead(int chars) {
+                rowChars += chars;
+                if (rowChars > MAX_ROW_CHARS) {
+                    throw file.badLine(rowLine, "the row does not end within a million characters");
+                }
+            }
+        });
+    }
+
+    /** The first line of the next row, or null at the end. */
+    @Nullable
+    String beginRow() throws IOException {
+        rowLine = linesRead + 1;
+        rowChars = 0;
+        String line = continueRow();
+        // Files that were joined keep their byte-order marks.
+        return line != null && !line.isEmpty() && line.charAt(0) == ByteOrderMark.UTF_BOM ? line.substring(1) : line;
+    }
+
+    @Nullable
+    String continueRow() throws IOException {
+        String line = peek();
+        peeked = null;
+        linesRead++;
+        return line;
+    }
+
+    @Nullable
+    String peek() throws IOException {
+        if (peeked == null) {
+            peeked = text.readLine();
+        }
+        return peeked;
+    }
+
+    /** Where the current row began, counted from 1. */
+    long rowLine() {
+        return rowLine;
+    }
+
+    private static Reader decode(InputStream in) throws IOException {
+        BOMInputStream unmarked = BOMInputStream.builder()
+                .setInputStream(in)
+                .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+                .get();
+        return new InputStreamReader(
+                unmarked, unmarked.hasBOM() ? Charset.forName(unmarked.getBOMCharsetName()) : StandardCharsets.UTF_8);
+    }
+}

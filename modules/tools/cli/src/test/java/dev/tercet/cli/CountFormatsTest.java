@@ -1,0 +1,128 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One graph of 5 triangles among 8 edges, saved in many ways. */
+class CountFormatsTest {
+    private static final int[][] EDGES = {{1, 2}, {1, 3}, {1, 4}, {2, 3}, {2, 4}, {3, 4}, {4, 5}, {3, 5}};
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void theHeaderSaysWhichColumnsAreTheEnds() throws IOException {
+        for (String header :
+                List.of("timestamp,caller,callee,duration", "# timestamp, user_a, user_b, rssi", ",x,y,weight")) {
+            assertRight(header + "\n" + rows("%3$d,%1$d,%2$d,20"));
+        }
+        assertRight("a title\n\nFromNodeId ToNodeId\n" + rows("%d %d"));
+        assertRefused("--columns", "when,who,whom\n" + rows("%3$d,%1$d,%2$d"));
+        assertRight("when,who,whom\n" + rows("%3$d,%1$d,%2$d"), "--columns=who,whom");
+    }
+
+    @Test
+    void anyIdWillDo() throws IOException {
+        for (String row : List.of(
+                "\"%d\",\"%d\"",
+                "+47 912 30 00%d,+47 912 30 00%d",
+                "+47 912 30 00%d\t+47 912 30 00%d",
+                "-313806091150228917%d,-313806091150228917%d",
+                "1844674407370955160%d,1844674407370955160%d")) {
+            assertRight(rows(row));
+            assertRight((row.contains("\t") ? "src\tdst\n" : "src,dst\n") + rows(row));
+        }
+        assertRight("src,dst\n" + rows("#tag%d,#tag%d"));
+        assertRight(rows("n%d n%d"), "--no-header", "--columns=1,2");
+        assertRight(rows("10.0.0.%d,10.0.0.%d"), "--any-id");
+        assertRight(rows("912 30 00%d,912 30 00%d"), "--region=NO");
+        assertRefused("--region", rows("912 30 00%d,912 30 00%d"));
+    }
+
+    @Test
+    void idsComeOutAsTheyWentIn() throws IOException {
+        assertThat(count("a,b\n\"x, y\",z\n", "--top=1")
+                        .json()
+                        .at("/top/0/vertex")
+                        .asText())
+                .isEqualTo("x, y");
+        Path counts = folder.resolve("counts.csv");
+        count("18446744073709551615 7", "--per-vertex=" + counts);
+        assertThat(Files.readAllLines(counts)).contains("18446744073709551615,0,1", "7,0,1");
+    }
+
+    @Test
+    void aBadRowIsRefusedOrSetAside() throws IOException {
+        for (String bad : List.of("1\t\t5", "#DIV/0!\t1\t5", "#N/A\t1\t5", "NA\t1\t5", "1\t-1\t5")) {
+            for (String header : List.of("", "caller\tcallee\tseconds\n")) {
+                String text = header + bad + "\n" + rows("%d\t%d\t%d");
+                assertRefused("line " + (header.isEmpty() ? 1 : 2), text);
+                assertRight(text, "--rejects=" + folder.resolve("rejects.csv"));
+            }
+        }
+        assertRefused("totals", rows("%d,%d") + "17,30");
+        assertRefused("header's 2 fields", "a,b\n1,2\n1,234,5");
+        assertRefused("line 3", "a,b\nid,id\n1,2");
+    }
+
+    @Test
+    void anEdgeThatIsTheSumOfSmallIdsIsNoTotal() throws IOException {
+        assertThat(count("1 2\n1 3\n2 5\n").json().get("edges").asInt()).isEqualTo(3);
+        assertThat(count("0 1\n0 2\n0 3\n0 4\n0 5\n0 15").json().get("edges").asInt())
+                .isEqualTo(6);
+    }
+
+    @Test
+    void otherFormatsOfIntegersAreRefused() throws IOException {
+        assertRefused("numbered separately", "% bip unweighted\n" + rows("%d %d"));
+        assertRefused("--columns", "userId,movieId,rating\n" + rows("%d,%d,5"));
+        assertRefused("neighbours", "5 8\n2 3 4\n1 3 4\n1 2 4 5\n1 2 3 5\n3 4\n");
+        assertRefused("adjacency matrix", "0 1 1\n1 0 1\n1 1 0\n");
+        assertRefused("numbers of vertices and edges", "5 8\n" + rows("%d %d"));
+        assertRefused("square", "%%MatrixMarket matrix coordinate pattern general\n4 5 8\n" + rows("%d %d"));
+        assertRefused("--columns 2,3", rows("%3$d %1$d %2$d"));
+        assertRight(rows("%3$d %1$d %2$d"), "--no-header", "--columns=2,3");
+    }
+
+    @Test
+    void whatGraphLibrariesWriteIsRead() throws IOException {
+        assertRight("%%MatrixMarket matrix coordinate pattern symmetric\n% note\n5 5 8\n" + rows("%d %d"));
+        assertRight("% sym weighted\n% 8 5 5\n" + rows("%d %d 1\t%d"));
+        assertRight("#Nodes: 5\n# FromNodeId\tToNodeId\n" + rows("%d\t%d"));
+        assertRight(rows("%d %d {'weight': 2, 'at': %d}") + "1 2 {}");
+    }
+
+    /** A row's format is given the two ends and a time. */
+    private static String rows(String format) {
+        return IntStream.range(0, EDGES.length)
+                .mapToObj(i -> String.format(format + "\n", EDGES[i][0], EDGES[i][1], 900 + 37 * i))
+                .collect(Collectors.joining());
+    }
+
+    private void assertRight(String text, String... options) throws IOException {
+        Run run = count(text, options);
+        assertThat(run.exitCode()).as(text + run.err()).isZero();
+        assertThat(run.out()).as(text).contains("\"triangles\":5,\"edges\":8,\"vertices\":5");
+    }
+
+    private void assertRefused(String cause, String text) throws IOException {
+        Run run = count(text);
+        assertThat(run.exitCode()).as(text).isEqualTo(Exit.BAD_INPUT.code());
+        assertThat(run.err()).as(text).contains(cause);
+    }
+
+    private Run count(String text, String... options) throws IOException {
+        Path file = Files.writeString(folder.resolve("graph"), text);
+        return Run.tercet(Stream.concat(Stream.of("count", file, "--json"), Stream.of(options))
+                .toArray());
+    }
+}

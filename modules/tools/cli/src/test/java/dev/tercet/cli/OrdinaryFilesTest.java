@@ -1,0 +1,159 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.client.NodeClient;
+import dev.tercet.model.Edges;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** What {@code ingest} makes of files as they are really saved. In each text, A, B and C stand for three numbers. */
+class OrdinaryFilesTest {
+    private static final String COLUMNS = "--columns=caller,callee";
+
+    @TempDir
+    Path folder;
+
+    private final List<String> records = new ArrayList<>();
+
+    @Test
+    void barePairsGoInHoweverTheyAreSaved() throws IOException {
+        for (String text : List.of(
+                "+A,+B\n+B,+C\n",
+                "\uFEFFA,B\r\n\uFEFFB,C",
+                "\"A\",\"B\"\r\"B\", \"C\"\r",
+                "sep=;\nA;B;\nB;C;\n;;\n",
+                "from,to\nA,B\nB,C")) {
+            assertGoesIn(text);
+        }
+    }
+
+    @Test
+    void soDoTables() throws IOException {
+        for (String text : List.of(
+                "caller|callee|seconds\nA|B|3|\nB|C|4|\n",
+                "seconds;caller;callee\n3,5;A;B;\n4,5;B;C;\n",
+                "seconds,caller,callee,\n3,A,B\n4,B,C\n",
+                "report of may\nrows,2\n\ncallee\t caller \nB\tA\n\t\nC\tB",
+                "ticket,caller,callee\n# 1,A,B\nticket,caller,callee\n#2,B,C",
+                "note,caller,callee\n\"one\ntwo, \"\"three\"\"\",A,B\n5\" pipe,B,C")) {
+            assertGoesIn(text, COLUMNS);
+        }
+        assertGoesIn("caller,callee\nA,B\nB,C", "--columns=CALLER,Callee");
+        assertGoesIn("caller\tcallee\nA\tB\nB\tC", COLUMNS, "--delimiter=\\t");
+    }
+
+    @Test
+    void asterisksFileHasNoHeader() throws IOException {
+        String text = "\"\",\"A\",\"B\",\"\"\"kari, n\"\" <A>\",12\n\"\",\"B\",\"C\",\"\",7\n";
+        assertGoesIn(text, "--no-header", "--columns=2,3");
+        assertThatThrownBy(() -> read(text)).hasMessageContaining("--no-header");
+        assertThatThrownBy(() -> read(text, "--columns=2,3")).hasMessageContaining("--no-header");
+    }
+
+    @Test
+    void columnsAreNotGuessed() {
+        for (String text : List.of("subscriber,imsi\nA,B", "number,from,to\nA,1790000000,1790000060")) {
+            assertThatThrownBy(() -> read(text)).hasMessageContaining("--columns");
+        }
+        assertThat(records).isEmpty();
+    }
+
+    @Test
+    void noFalseEdgeGoesIn() throws IOException {
+        assertRejects("placeholder", "caller,callee\nA,B\n+266696687,A\nB,C", COLUMNS);
+        assertRejects("placeholder", "A,B\n266696687,A\nB,C");
+        assertRejects("too short", "caller,callee\nA,B\nA,112\nB,C", COLUMNS);
+        assertRejects("too short", "A,B\n2001,A\nB,C");
+        assertRejects("totals", "day,caller,callee\n1,A,B\n2,B,C\n,9582460003,9582460005", COLUMNS);
+        assertRejects("totals", "A,B\nB,C\n9582460003,9582460005");
+        assertRejects("totals", "day,caller,callee\n1,A,B\n2,B,C\nMean:,4791230002,4791230003", COLUMNS);
+        assertRejects("spreadsheet's error", "A,B\n#DIV/0!,A\nB,C");
+        assertRejects("expected two ids", "A:C\nA,B\nB,C");
+        assertRejects("rounded", "A,B\n4.79E+09,A\nB,C");
+        assertRejects("header's 4 fields", "day,caller,callee,note\n1,A,C,B,\n2,A,B,\n3,B,C,", COLUMNS);
+    }
+
+    @Test
+    void subtotalsAreKnownAndSoAreSumsThatIncludeRejectedRows() throws IOException {
+        read("A,B\nA,112\n9582460002,4791230114\nB,C\nB,A\n9582460004,9582460004\n19164920006,14373690118", rejects());
+        assertThat(records).containsExactly(numbers("A,B"), numbers("B,C"), numbers("B,A"));
+    }
+
+    @Test
+    void aStrayQuoteCannotSwallowRows() throws IOException {
+        String text = "caller,callee,text\nA,B,\"when you ge\nB,C,t home\"\n";
+        assertThatThrownBy(() -> read(text, COLUMNS, rejects())).hasMessageContainingAll("line 2", "--no-quotes");
+        assertGoesIn(text, COLUMNS, "--no-quotes");
+    }
+
+    @Test
+    void aBinaryFileIsHeldToTheSameRules() throws IOException {
+        Path file = Files.write(folder.resolve("calls.bin"), NodeClient.pack(Edges.wrap(4_791_230_001L, 112)));
+        assertThatThrownBy(() -> read(file)).hasMessageContainingAll("record 1", "too short");
+        read(file, "--any-id");
+        assertThat(records).containsExactly(numbers("A,112"));
+    }
+
+    /** Written by PyArrow: strings without the mark of UTF-8, DECIMAL(15,0), DECIMAL(38,9), UINT64 and a time. */
+    @Test
+    void parquetIsKnownByItsContentAndMayHoldAnyExactType() throws IOException {
+        Path file = Path.of("src/test/resources/types.parq");
+        for (String columns : List.of("bytes,decimal", "scaled,unsigned")) {
+            read(file, "--columns=" + columns);
+            assertThat(records).containsExactly(numbers("A,B"), numbers("B,C"));
+        }
+        assertThatThrownBy(() -> read(file, "--columns=bytes,time")).hasMessageContaining("string or an integer");
+    }
+
+    @Test
+    void anotherBinaryFormatIsNotPrinted() {
+        assertThatThrownBy(() -> read("PK\3\4\0\0sheet,one\n", COLUMNS))
+                .hasMessageContaining("is not text")
+                .hasMessageNotContaining("sheet");
+    }
+
+    private void assertGoesIn(String text, String... options) throws IOException {
+        read(text, options);
+        assertThat(records).as(text).containsExactly(numbers("A,B"), numbers("B,C"));
+    }
+
+    private void assertRejects(String reason, String text, String... options) throws IOException {
+        assertThatThrownBy(() -> read(text, options)).as(text).hasMessageContaining(reason);
+        assertGoesIn(
+                text, Stream.concat(Stream.of(options), Stream.of(rejects())).toArray(String[]::new));
+        assertThat(Files.readString(folder.resolve("rejects.csv")))
+                .hasLineCount(2)
+                .contains(reason);
+    }
+
+    private String rejects() {
+        return "--rejects=" + folder.resolve("rejects.csv");
+    }
+
+    private void read(String text, String... options) throws IOException {
+        read(Files.writeString(folder.resolve("calls.csv"), numbers(text)), options);
+    }
+
+    private void read(Path file, String... options) throws IOException {
+        records.clear();
+        RecordFiles files = CommandLine.populateCommand(
+                new RecordFiles(),
+                Stream.concat(Stream.of(file.toString()), Stream.of(options)).toArray(String[]::new));
+        try (Rejects opened = files.openRejects()) {
+            files.read((first, second) -> records.add(first + "," + second), opened, () -> SiteCountries.NONE);
+        }
+    }
+
+    private static String numbers(String text) {
+        return text.replace("A", "4791230001").replace("B", "4791230002").replace("C", "4791230003");
+    }
+}
