@@ -8,11 +8,13 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
-import dev.tercet.platform.Signal;
+import dev.tercet.platform.Scope;
 import dev.tercet.platform.Wire;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -25,43 +27,58 @@ final class LocalProgress {
     private final Scheduler scheduler;
     private final Disk disk;
     private final ClusterState state;
-    private final Signal idle;
+    private final Scope scope;
+    private final long leastWaitMillis;
     private Progress saved;
     private boolean loaded;
-    private boolean busy;
+    private CompletableFuture<?> diskWork = CompletableFuture.completedFuture(null);
 
     LocalProgress(Platform platform, ClusterState state) {
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
         this.state = state;
-        this.idle = new Signal(scheduler);
+        this.scope = platform.scope();
+        this.leastWaitMillis = platform.tuning().query().localSaveMillis;
         this.saved = Progress.initial(state.record());
     }
 
-    /** Waits up to the timeout for the epoch, and returns the progress whether or not it has got there. */
+    /**
+     * Waits up to the timeout for the epoch, and returns the progress whether or not it has got there. Fails with NOT_READY
+     * if the disk is too slow for the timeout.
+     */
     Progress await(long epoch, long timeoutMillis) {
-        update(() -> loaded, this::load);
+        long start = scheduler.monotonicMillis();
+        LongSupplier left = () -> Math.max(0, timeoutMillis - (scheduler.monotonicMillis() - start));
+        update(() -> loaded, this::load, timeoutMillis);
         state.changed()
                 .await(
                         () -> state.progress().watermark() >= epoch
                                 || scheduler.caller().hasGone(),
-                        timeoutMillis);
+                        left.getAsLong());
         long known = state.progress().watermark();
-        update(() -> saved.watermark() >= known, this::save);
+        update(() -> saved.watermark() >= known, this::save, left.getAsLong());
         return saved;
     }
 
-    /** One query at a time does the disk work. The others wait, and usually find that it has been done for them. */
-    private void update(BooleanSupplier isDone, Supplier<Progress> work) {
-        idle.await(() -> !busy || isDone.getAsBoolean());
-        if (!isDone.getAsBoolean()) {
-            busy = true;
+    /** One task at a time does the disk work for all queries, and goes on if they give up. */
+    private void update(BooleanSupplier isDone, Supplier<Progress> work, long timeoutMillis) {
+        long deadline = scheduler.monotonicMillis() + Math.max(timeoutMillis, leastWaitMillis);
+        while (!isDone.getAsBoolean()) {
+            if (diskWork.isDone()) {
+                diskWork = scope.async(() -> {
+                    saved = work.get();
+                    loaded = true;
+                    return saved;
+                });
+            }
             try {
-                saved = work.get();
-                loaded = true;
-            } finally {
-                busy = false;
-                idle.fire();
+                scheduler.await(diskWork, Math.max(1, deadline - scheduler.monotonicMillis()));
+            } catch (TercetException e) {
+                throw e.code() == ErrorCode.NO_REPLY
+                        ? new TercetException(
+                                ErrorCode.NOT_READY,
+                                "this node's disk is too slow to save the watermark of a local answer in time; ask another node")
+                        : e;
             }
         }
     }

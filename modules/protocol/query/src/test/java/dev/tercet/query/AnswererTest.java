@@ -247,6 +247,23 @@ class AnswererTest {
     }
 
     @Test
+    void aLocalQuestionAtASlowDiskEndsByItsTimeoutAndNamesTheDisk() {
+        Moment impatient = new Moment(true, 0, null, 0);
+        long before = rig.<Answers.Count>ask("c-2", answers -> answers.count(impatient))
+                .watermark();
+        rig.world.runFor(1_000);
+        rig.world.machine("c-2").disk().slowSyncs(600_000);
+        Moment local = new Moment(true, 0, null, 2_000);
+        assertThat(millisOf(() -> assertThatThrownBy(() -> rig.ask("c-2", answers -> answers.count(local)))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY)
+                        .hasMessageContaining("disk is too slow")))
+                .isBetween(2_000L, 2_100L);
+        assertThat(rig.<Answers.Count>ask("c-1", answers -> answers.count(local))
+                        .watermark())
+                .isGreaterThan(before);
+    }
+
+    @Test
     void theCountComesFromAnotherSiteIfNeedBe() {
         rig.world.machine("b-2").kill();
         rig.world.machine("b-3").kill();
