@@ -88,7 +88,7 @@ public interface Operations {
     /** The tokens that were registered or used. One that expired a month ago is dropped. */
     List<ListedToken> tokens();
 
-    /** Adds a token to the list, unless it is there. The caller has checked its signature. */
+    /** Adds a token to the list, unless it is there. The caller has checked its signature. Fails with UNAUTHENTICATED if it is revoked. */
     void register(Token token);
 
     /**
@@ -110,6 +110,13 @@ public interface Operations {
 
     /** Cheap, and safe from any thread. */
     boolean isRevoked(Token token);
+
+    /**
+     * The mark of the name's latest revocation that this node knows of, or null. A token of that name works only if it
+     * carries the mark, which proves without a clock that it was signed afterwards. Any thread may call this.
+     */
+    @Nullable
+    Long markOf(String name);
 
     /**
      * Takes records from what is left of the token's quota for today, for this node to spend. Returns how many it got,

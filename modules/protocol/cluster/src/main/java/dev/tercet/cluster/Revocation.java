@@ -1,10 +1,12 @@
 package dev.tercet.cluster;
 
+import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -15,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  * token is listed under it, so the text counts as both.
  *
  * @param issuedUpTo the moment of the revocation; null if the text is known to be an id
+ * @param mark if present, the name's tokens are not judged by their dates: only those that carry this mark, or a later
+ *     one, still work
  */
-public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
+public record Revocation(
+        String idOrName,
+        @Nullable Long issuedUpTo,
+        @Nullable Long mark) {
     /** One takes under 1 kB, and the registry holds a record of 16 MB. Other changes must still fit beside them. */
     static final int MAX_LISTED = 12_000;
 
@@ -24,6 +31,24 @@ public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
     private static final String EVERY_NAME = "";
 
     private static final Pattern ID = Pattern.compile("[0-9a-f]{16}");
+
+    /** One that goes by the id, and by dates. */
+    public Revocation(String idOrName, @Nullable Long issuedUpTo) {
+        this(idOrName, issuedUpTo, null);
+    }
+
+    /** Its mark exceeds the name's last, whatever the clock says. */
+    public static Revocation ofName(String name, long nowMillis, List<Revocation> listed) {
+        return new Revocation(
+                name, nowMillis, Math.max(nowMillis, markOf(name, listed).orElse(0L) + 1));
+    }
+
+    public static Optional<Long> markOf(String name, List<Revocation> listed) {
+        return listed.stream()
+                .filter(one -> one.idOrName.equals(name))
+                .findAny()
+                .map(Revocation::mark);
+    }
 
     public static Revocation ofEveryToken(long issuedUpTo) {
         return new Revocation(EVERY_NAME, issuedUpTo);
@@ -45,25 +70,26 @@ public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
     }
 
     /**
-     * Picks the revocations that {@link #ofEveryToken} makes needless. The id of a token that is not listed is no such one,
-     * since that token may have come from a clock that is ahead. Those are given up only if they take half the room,
+     * Picks the revocations that {@link #ofEveryToken} makes needless. One that may be all that stops an unlisted token is no
+     * such one, since that token may have come from a clock that is ahead. Those are given up only if they take half the room,
      * which is safe once the token key has been replaced. Until then, this fails with CONFLICT.
      *
      * @param issuedById of the listed tokens
      */
     public static Predicate<Revocation> needlessAfter(
             long moment, List<Revocation> all, Map<String, Long> issuedById, boolean keyReplaced) {
-        Predicate<Revocation> mayBeUnlistedId = one ->
-                one.issuedUpTo != null && ID.matcher(one.idOrName).matches() && !issuedById.containsKey(one.idOrName);
-        boolean hasRoom = all.stream().filter(mayBeUnlistedId).count() < MAX_LISTED / 2;
+        Predicate<Revocation> mayStopUnlisted = one -> one.issuedUpTo != null
+                && (one.mark != null || ID.matcher(one.idOrName).matches())
+                && !issuedById.containsKey(one.idOrName);
+        boolean hasRoom = all.stream().filter(mayStopUnlisted).count() < MAX_LISTED / 2;
         if (!hasRoom && !keyReplaced) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
-                    "nothing is revoked: the ids of unlisted tokens take half of the list, and dropping them could bring"
-                            + " such a token back; replace the token key on every node, as docs/security.md describes,"
+                    "nothing is revoked: names and the ids of unlisted tokens take half of the list, and dropping them"
+                            + " could bring a token back; replace the token key on every node, as docs/security.md describes,"
                             + " and then run `tercet token revoke-older --key-replaced`");
         }
-        return one -> one.endsBy(moment, issuedById) && !(hasRoom && mayBeUnlistedId.test(one));
+        return one -> one.endsBy(moment, issuedById) && !(hasRoom && mayStopUnlisted.test(one));
     }
 
     /** Only a listed token is revoked by its id alone, and it stays listed until long after it has expired. */
@@ -72,11 +98,18 @@ public record Revocation(String idOrName, @Nullable Long issuedUpTo) {
     }
 
     private Revocation orWider(Revocation other) {
-        return issuedUpTo == null || (other.issuedUpTo != null && other.issuedUpTo > issuedUpTo) ? other : this;
+        return new Revocation(idOrName, later(issuedUpTo, other.issuedUpTo), later(mark, other.mark));
     }
 
-    public boolean covers(String id, String name, long issued) {
-        boolean isNamed = idOrName.equals(name) || idOrName.equals(EVERY_NAME);
-        return idOrName.equals(id) || (isNamed && issuedUpTo != null && issued <= issuedUpTo);
+    private static @Nullable Long later(@Nullable Long one, @Nullable Long other) {
+        return one == null || (other != null && other > one) ? other : one;
+    }
+
+    public boolean covers(Token token) {
+        boolean isNamed = idOrName.equals(token.name()) || idOrName.equals(EVERY_NAME);
+        boolean isEarlier = mark != null
+                ? token.mark() == null || token.mark() < mark
+                : issuedUpTo != null && token.issued() <= issuedUpTo;
+        return idOrName.equals(token.id()) || (isNamed && isEarlier);
     }
 }

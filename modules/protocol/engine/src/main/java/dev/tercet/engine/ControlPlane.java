@@ -180,6 +180,7 @@ final class ControlPlane implements Operations {
 
     @Override
     public void register(Token token) {
+        revocations.requireUnrevoked(token);
         tokens.register(token);
     }
 
@@ -196,6 +197,11 @@ final class ControlPlane implements Operations {
     @Override
     public boolean isRevoked(Token token) {
         return revocations.isRevoked(token);
+    }
+
+    @Override
+    public @Nullable Long markOf(String name) {
+        return revocations.markOf(name);
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Revokes tokens in the cluster record, and keeps a copy of the revocations that any thread may check. */
 final class Revocations {
@@ -37,12 +38,15 @@ final class Revocations {
                     "nothing is revoked: no listed token has the name or id " + idOrName
                             + "; `tercet token list` shows those that do exist");
         }
-        // Listed tokens are revoked by id, which depends on no clock. The text covers those that were never used.
-        List<Revocation> added = Stream.concat(
-                        covered.stream().map(token -> new Revocation(token.id(), null)),
-                        Stream.of(new Revocation(idOrName, clock.nowMillis())))
-                .toList();
-        editor.order(seenVersion, record -> record.revoking(added));
+        boolean isId = covered.stream().anyMatch(token -> token.id().equals(idOrName));
+        long now = clock.nowMillis();
+        // Listed tokens are revoked by id as well, so that they stay revoked if the name's revocation is dropped.
+        editor.order(
+                seenVersion,
+                record -> record.revoking(Stream.concat(
+                                covered.stream().map(token -> new Revocation(token.id(), null)),
+                                isId ? Stream.of() : Stream.of(Revocation.ofName(idOrName, now, record.revocations())))
+                        .toList()));
         current = state.record().revocations();
         return covered;
     }
@@ -62,7 +66,21 @@ final class Revocations {
     }
 
     boolean isRevoked(Token token) {
-        return current.stream().anyMatch(revocation -> revocation.covers(token.id(), token.name(), token.issued()));
+        return current.stream().anyMatch(revocation -> revocation.covers(token));
+    }
+
+    /** Asks the quorum, since a token that is being created must not miss a revocation that gossip has yet to bring. */
+    void requireUnrevoked(Token token) {
+        editor.refresh();
+        current = state.record().revocations();
+        if (isRevoked(token)) {
+            throw new TercetException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+        }
+    }
+
+    @Nullable
+    Long markOf(String name) {
+        return Revocation.markOf(name, current).orElse(null);
     }
 
     /** Runs for the life of the node. */

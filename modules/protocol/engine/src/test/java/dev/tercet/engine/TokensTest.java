@@ -8,7 +8,6 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -43,7 +42,7 @@ class TokensTest {
                 .containsExactly(listed, fromAClockAhead);
         cluster.startAll();
 
-        List<Token> all = List.of(listed, neverUsed, fromAClockAhead, other, token("5", "nils"));
+        List<Token> all = List.of(listed, neverUsed, fromAClockAhead, other, created("5", "nils"));
         assertThat(all)
                 .map(token -> at("d-2", node -> node.isRevoked(token)))
                 .containsExactly(true, true, true, false, false);
@@ -94,7 +93,7 @@ class TokensTest {
                 .containsExactly(old);
         cluster.operate(node -> node.revoke("ola", true));
         cluster.world.runFor(2_000);
-        assertThat(List.of(old, fromAClockAhead, neverUsed, own, token("5", "nils")))
+        assertThat(List.of(old, fromAClockAhead, neverUsed, own, created("5", "nils")))
                 .map(token -> at("d-2", node -> node.isRevoked(token)))
                 .containsExactly(true, true, true, false, false);
     }
@@ -120,7 +119,6 @@ class TokensTest {
     }
 
     @Test
-    @KnownBug(page = "revoked-name-misses-a-token-from-ahead", failsWith = "whether the token is revoked")
     void revokingANameEndsAnUnlistedTokenFromAClockAhead() {
         Token ahead = new Token("1", "nils", Role.ANALYST, cluster.world.nowMillis() + DAY_MILLIS, null, null);
         cluster.operate(node -> node.revoke("nils", true));
@@ -128,6 +126,36 @@ class TokensTest {
         assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead)))
                 .as("whether the token is revoked")
                 .isTrue();
+    }
+
+    @Test
+    void aTokenFromAClockAheadCannotListItselfAndOutlivesNoRevocationOfOlderTokens() {
+        Token ahead = new Token("1", "nils", Role.ANALYST, cluster.world.nowMillis() + DAY_MILLIS, null, null);
+        cluster.operate(node -> node.revoke("nils", true));
+        assertThatThrownBy(() -> at("d-2", node -> {
+                    node.register(ahead);
+                    return true;
+                }))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+        cluster.world.runFor(5_000);
+        cluster.operate(node -> node.revokeOlder(token("2", "ops"), false));
+        cluster.world.runFor(5_000);
+        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead))).isTrue();
+    }
+
+    @Test
+    void aMarkServesOnlyUntilTheNextRevocationWhateverTheDates() {
+        cluster.operate(node -> node.revoke("nils", true));
+        cluster.world.runFor(2_000);
+        Token fromAClockBehind =
+                new Token("1", "nils", Role.ANALYST, 0, null, null, at("d-2", node -> node.markOf("nils")));
+        assertThat(this.<Boolean>at("a-1", node -> node.isRevoked(fromAClockBehind)))
+                .isFalse();
+        cluster.operate(node -> node.revoke("nils", true));
+        cluster.world.runFor(2_000);
+        assertThat(List.of(fromAClockBehind, created("2", "nils")))
+                .map(token -> at("d-2", node -> node.isRevoked(token)))
+                .containsExactly(true, false);
     }
 
     @Test
@@ -195,6 +223,18 @@ class TokensTest {
 
     private Token token(String id, String name) {
         return new Token(id, name, Role.ANALYST, cluster.world.nowMillis() - 1_000, null, null);
+    }
+
+    /** As `tercet token create` signs it, when it is given a cluster. */
+    private Token created(String id, String name) {
+        return new Token(
+                id,
+                name,
+                Role.ANALYST,
+                cluster.world.nowMillis() - 1_000,
+                null,
+                null,
+                at("d-2", node -> node.markOf(name)));
     }
 
     private <T> T at(String node, Function<Operations, T> request) {

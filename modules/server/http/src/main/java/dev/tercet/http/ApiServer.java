@@ -1,6 +1,7 @@
 package dev.tercet.http;
 
 import dev.tercet.platform.Counters;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -65,7 +66,10 @@ public final class ApiServer implements AutoCloseable {
 
     private ApiServer(Options options, Backend backend) throws IOException {
         Limits limits = options.limits();
-        audit = new AuditLog(options.auditFolder(), limits.auditBytesPerDay(), InstantSource.system());
+        File disk = options.auditFolder().toFile();
+        AuditQuota quota =
+                new AuditQuota(limits.auditBytesPerDay(), () -> (double) disk.getUsableSpace() / disk.getTotalSpace());
+        audit = new AuditLog(options.auditFolder(), quota, InstantSource.system());
         auditCounts = new AuditCounts(audit);
         ticker = new Ticker(backend.answers());
         Connections connections = new Connections(limits.connections(), limits.timeoutMs());
@@ -85,7 +89,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
         routes.addAll(new PrivacyEndpoints(backend.privacy(), backend.alerts(), audit).routes());
-        routes.addAll(new TokenEndpoints(backend.operations(), audit, metrics).routes());
+        routes.addAll(new TokenEndpoints(backend.operations(), gate, audit, metrics).routes());
 
         server = new Server(threads());
         connector = connector(options, connections);

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tercet.api.Role;
 import dev.tercet.api.Token;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * Who did what through this node, as one line of JSON each, in {@code DAY/NAME.log}.
  *
  * <p>Only age removes a line, so nobody can push one out by writing more. The disk is protected in another way: each
- * name has a daily quota of bytes, and a look-up or an edit beyond it is refused. Operators have no quota, because they must always
+ * name has a daily {@link AuditQuota}, and a look-up or an edit beyond it is refused. Operators have no quota, because they must always
  * be able to revoke a token.
  */
 final class AuditLog {
@@ -46,14 +46,14 @@ final class AuditLog {
 
     private final AuditWriter writer = new AuditWriter();
     private final Path folder;
-    private final long bytesPerDay;
+    private final AuditQuota quota;
     private final InstantSource clock;
     private final RecentLookUps recent = new RecentLookUps();
 
-    AuditLog(Path folder, long bytesPerDay, InstantSource clock) throws IOException {
+    AuditLog(Path folder, AuditQuota quota, InstantSource clock) throws IOException {
         this.folder = Files.createDirectories(
                 folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        this.bytesPerDay = bytesPerDay;
+        this.quota = quota;
         this.clock = clock;
     }
 
@@ -139,11 +139,12 @@ final class AuditLog {
     }
 
     private void writeWithinQuota(Token token, Line line) {
-        if (token.role() != Role.OPERATOR && line.file.toFile().length() >= bytesPerDay) {
-            throw new TercetException(
-                    ErrorCode.QUOTA_EXCEEDED,
-                    token.name() + " has looked up and changed as much as this node's audit log takes in a day;"
-                            + " the quota starts again at midnight UTC");
+        try {
+            if (token.role() != Role.OPERATOR) {
+                quota.charge(token.name(), line.file, line.bytes);
+            }
+        } catch (IOException | UncheckedIOException e) {
+            throw AuditWriter.cannotWrite();
         }
         write(line);
     }

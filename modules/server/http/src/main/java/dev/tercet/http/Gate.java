@@ -75,7 +75,8 @@ final class Gate {
         if (operations.isRevoked(token)) {
             throw new TercetException(
                     ErrorCode.UNAUTHENTICATED,
-                    "the token has been revoked, or is from before the cluster was restored");
+                    "the token or its name has been revoked, or it is from before the cluster was restored;"
+                            + " an operator gets a new one by naming this cluster to `tercet token create`");
         }
         if (listed.add(token.id())) {
             background.execute(() -> list(token));

@@ -9,7 +9,7 @@ import java.lang.management.ManagementFactory;
  * @param batchBytes memory for the batches that are being read or saved
  * @param questions in progress; there is room for as many again that wait for a stamp in the future
  * @param searches rings, surges and listings of triangles that are running or waiting for their turn
- * @param auditBytesPerDay what one name's look-ups may add to the audit log
+ * @param auditBytesPerDay see {@link AuditQuota}
  * @param timeoutMs how long a request's head may take, and how long a body or a reply may stall
  * @param frozenMs how long a watch stays silent before it says that T stands still
  */

@@ -6,6 +6,7 @@ import dev.tercet.api.Token;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,11 +16,15 @@ final class TokenEndpoints {
 
     private record Revoked(String id, boolean revoked, List<Token> tokens) {}
 
+    private record Mark(@Nullable Long mark) {}
+
     private final Operations operations;
+    private final Gate gate;
     private final AuditLog audit;
     private final Quota registrations;
 
-    TokenEndpoints(Operations operations, AuditLog audit, Metrics metrics) {
+    TokenEndpoints(Operations operations, Gate gate, AuditLog audit, Metrics metrics) {
+        this.gate = gate;
         this.operations = operations;
         this.audit = audit;
         this.registrations = metrics.quota("registrations", 8);
@@ -28,9 +33,16 @@ final class TokenEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/tokens", exchange -> exchange.reply(Map.of("tokens", operations.tokens()))),
+                Route.open("/v1/tokens/mark", this::mark),
                 Route.post("/v1/tokens/register", this::register, Role.values()),
                 Route.post("/v1/tokens/revoke-older", this::revokeOlder).taking("key_replaced", OperatorEndpoints.SEEN),
                 Route.post("/v1/tokens/{id}/revoke", this::revoke).taking("unlisted", OperatorEndpoints.SEEN));
+    }
+
+    /** A revoked token may ask this too. The mark is no secret, since only the token key can put it into a token. */
+    private void mark(Exchange exchange) throws IOException {
+        exchange.identify(gate.identify(exchange));
+        exchange.reply(new Mark(operations.markOf(exchange.token().name())));
     }
 
     /** A token can list only itself, so nothing gets on the list that the issuer did not sign. */

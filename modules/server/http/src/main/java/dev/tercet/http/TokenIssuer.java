@@ -61,11 +61,18 @@ public final class TokenIssuer {
         return issue(name, role, null, null);
     }
 
+    /** A token for a name that was never revoked. */
+    public Issued issue(String name, Role role, @Nullable Instant expiry, @Nullable Long recordsPerDay) {
+        return issue(name, role, expiry, recordsPerDay, null);
+    }
+
     /**
      * @param expiry null for never
      * @param recordsPerDay null for no limit
+     * @param mark see {@link Token#mark}
      */
-    public Issued issue(String name, Role role, @Nullable Instant expiry, @Nullable Long recordsPerDay) {
+    public Issued issue(
+            String name, Role role, @Nullable Instant expiry, @Nullable Long recordsPerDay, @Nullable Long mark) {
         if (!NAME.matcher(name).matches()) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST,
@@ -79,7 +86,8 @@ public final class TokenIssuer {
                 role,
                 System.currentTimeMillis(),
                 expires,
-                recordsPerDay);
+                recordsPerDay,
+                mark);
         JWTCreator.Builder jwt = JWT.create()
                 .withIssuer(Tokens.ISSUER)
                 .withJWTId(claims.id())
@@ -91,6 +99,9 @@ public final class TokenIssuer {
         }
         if (recordsPerDay != null) {
             jwt.withClaim("records_per_day", recordsPerDay);
+        }
+        if (mark != null) {
+            jwt.withClaim("mark", mark);
         }
         return new Issued(claims, jwt.sign(algorithm));
     }

@@ -77,7 +77,8 @@ public final class Tokens {
                     jwt.getExpiresAt() == null
                             ? null
                             : jwt.getExpiresAtAsInstant().toEpochMilli(),
-                    jwt.getClaim("records_per_day").asLong());
+                    jwt.getClaim("records_per_day").asLong(),
+                    jwt.getClaim("mark").asLong());
         } catch (RuntimeException e) {
             // Not only the library's own exception: a header that is JSON null makes it throw a NullPointerException.
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "the token is not one of this cluster's");

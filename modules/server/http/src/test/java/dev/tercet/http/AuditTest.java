@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 class AuditTest extends Served {
     private static final Token OLA = new Token("1", "ola", Role.ANALYST, 0, null, null);
 
+    private double freeShareOfDisk = 1;
     private Instant now = Instant.parse("2026-03-01T00:00:00Z");
 
     @Test
@@ -149,6 +150,32 @@ class AuditTest extends Served {
     }
 
     @Test
+    void singleLookUpsGetAsManyNumbersAsBulkOnesAlsoAcrossARestart() throws IOException {
+        long number = 4_791_000_000L;
+        for (int starts = 0; starts < 2; starts++) {
+            AuditLog log = log(13 * 1_000);
+            for (int i = 0; i < 500; i++) {
+                log.lookUp(OLA, "here", "subscribers", List.of(number++));
+            }
+        }
+        assertThat(entries("ola")).hasSize(1_000);
+        assertThatThrownBy(() -> log(13 * 1_000).lookUp(OLA, "here", "subscribers", List.of(5L)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.QUOTA_EXCEEDED);
+    }
+
+    @Test
+    void onANearlyFullDiskAFileGrowsNoLargerThanTheQuota() throws IOException {
+        freeShareOfDisk = 0.1;
+        AuditLog log = log(100);
+        log.lookUp(OLA, "here", "subscribers", List.of(5L));
+        assertThatThrownBy(() -> log.lookUp(OLA, "here", "subscribers", List.of(6L)))
+                .hasMessageContaining("nearly full");
+        freeShareOfDisk = 0.5;
+        log.lookUp(OLA, "here", "subscribers", List.of(6L));
+        assertThat(entries("ola")).hasSize(2);
+    }
+
+    @Test
     void theQuotaSurvivesARestartAndANewTokenButNotMidnight() throws IOException {
         log(1).lookUp(OLA, "here", "subscribers", List.of(5L));
         Token another = new Token("2", "ola", Role.ANALYST, 0, null, null);
@@ -238,7 +265,7 @@ class AuditTest extends Served {
     }
 
     private AuditLog log(long bytesPerDay) throws IOException {
-        return new AuditLog(folder.resolve("audit"), bytesPerDay, () -> now);
+        return new AuditLog(folder.resolve("audit"), new AuditQuota(bytesPerDay, () -> freeShareOfDisk), () -> now);
     }
 
     private List<JsonNode> entries(String name) throws IOException {

@@ -285,6 +285,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
+    public Long markOf(String name) {
+        return revoked.contains(name) ? 7L : null;
+    }
+
+    @Override
     public boolean isRevoked(Token token) {
         return revoked.contains(token.id());
     }

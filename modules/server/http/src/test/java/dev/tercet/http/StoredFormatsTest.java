@@ -44,7 +44,7 @@ class StoredFormatsTest {
 
     @Test
     void aLineOfTheAuditLog() throws IOException {
-        new AuditLog(folder, 1, InstantSource.fixed(Instant.parse("2026-03-01T12:00:00.250Z")))
+        new AuditLog(folder, new AuditQuota(1, () -> 1), InstantSource.fixed(Instant.parse("2026-03-01T12:00:00.250Z")))
                 .lookUp(new Token("1f", "kari", Role.ANALYST, 0, null, null), "192.0.2.1", "subscribers", List.of(47L));
         assertThat(folder.resolve("2026-03-01/kari.log"))
                 .content()

@@ -108,6 +108,11 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
     }
 
     @Override
+    public @Nullable Long markOf(String name) {
+        return bridge.onThisThread().operations().markOf(name);
+    }
+
+    @Override
     public long reserveRecords(Token token, long wanted) {
         return bridge.call(backend -> backend.operations().reserveRecords(token, wanted));
     }

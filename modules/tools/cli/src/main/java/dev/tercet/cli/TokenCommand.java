@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.client.TercetClient;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Role;
@@ -66,7 +67,7 @@ final class TokenCommand {
                 description = "Its quota in the whole cluster. Default: 200 billion for ingest, none for an operator.")
         private @Nullable Long recordsPerDay;
 
-        TokenIssuer.Issued sign(@Nullable Path cluster) throws IOException {
+        TokenIssuer.Issued sign(@Nullable Path cluster, @Nullable Long mark) throws IOException {
             refuseIf(days < 1 || days > MAX_DAYS, "a token lasts from 1 to " + MAX_DAYS + " days");
             refuseIf(
                     recordsPerDay != null && (recordsPerDay < 1 || role == Role.ANALYST),
@@ -75,7 +76,7 @@ final class TokenCommand {
                     ? Long.valueOf(DEFAULT_RECORDS_PER_DAY)
                     : recordsPerDay;
             return TokenIssuer.load(secretsFolder(cluster))
-                    .issue(name, role, Instant.now().plus(Duration.ofDays(days)), quota);
+                    .issue(name, role, Instant.now().plus(Duration.ofDays(days)), quota, mark);
         }
 
         private Path secretsFolder(@Nullable Path cluster) {
@@ -91,18 +92,34 @@ final class TokenCommand {
 
     @Command(name = "create", description = "Sign a token. If a cluster is named, also add the token to its list.")
     void create(@Mixin NewToken wanted, @Mixin Target target, @Mixin Output output) throws IOException {
-        TokenIssuer.Issued issued = wanted.sign(target.directory());
+        TokenIssuer.Issued issued = target.isGiven() ? signAndList(wanted, target) : wanted.sign(null, null);
         Token claims = issued.claims();
-        if (target.isGiven()) {
-            target.useToken(issued.token());
-            target.client().registerToken();
-        }
         output.note("Token " + claims.id() + " of " + claims.name() + " expires at " + time(claims.expires()) + "."
                 + (claims.recordsPerDay() == null
                         ? ""
                         : " It may send " + Words.number(claims.recordsPerDay()) + " records a day.")
-                + (target.isGiven() ? "" : " No cluster was named, so it is listed only once it has been used."));
+                + (target.isGiven() ? "" : " No cluster was named, so it is listed only once it has been used, and it is refused if its name was ever revoked."));
         output.print(new Created(claims, issued.token()), issued::token);
+    }
+
+    /** If the name has been revoked, the first token is refused, and serves only to ask for the mark that the next needs. */
+    private static TokenIssuer.Issued signAndList(NewToken wanted, Target target) throws IOException {
+        Long mark = null;
+        while (true) {
+            TokenIssuer.Issued issued = wanted.sign(target.directory(), mark);
+            target.useToken(issued.token());
+            TercetClient client = target.client();
+            try {
+                client.registerToken();
+                return issued;
+            } catch (TercetException refused) {
+                Long newest = refused.code() == ErrorCode.UNAUTHENTICATED ? client.tokenMark() : null;
+                if (newest == null || (mark != null && newest <= mark)) {
+                    throw refused;
+                }
+                mark = newest;
+            }
+        }
     }
 
     @Command(name = "list", description = "Show the cluster's tokens, without their secrets.")
@@ -139,7 +156,7 @@ final class TokenCommand {
                 new Revoked(idOrName, true, tokens),
                 () -> tokens.isEmpty()
                         ? "No such token is listed. The one with the id " + idOrName
-                                + " is revoked, and so is any of that name that is dated before now."
+                                + " is revoked, and so is every token that this name has been given."
                         : tokens.stream()
                                 .map(token -> "Token " + token.id() + " of " + token.name() + " is revoked.")
                                 .collect(Collectors.joining("\n")));
@@ -152,7 +169,7 @@ final class TokenCommand {
             @Option(
                             names = "--key-replaced",
                             description =
-                                    "Confirm that every node has a new token key, so that revocations of unlisted ids may be dropped.")
+                                    "Confirm that every node has a new token key, so that revocations of names and unlisted ids may be dropped.")
                     boolean keyReplaced,
             @Mixin Target target,
             @Mixin Output output) {

@@ -259,6 +259,12 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return get("/v1/tokens", Listed.class).tokens;
     }
 
+    /** {@link Operations#markOf} the name in this client's own token, which may be revoked. */
+    public @Nullable Long tokenMark() {
+        record Mark(@Nullable Long mark) {}
+        return get("/v1/tokens/mark", Mark.class).mark;
+    }
+
     /** Adds this client's own token to the cluster's list. */
     public void registerToken() {
         post("/v1/tokens/register", new byte[0]);
