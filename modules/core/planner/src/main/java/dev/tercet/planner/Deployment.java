@@ -1,5 +1,7 @@
 package dev.tercet.planner;
 
+import java.util.Collections;
+import java.util.Comparator;
 import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,17 +11,26 @@ import org.jspecify.annotations.Nullable;
  * The least that a plan needs to run. Every figure includes all replicas.
  *
  * @param parts a good value for the setting of that name
- * @param daysUntilFull until the first site's disks are full, if edges keep coming at the given rate; null if none do
+ * @param daysUntilFull until the first site runs out of anything, if edges keep coming at the given rate; null if none do
+ * @param settled what retention leads to; null if it is off
  */
 public record Deployment(
         List<Site> sites,
         int machines,
         int parts,
         long edgesWhenFull,
-        @Nullable Double daysUntilFull) {
+        @Nullable Double daysUntilFull,
+        @Nullable Settled settled) {
+    private static final double SECONDS_PER_DAY = 86_400;
+
+    /** @param edges the new edges of one window. Those that are called again stay longer, so the graph is at least this large. */
+    public record Settled(long edges, int machines) {}
+
     /**
      * @param limit what decides the number of machines: disk, reads, memory, cores, or replicas, which need two
      * @param memoryBytes what it cannot do without. The rest of the machines' memory caches pages.
+     * @param edgesWhenFull how many edges the cluster can hold before these machines run out of something
+     * @param runsOutOf what that is: disk, reads, memory or cores
      */
     public record Site(
             String name,
@@ -29,7 +40,8 @@ public record Deployment(
             long memoryBytes,
             long diskBytes,
             long readsPerS,
-            long edgesWhenFull) {}
+            long edgesWhenFull,
+            String runsOutOf) {}
 
     /** @param readsPerS random reads of 4 KiB */
     public record Machine(int cores, long memoryBytes, long diskBytes, long readsPerS) {}
@@ -40,15 +52,31 @@ public record Deployment(
     public static Deployment of(Topology topology, Forecast forecast, Goal goal) {
         List<Site> sites = sites(topology, forecast, goal);
         long edgesWhenFull = sites.stream().mapToLong(Site::edgesWhenFull).min().orElse(0);
-        // The parts are fixed for life, so they must also do for the machines that are added once the disks are full.
+        long settledEdges = (long) (goal.newEdgesPerDay * (topology.settings().retentionS() / SECONDS_PER_DAY));
+        List<Site> settled = sites(topology, forecast, new Goal(settledEdges, goal.newEdgesPerDay, goal.machine));
+        // The parts are fixed for life, so they must also do for the machines that are added as the graph grows.
         List<Site> whenFull = sites(topology, forecast, new Goal(edgesWhenFull, goal.newEdgesPerDay, goal.machine));
-        int parts = Math.max(4 * largest(sites), largest(whenFull));
+        int parts = Math.max(4 * largest(sites), Math.max(largest(whenFull), largest(settled)));
         return new Deployment(
                 sites,
-                sites.stream().mapToInt(Site::machines).sum(),
+                machines(sites),
                 Math.min(parts, topology.settings().mostParts()),
                 edgesWhenFull,
-                goal.newEdgesPerDay > 0 ? (double) (edgesWhenFull - goal.edges) / goal.newEdgesPerDay : null);
+                goal.newEdgesPerDay > 0 ? (double) (edgesWhenFull - goal.edges) / goal.newEdgesPerDay : null,
+                topology.settings().retentionS() > 0 ? new Settled(settledEdges, machines(settled)) : null);
+    }
+
+    /** The site that runs out of something first. */
+    public Site firstFull() {
+        return Collections.min(sites, Comparator.comparingLong(Site::edgesWhenFull));
+    }
+
+    public int largestSite() {
+        return largest(sites);
+    }
+
+    private static int machines(List<Site> sites) {
+        return sites.stream().mapToInt(Site::machines).sum();
     }
 
     private static List<Site> sites(Topology topology, Forecast forecast, Goal goal) {

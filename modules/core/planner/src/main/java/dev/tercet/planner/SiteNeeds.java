@@ -16,28 +16,39 @@ final class SiteNeeds {
     private static final double LOOKUP_MICROS_PER_RECORD = 1.05;
     private static final double CLOSING_MICROS_PER_NEW_EDGE = 4.8;
     private static final double MICROS_PER_READ = 3.3;
+    private static final double HISTORY_BYTES_PER_NEW_EDGE = 130;
+    private static final double RETENTION_DISK_BYTES_PER_EDGE = 2.2;
+    private static final double RETENTION_MICROS_PER_RECORD = 3.2;
 
     /** The default of {@code --memory-mb} is about this share of a machine. */
     private static final double USABLE_MEMORY = 0.55;
     /** The share of the disks, reads and cores that the goal may use. The rest is for growth, failover and catching up. */
     private static final double USABLE_AT_GOAL = 0.5;
-    /** Disks count as full at this share, since rewrites and moves need some room. */
-    private static final double FULL_DISK = 0.9;
+    /** They count as used up at this share, since rewrites and moves need some room. */
+    private static final double FULL = 0.9;
 
     private static final int MOST_MACHINES = 10_000;
+    private static final long MOST_EDGES = 1L << 56;
     private static final double SECONDS_PER_DAY = 86_400;
 
+    private final Topology topology;
+    private final Forecast forecast;
+    private final int index;
     private final Topology.Site site;
     private final Goal goal;
     private final Machine machine;
     private final double countedPerS;
     private final double newShare;
+    private final double lookupMicros;
     private final double diskBytesPerEdge;
     private final double otherDiskBytes;
     private final double ledBytes;
     private final double memoryBytes;
 
     SiteNeeds(Topology topology, Forecast forecast, Goal goal, int index) {
+        this.topology = topology;
+        this.forecast = forecast;
+        this.index = index;
         this.site = topology.sites().get(index);
         this.goal = goal;
         this.machine = goal.machine();
@@ -45,8 +56,10 @@ final class SiteNeeds {
                 topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
         double subscribers =
                 topology.sites().stream().mapToLong(Topology.Site::subscribers).sum();
+        boolean hasRetention = topology.settings().retentionS() > 0;
+        lookupMicros = LOOKUP_MICROS_PER_RECORD + (hasRetention ? RETENTION_MICROS_PER_RECORD : 0);
         double fileBytesPerEdge =
-                DISK_BYTES_PER_EDGE + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
+                DISK_BYTES_PER_EDGE + (hasRetention ? RETENTION_DISK_BYTES_PER_EDGE : 0) + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
         double replicas = Hosting.REPLICAS_AT_A_SITE * forecast.shares().get(index);
         double tallyBytes = forecast.tallied().get(index) * TALLY_BYTES_PER_SUBSCRIBER;
         // A site keeps its own lanes' backlog twice and, at worst, that of two sites that it is the partner of.
@@ -55,8 +68,9 @@ final class SiteNeeds {
         countedPerS = forecast.shares().get(index) * recordsPerS;
         newShare = Math.min(1, goal.newEdgesPerDay() / SECONDS_PER_DAY / Math.max(1, recordsPerS));
         diskBytesPerEdge = replicas * fileBytesPerEdge;
+        double historyBytes = forecast.tallied().get(index) / Math.max(1, subscribers) * HISTORY_BYTES_PER_NEW_EDGE * goal.newEdgesPerDay() / SECONDS_PER_DAY * topology.settings().historyS();
         // A tally's snapshot is there twice while the next is written.
-        otherDiskBytes = backlogBytes + 2 * tallyBytes;
+        otherDiskBytes = backlogBytes + 2 * tallyBytes + historyBytes;
         ledBytes = forecast.shares().get(index) * goal.edges() * fileBytesPerEdge;
         memoryBytes = tallyBytes + replicas * goal.edges() * MEMORY_BYTES_PER_EDGE;
     }
@@ -64,11 +78,11 @@ final class SiteNeeds {
     Deployment.Site size() {
         int machines = Hosting.REPLICAS_AT_A_SITE;
         String limit = "replicas";
-        while (machines < MOST_MACHINES && shortage(machines).isPresent()) {
-            limit = shortage(machines).orElseThrow();
+        while (machines < MOST_MACHINES && shortage(machines, USABLE_AT_GOAL).isPresent()) {
+            limit = shortage(machines, USABLE_AT_GOAL).orElseThrow();
             machines++;
         }
-        long edgesWhenFull = (long) ((FULL_DISK * machines * machine.diskBytes() - otherDiskBytes) / diskBytesPerEdge);
+        long edgesWhenFull = mostEdges(machines);
         return new Deployment.Site(
                 site.name(),
                 machines,
@@ -77,18 +91,39 @@ final class SiteNeeds {
                 (long) memoryBytes,
                 (long) diskBytes(),
                 (long) readsPerS(machines),
-                edgesWhenFull);
+                edgesWhenFull,
+                holding(edgesWhenFull + 1).shortage(machines, FULL).orElse("disk"));
     }
 
-    private Optional<String> shortage(int machines) {
-        if (diskBytes() > USABLE_AT_GOAL * machines * machine.diskBytes()) {
+    /** Every need grows with the edges, so a bisection finds where the first of them runs out. */
+    private long mostEdges(int machines) {
+        long fits = goal.edges();
+        long tooMany = MOST_EDGES;
+        while (tooMany - fits > 1) {
+            long middle = fits + (tooMany - fits) / 2;
+            if (holding(middle).shortage(machines, FULL).isEmpty()) {
+                fits = middle;
+            } else {
+                tooMany = middle;
+            }
+        }
+        return fits;
+    }
+
+    private SiteNeeds holding(long edges) {
+        return new SiteNeeds(topology, forecast, new Goal(edges, goal.newEdgesPerDay(), machine), index);
+    }
+
+    /** What is needed beyond the usable share of so many machines. Memory may be used up, since its rest is only a cache. */
+    private Optional<String> shortage(int machines, double usable) {
+        if (diskBytes() > usable * machines * machine.diskBytes()) {
             return Optional.of("disk");
         } else if (cacheBytes(machines) < 0) {
             return Optional.of("memory");
-        } else if (readsPerS(machines) > USABLE_AT_GOAL * machines * machine.readsPerS()) {
+        } else if (readsPerS(machines) > usable * machines * machine.readsPerS()) {
             return Optional.of("reads");
         }
-        return cores(machines) > USABLE_AT_GOAL * machines * machine.cores() ? Optional.of("cores") : Optional.empty();
+        return cores(machines) > usable * machines * machine.cores() ? Optional.of("cores") : Optional.empty();
     }
 
     private double diskBytes() {
@@ -107,7 +142,7 @@ final class SiteNeeds {
 
     private double cores(int machines) {
         double micros = site.recordsPerS() * INGEST_MICROS_PER_RECORD
-                + countedPerS * (LOOKUP_MICROS_PER_RECORD + newShare * CLOSING_MICROS_PER_NEW_EDGE)
+                + countedPerS * (lookupMicros + newShare * CLOSING_MICROS_PER_NEW_EDGE)
                 + readsPerS(machines) * MICROS_PER_READ;
         return micros / 1e6;
     }

@@ -14,7 +14,7 @@ class DeploymentTest {
     private static final long GIB = 1L << 30;
 
     @Test
-    void aHundredBillionEdgesTakeAFewMachinesAndLeaveRoomToGrow() {
+    void aHundredBillionEdgesTakeAFewMachines() {
         Deployment deployment = size(EDGES, 1_800, 500_000);
         assertThat(deployment.machines()).isBetween(10, 40);
         assertThat(deployment.sites().stream()
@@ -22,7 +22,18 @@ class DeploymentTest {
                                 .sum()
                         / EDGES)
                 .isBetween(32L, 43L);
-        assertThat(deployment.edgesWhenFull()).isGreaterThan(EDGES * 3 / 2);
+    }
+
+    @Test
+    void theMachinesLastUntilTheirFirstLimitAndNotUntilTheirDisksAreFull() {
+        Deployment deployment = size(EDGES, 1_800, 500_000);
+        assertThat(deployment.firstFull().runsOutOf()).isEqualTo("memory");
+        assertThat(size(deployment.edgesWhenFull() + 1, 1_800, 500_000).machines()).isGreaterThan(deployment.machines());
+        assertThat(deployment.daysUntilFull()).isLessThan(3.5);
+
+        Deployment smallDisks = size(EDGES, 100, 500_000);
+        assertThat(smallDisks.firstFull().runsOutOf()).isEqualTo("disk");
+        assertThat(smallDisks.edgesWhenFull()).isGreaterThan(EDGES * 3 / 2);
     }
 
     @Test

@@ -67,9 +67,9 @@ public final class ApiServer implements AutoCloseable {
     private ApiServer(Options options, Backend backend) throws IOException {
         Limits limits = options.limits();
         File disk = options.auditFolder().toFile();
-        AuditQuota quota =
+        AuditQuota auditQuota =
                 new AuditQuota(limits.auditBytesPerDay(), () -> (double) disk.getUsableSpace() / disk.getTotalSpace());
-        audit = new AuditLog(options.auditFolder(), quota, InstantSource.system());
+        audit = new AuditLog(options.auditFolder(), auditQuota, InstantSource.system());
         auditCounts = new AuditCounts(audit);
         ticker = new Ticker(backend.answers());
         Connections connections = new Connections(limits.connections(), limits.timeoutMs());

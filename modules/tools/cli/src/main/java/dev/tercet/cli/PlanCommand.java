@@ -131,7 +131,7 @@ final class PlanCommand implements Runnable {
                         placement(topology, plan, forecast),
                         links(topology, forecast),
                         comparison(alternatives),
-                        sizes(deployment, goal),
+                        sizes(deployment, goal) + parts(deployment, topology.settings()),
                         caveat(recordsPerS)));
     }
 
@@ -213,18 +213,32 @@ final class PlanCommand implements Runnable {
                     Words.bytes(site.diskBytes()),
                     Words.number(site.readsPerS()));
         }
+        Deployment.Settled settled = deployment.settled();
         Double days = deployment.daysUntilFull();
         String growth = days == null
                 ? ""
                 : ", %s days later at %s new edges a day"
-                        .formatted(Words.decimal(days, 0), Words.number(goal.newEdgesPerDay()));
+                        .formatted(Words.decimal(days, days < 10 ? 1 : 0), Words.number(goal.newEdgesPerDay()));
         return table
                 + "At least %d machines of %d cores, %d GiB of memory and %d GiB of disk are needed for %s edges, replicas included.\n"
                         .formatted(deployment.machines(), machineCores, machineGib, machineDiskGib, Words.number(edges))
-                + "By the estimate, at most half of their cores, disks and reads are then in use. The disks are full at %s edges%s.\n"
-                        .formatted(Words.number(deployment.edgesWhenFull()), growth)
-                + "Set \"parts\": %d in the settings before the first start, so that the sites can grow to %d machines each."
-                        .formatted(deployment.parts(), deployment.parts());
+                + "By the estimate, at most half of their cores, disks and reads are then in use.\n"
+                + "The first site to be full is %s, which runs out of %s at %s edges%s.\n"
+                        .formatted(deployment.firstFull().name(), deployment.firstFull().runsOutOf(), Words.number(deployment.edgesWhenFull()), growth)
+                + (settled == null
+                        ? ""
+                        : "Under this retention the graph settles at %s edges or more, which take at least %d machines.\n"
+                                .formatted(Words.number(settled.edges()), settled.machines()));
+    }
+
+    private static String parts(Deployment deployment, Settings settings) {
+        Integer given = settings.parts();
+        return "Set \"parts\": %d in the settings before the first start, so that the sites can grow to %d machines each."
+                        .formatted(deployment.parts(), deployment.parts())
+                + (given != null && given < deployment.largestSite()
+                        ? "\nWarning: the file has \"parts\": %d, which cannot keep a site of %d machines busy. These sizes need more parts."
+                                .formatted(given, deployment.largestSite())
+                        : "");
     }
 
     /** The figures are from docs/performance.md. */

@@ -1,10 +1,10 @@
 package dev.tercet.cli;
 
-import dev.tercet.client.TercetClient;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Role;
 import dev.tercet.api.Token;
+import dev.tercet.client.TercetClient;
 import dev.tercet.http.TokenIssuer;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -94,11 +94,14 @@ final class TokenCommand {
     void create(@Mixin NewToken wanted, @Mixin Target target, @Mixin Output output) throws IOException {
         TokenIssuer.Issued issued = target.isGiven() ? signAndList(wanted, target) : wanted.sign(null, null);
         Token claims = issued.claims();
-        output.note("Token " + claims.id() + " of " + claims.name() + " expires at " + time(claims.expires()) + "."
-                + (claims.recordsPerDay() == null
-                        ? ""
-                        : " It may send " + Words.number(claims.recordsPerDay()) + " records a day.")
-                + (target.isGiven() ? "" : " No cluster was named, so it is listed only once it has been used, and it is refused if its name was ever revoked."));
+        output.note(
+                "Token " + claims.id() + " of " + claims.name() + " expires at " + time(claims.expires()) + "."
+                        + (claims.recordsPerDay() == null
+                                ? ""
+                                : " It may send " + Words.number(claims.recordsPerDay()) + " records a day.")
+                        + (target.isGiven()
+                                ? ""
+                                : " No cluster was named, so it is listed only once it has been used, and it is refused if its name was ever revoked."));
         output.print(new Created(claims, issued.token()), issued::token);
     }
 

@@ -1,5 +1,8 @@
 package dev.tercet.cli;
 
+import java.util.List;
+import java.util.ArrayList;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,7 +31,27 @@ class PlanAndLoadCommandsTest {
         JsonNode large = json("plan", "--json", "--edges", "100G").get("deployment");
         assertThat(large.get("machines").asInt())
                 .isGreaterThan(usual.get("machines").asInt());
-        assertThat(large.get("edges_when_full").asLong()).isGreaterThan(150_000_000_000L);
+        assertThat(large.get("edges_when_full").asLong()).isBetween(100_000_000_000L, 130_000_000_000L);
+    }
+
+    @Test
+    void planCountsHistoryAndRetentionAndSaysWhenThePartsAreTooFew(@TempDir Path folder) throws IOException {
+        ObjectNode file = (ObjectNode) Json.MAPPER.readTree(Files.readString(Path.of("../../../deploy/five-sites.json")));
+        ObjectNode settings = file.withObjectProperty("settings");
+        Path path = folder.resolve("t.json");
+        List<JsonNode> plans = new ArrayList<>();
+        for (Runnable change : List.<Runnable>of(
+                () -> settings.put("parts", 6),
+                () -> settings.put("history_s", 604_800).put("erasure_s", 4_838_400),
+                () -> settings.put("retention_s", 90 * 86_400))) {
+            change.run();
+            Files.writeString(path, file.toString());
+            plans.add(json("plan", path.toString(), "--json", "--edges", "100G").get("deployment"));
+        }
+        assertThat(plans).map(plan -> plan.at("/sites/0/disk_bytes").asLong()).isSorted().doesNotHaveDuplicates();
+        assertThat(plans.getLast().at("/settled/edges").asLong()).isEqualTo(777_600_000_000L);
+        assertThat(run("plan", path.toString(), "--edges", "100G")).isZero();
+        assertThat(out.toString()).contains("settles at 777,600,000,000 edges", "Warning: the file has \"parts\": 6");
     }
 
     @Test

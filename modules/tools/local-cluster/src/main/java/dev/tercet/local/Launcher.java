@@ -224,7 +224,8 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
                 Tokens.load(folder.secrets()).verify(present);
                 return present;
             } catch (TercetException keyWasReplaced) {
-                // The name may have been revoked. No cluster is running to give its mark, but it had this machine's clock.
+                // The name may have been revoked. No cluster is running to give its mark, but it had this machine's
+                // clock.
                 return TokenIssuer.load(folder.secrets())
                         .issue("local", Role.OPERATOR, null, null, System.currentTimeMillis())
                         .token();

@@ -55,6 +55,7 @@ class CommandLineTest {
         askEveryQuestion();
         exportsComeOutAndGoBackIn();
         mistakesHaveTheirExitCodes();
+        aRevokedNameGetsANewTokenOnlyThroughTheCluster();
         aCutFreezesTheWatermarkAndStatusSaysWhy();
         aRestartKeepsTheCount();
         thePythonClientPassesItsTests();
@@ -160,6 +161,17 @@ class CommandLineTest {
         tercet("count", "--url", ClusterFile.read(cluster).nodes().getFirst().url(), "--token", "forged")
                 .exitsWith(4);
         tercet("cluster", "kill", cluster, "atlantis-1").exitsWith(5);
+    }
+
+    private void aRevokedNameGetsANewTokenOnlyThroughTheCluster() throws Exception {
+        Object[] create = {"token", "create", "--name=nils", "--role=analyst", "--secrets", cluster.resolve("secrets")};
+        String before = tercet(create).exitsWith(0).out().strip();
+        tercet("token", "revoke", "nils").exitsWith(0);
+        String unasked = Program.tercet(folder, create).exitsWith(0).out().strip();
+        String after = tercet(create).exitsWith(0).out().strip();
+        tercet("count", "--token", before).exitsWith(4);
+        tercet("count", "--token", unasked).exitsWith(4);
+        tercet("count", "--token", after).exitsWith(0);
     }
 
     private void aCutFreezesTheWatermarkAndStatusSaysWhy() throws Exception {
