@@ -41,6 +41,7 @@ public interface Alerts {
      * @param updated when it last grew or was edited
      * @param closed the triangles that its sudden edges closed among the members
      * @param watched those members who are on the watch-list now
+     * @param partOf the id of the alert that has taken this one in, once the two turned out to be one ring
      */
     record Alert(
             String id,
@@ -55,7 +56,23 @@ public interface Alerts {
             @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
             String owner,
 
-            List<Long> watched) {}
+            List<Long> watched,
+            @Nullable String partOf) {
+        /** One that stands by itself. */
+        public Alert(
+                String id,
+                List<Long> members,
+                long formed,
+                long updated,
+                double score,
+                long closed,
+                String reason,
+                State state,
+                @Nullable String owner,
+                List<Long> watched) {
+            this(id, members, formed, updated, score, closed, reason, state, owner, watched, null);
+        }
+    }
 
     /** @param stamp 0 if the two had been in touch long before */
     record Edge(List<Long> members, long stamp) {}

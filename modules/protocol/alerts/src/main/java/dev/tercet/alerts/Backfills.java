@@ -228,6 +228,7 @@ final class Backfills {
                     : new Ring(
                             ring.members(),
                             ring.links(),
+                            ring.ties(),
                             ring.formed(),
                             ring.score(),
                             ring.closed(),

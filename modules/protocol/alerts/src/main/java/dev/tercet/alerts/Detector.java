@@ -194,16 +194,18 @@ final class Detector {
         return new Link(Math.min(number, contact.number()), Math.max(number, contact.number()), contact.stamp());
     }
 
-    /** The other members of promising groups, and the recent contacts of watched numbers. */
+    /** The other members of promising groups, and the contacts of watched numbers, the recent ones first. */
     private List<Long> toRead(List<Group> groups, Set<Long> watched, Neighbourhood neighbourhood) {
-        return Stream.concat(
+        List<Long> reached =
+                neighbourhood.read().stream().filter(watched::contains).toList();
+        return Stream.of(
                         groups.stream()
                                 .sorted(Comparator.comparingDouble(
                                         group -> -group.surprise().digits()))
                                 .flatMap(group -> group.members().stream()),
-                        neighbourhood.read().stream()
-                                .filter(watched::contains)
-                                .flatMap(number -> neighbourhood.recentOf(number).keySet().stream()))
+                        reached.stream().flatMap(number -> neighbourhood.recentOf(number).keySet().stream()),
+                        reached.stream().flatMap(number -> neighbourhood.rowOf(number).stream()))
+                .flatMap(Function.identity())
                 .filter(number -> !neighbourhood.read().contains(number))
                 .distinct()
                 .limit(tuning.suspects)
@@ -241,10 +243,21 @@ final class Detector {
                 rings.add(new Ring(
                         group.members(),
                         group.links(),
+                        neighbourhood.linksOutOf(group.members()),
                         group.surprise().sudden().getLast().stamp(),
                         Math.round(10 * Math.max(score, MIN_SCORE)) / 10.0,
                         group.closed(),
                         group.reason(neighbourhood, pace) + (isWatched ? " A member is on the watch-list." : "")));
+            }
+        }
+        for (long number : neighbourhood.read()) {
+            if (watched.contains(number)) {
+                WatchedTriangles closed = WatchedTriangles.of(number, neighbourhood, stamp);
+                memory.remember(closed.closings());
+                if (closed.isDue(stamp - windowS * 1000L)
+                        && rings.stream().noneMatch(ring -> ring.members().contains(number))) {
+                    rings.add(closed.ring(neighbourhood, MIN_SCORE));
+                }
             }
         }
         rings.sort(Comparator.comparingDouble(Ring::score).reversed());

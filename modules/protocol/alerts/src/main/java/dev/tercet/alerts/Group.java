@@ -46,10 +46,10 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
                 + ", while the rest of the network gained "
                 + (share < 0.001 ? "under 0.1" : String.format(Locale.ROOT, "%.1f", 100 * share)) + "% of its links. "
                 + (newcomers == 0
-                        ? "All of them have other contacts too."
+                        ? "All of them had other contacts too."
                         : newcomers == size
-                                ? "None of them has any other contact."
-                                : newcomers + " of them " + (newcomers == 1 ? "has" : "have") + " no other contact.");
+                                ? "None of them had any other contact then."
+                                : newcomers + " of them had no other contact then.");
     }
 
     private long triangles(Set<Link.Ends> edges) {
@@ -61,7 +61,7 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
                 .sum();
     }
 
-    private static String span(long millis) {
+    static String span(long millis) {
         long seconds = Math.max(1, Math.ceilDiv(millis, 1000));
         return seconds < 120 ? seconds + " s" : seconds < 7_200 ? seconds / 60 + " min" : seconds / 3_600 + " h";
     }

@@ -71,7 +71,9 @@ final class Inbox implements Alerts {
                     .toList();
             Map<String, Long> counts = new LinkedHashMap<>();
             Stream.of(State.values()).forEach(state -> counts.put(state.id(), 0L));
-            index.ranked().forEach(alert -> counts.merge(alert.state().id(), 1L, Long::sum));
+            index.ranked().stream()
+                    .filter(Summary::isListed)
+                    .forEach(alert -> counts.merge(alert.state().id(), 1L, Long::sum));
             return new Alerts.Page(
                     watermark,
                     shown(found.stream().limit(limit).toList(), index),
@@ -292,7 +294,8 @@ final class Inbox implements Alerts {
     }
 
     private static boolean matches(Filter filter, Summary alert) {
-        return alert.formed() >= filter.since()
+        return alert.isListed()
+                && alert.formed() >= filter.since()
                 && (filter.states().isEmpty() || filter.states().contains(alert.state()))
                 && (filter.owner() == null || filter.owner().equals(alert.owner()));
     }

@@ -7,7 +7,6 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +49,11 @@ final class Lifecycle {
             NavigableMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
             for (Ring ring : rings) {
                 List<StoredAlert> related = known.values().stream()
-                        .filter(ring::isPartOf)
-                        .sorted(Comparator.comparing(alert -> !alert.members().containsAll(ring.members())))
+                        .filter(alert -> Growth.belongsTo(ring, alert))
                         .flatMap(alert -> draft.get(alert.id()).stream())
                         .filter(alert -> takesIn(alert, ring))
                         .toList();
-                for (StoredAlert alert : related.isEmpty() ? raised(draft, ring) : grown(related, ring)) {
+                for (StoredAlert alert : related.isEmpty() ? raised(draft, ring) : Growth.of(related, ring)) {
                     draft.put(alert);
                     known.put(alert.summary().id(), alert.summary());
                 }
@@ -66,22 +64,6 @@ final class Lifecycle {
 
     private List<StoredAlert> raised(Draft draft, Ring ring) {
         return makeRoom(draft) ? List.of(draft.add(ring)) : List.of();
-    }
-
-    /**
-     * The first alert takes the ring in. So does every closed one whose ring has merged with it, since no verdict may go
-     * on covering a ring that has grown. A corner of the first alert that only touches another is no merger.
-     */
-    private static List<StoredAlert> grown(List<StoredAlert> related, Ring ring) {
-        boolean isKnown = related.getFirst().summary().members().containsAll(ring.members());
-        return Stream.concat(
-                        Stream.of(related.getFirst()),
-                        related.stream()
-                                .skip(1)
-                                .filter(other -> other.summary().isClosed())
-                                .filter(other -> !isKnown || ring.hasMostOf(other.summary())))
-                .map(alert -> alert.grownBy(ring))
-                .toList();
     }
 
     /** The links of alerts and early stages since the stamp, oldest first. Of too many alerts, those of the later ones. */
@@ -219,7 +201,7 @@ final class Lifecycle {
 
     private static NavigableMap<Long, Summary> overlapping(Index index, List<Ring> rings) {
         Set<Long> members = new HashSet<>();
-        rings.forEach(ring -> members.addAll(ring.members()));
+        rings.stream().flatMap(Ring::reach).forEach(members::add);
         NavigableMap<Long, Summary> found = new TreeMap<>();
         index.ranked().stream()
                 .filter(alert -> alert.members().stream().anyMatch(members::contains))

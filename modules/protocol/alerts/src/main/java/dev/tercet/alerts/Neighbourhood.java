@@ -53,6 +53,31 @@ final class Neighbourhood {
         return recent.getOrDefault(number, Map.of());
     }
 
+    /** The recent links from these numbers to others. Those of a busy number are left out, since it is linked to any group by chance. */
+    List<Link> linksOutOf(List<Long> members) {
+        List<Link> links = new ArrayList<>();
+        for (long member : members) {
+            recentOf(member).forEach((other, stamp) -> {
+                if (!members.contains(other) && isQuiet(member) && isQuiet(other)) {
+                    links.add(new Link(Math.min(member, other), Math.max(member, other), stamp));
+                }
+            });
+        }
+        return links;
+    }
+
+    private boolean isQuiet(long number) {
+        return contacts.containsKey(number) && recentOf(number).size() < Ring.MAX_MEMBERS;
+    }
+
+    /** Those of a number that was read, apart from any that are left out. */
+    List<Long> rowOf(long number) {
+        return Arrays.stream(contacts.getOrDefault(number, new long[0]))
+                .boxed()
+                .filter(other -> !leftOut.contains(other))
+                .toList();
+    }
+
     List<Link> linksAmong(Collection<Long> members) {
         List<Link> links = new ArrayList<>();
         for (long low : members) {
@@ -65,7 +90,7 @@ final class Neighbourhood {
         return links;
     }
 
-    private boolean lists(long number, long other) {
+    boolean lists(long number, long other) {
         long[] row = contacts.get(number);
         return row != null && Arrays.binarySearch(row, other) >= 0;
     }

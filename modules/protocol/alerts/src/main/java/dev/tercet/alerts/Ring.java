@@ -1,20 +1,45 @@
 package dev.tercet.alerts;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A group that a scan found surprising enough for an alert.
  *
  * @param members in ascending order
+ * @param ties the recent links from its members to other numbers, with the rest of the ring perhaps among them
  * @param formed the stamp of its last sudden edge
  */
-record Ring(List<Long> members, List<Link> links, long formed, double score, long closed, String reason) {
+record Ring(
+        List<Long> members, List<Link> links, List<Link> ties, long formed, double score, long closed, String reason) {
     /** This bounds the size of an alert. Of a larger group, only the lowest numbers are shown. */
     static final int MAX_MEMBERS = 100;
 
     /** Whether the two share most of the smaller one's members. */
     boolean isPartOf(Summary alert) {
         return 2 * sharedWith(alert) > Math.min(alert.members().size(), members.size());
+    }
+
+    /**
+     * Whether most members are in the alert or have just been linked to it. A ring that forms in random order first
+     * shows as several small groups, which are tied so, and unrelated groups hardly ever are.
+     */
+    boolean isTiedTo(Summary alert) {
+        Set<Long> others = new HashSet<>(alert.members());
+        Set<Long> near = new HashSet<>(others);
+        for (Link tie : ties) {
+            if (others.contains(tie.low()) || others.contains(tie.high())) {
+                near.addAll(List.of(tie.low(), tie.high()));
+            }
+        }
+        return 2 * members.stream().filter(near::contains).count() > members.size();
+    }
+
+    /** Its members, and those whom they are tied to. */
+    Stream<Long> reach() {
+        return Stream.concat(members.stream(), ties.stream().flatMap(tie -> Stream.of(tie.low(), tie.high())));
     }
 
     boolean hasMostOf(Summary alert) {

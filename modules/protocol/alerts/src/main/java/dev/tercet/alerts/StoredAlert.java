@@ -48,6 +48,7 @@ record StoredAlert(
                         ring.closed(),
                         ring.reason(),
                         Alerts.State.NEW,
+                        null,
                         null),
                 ring.links().stream().sorted(Link.OLDEST_FIRST).toList(),
                 List.of(),
@@ -68,7 +69,8 @@ record StoredAlert(
                         alert.closed(),
                         alert.reason(),
                         alert.state(),
-                        alert.owner()),
+                        alert.owner(),
+                        alert.partOf() == null ? null : Long.valueOf(alert.partOf())),
                 Stream.concat(
                                 details.verdicts().stream().flatMap(verdict -> verdict.edges().stream()),
                                 details.edges().stream())
@@ -118,7 +120,8 @@ record StoredAlert(
                 .takeWhile(_ -> members.size() < Ring.MAX_MEMBERS)
                 .forEach(members::add);
         Map<Link.Ends, Link> all = new LinkedHashMap<>();
-        Stream.concat(links.stream(), ring.links().stream())
+        Stream.of(links, ring.links(), ring.ties())
+                .flatMap(List::stream)
                 .filter(link -> members.containsAll(Set.of(link.low(), link.high())))
                 .forEach(link -> all.putIfAbsent(link.ends(), link));
         if (summary.isClosed() ? members.size() == summary.members().size() : all.size() == links.size()) {
@@ -135,12 +138,31 @@ record StoredAlert(
                         Math.max(summary.closed(), ring.closed()),
                         ring.closed() >= summary.closed() ? ring.reason() : summary.reason(),
                         open.summary.state(),
-                        open.summary.owner()),
+                        open.summary.owner(),
+                        summary.partOf()),
                 List.copyOf(all.values()),
                 notes,
                 open.history,
                 edits,
                 open.verdicts);
+    }
+
+    /** Adds the members and evidence of another alert about the same ring. */
+    StoredAlert takingIn(StoredAlert part, long stamp) {
+        Summary other = part.summary;
+        StoredAlert grown = grownBy(new Ring(
+                other.members(), part.links, List.of(), other.formed(), other.score(), other.closed(), other.reason()));
+        return grown.with(grown.summary, stamp, "Took in alert #" + other.id() + ", which is a part of this ring");
+    }
+
+    StoredAlert asPartOf(StoredAlert whole, long stamp) {
+        long id = whole.summary.id();
+        return with(summary.asPartOf(id), stamp, "This is a part of a larger ring, which is alert #" + id);
+    }
+
+    private StoredAlert with(Summary changed, long stamp, String line) {
+        return new StoredAlert(
+                changed, links, notes, historyWith(List.of(new Alerts.Note(CLUSTER, stamp, line))), edits, verdicts);
     }
 
     private StoredAlert reopened(long stamp) {
@@ -169,7 +191,10 @@ record StoredAlert(
 
     /** Whether no analyst has worked on it. */
     boolean isUntouched() {
-        return summary.state() == Alerts.State.NEW && summary.owner() == null && notes.isEmpty() && history.isEmpty();
+        return !summary.isTakenUp()
+                && notes.isEmpty()
+                && verdicts.isEmpty()
+                && history.stream().allMatch(line -> line.author().equals(CLUSTER));
     }
 
     Stream<String> texts() {

@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.api.Alerts;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +17,8 @@ record Summary(
         long closed,
         String reason,
         Alerts.State state,
-        @Nullable String owner) {
+        @Nullable String owner,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long partOf) {
     static final Comparator<Summary> HIGHEST_FIRST = Comparator.comparingDouble(Summary::score)
             .thenComparingLong(Summary::id)
             .reversed();
@@ -32,7 +34,21 @@ record Summary(
                 reason,
                 state,
                 owner,
-                members.stream().filter(watched::contains).toList());
+                members.stream().filter(watched::contains).toList(),
+                partOf == null ? null : partOf.toString());
+    }
+
+    /** A part of another alert needs no attention of its own, unless an analyst has taken it up. */
+    boolean isListed() {
+        return partOf == null || isTakenUp();
+    }
+
+    boolean isTakenUp() {
+        return state != Alerts.State.NEW || owner != null;
+    }
+
+    Summary asPartOf(long whole) {
+        return new Summary(id, members, formed, updated, score, closed, reason, state, owner, whole);
     }
 
     boolean isClosed() {
@@ -40,10 +56,11 @@ record Summary(
     }
 
     Summary with(List<Long> others, @Nullable String newOwner) {
-        return new Summary(id, others, formed, updated, score, closed, reason, state, newOwner);
+        return new Summary(id, others, formed, updated, score, closed, reason, state, newOwner, partOf);
     }
 
     Summary edited(Alerts.State newState, @Nullable String newOwner, long stamp) {
-        return new Summary(id, members, formed, Math.max(updated, stamp), score, closed, reason, newState, newOwner);
+        return new Summary(
+                id, members, formed, Math.max(updated, stamp), score, closed, reason, newState, newOwner, partOf);
     }
 }

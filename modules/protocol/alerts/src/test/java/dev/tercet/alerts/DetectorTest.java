@@ -2,6 +2,7 @@ package dev.tercet.alerts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
@@ -118,6 +119,55 @@ class DetectorTest {
         assertThat(found(traffic)).contains(SIX).hasSizeLessThan(25);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {60, 600})
+    void aRingThatFormsInRandomOrderIsOneAlert(int seconds) {
+        int rings = 24;
+        Traffic traffic = new Traffic(seconds + 20);
+        for (long stamp = START - 6 * 3_600_000; stamp < traffic.end; stamp += 100) {
+            traffic.call(stranger(), stranger(), stamp);
+        }
+        for (long first = 100; first <= 100 * rings; first += 100) {
+            for (long one = first; one < first + 20; one++) {
+                for (long other = first; other < one; other++) {
+                    if (random.nextInt(10) > 0) {
+                        traffic.call(one, other, START + random.nextInt(seconds * 1_000));
+                    }
+                }
+            }
+        }
+        List<Summary> raised = new Trial().alerts(traffic);
+        assertThat(raised).hasSizeLessThan(2 * rings);
+        assertThat(raised)
+                .filteredOn(Summary::isListed)
+                .hasSize(rings)
+                .allMatch(alert -> alert.members().size() == 20);
+    }
+
+    /** The edges that close the triangles are the watched number's own, or those between its old contacts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void tenTrianglesOfAWatchedNumberWithinAnHourRaiseAnAlertHoweverOldTheirOtherEdges(boolean closedByItself) {
+        Traffic traffic = strangers(3_000);
+        for (long watched : List.of(1L, 2L)) {
+            for (int triangle = 0; triangle < (watched == 1 ? 10 : 9); triangle++) {
+                long one = 100 * watched + 2 * triangle;
+                long closing = START + 1_000 + 300_000L * triangle;
+                long old = START - 7_200_000;
+                traffic.call(one, one + 1, closedByItself ? old : closing);
+                traffic.call(watched, one, closedByItself ? closing : old);
+                traffic.call(watched, one + 1, closedByItself ? closing : old);
+            }
+        }
+        Lists lists = Lists.EMPTY.with(
+                Alerts.ListName.WATCH,
+                List.of(new Alerts.Listed(1, "nils", 0, ""), new Alerts.Listed(2, "nils", 0, "")));
+        assertThat(scan(traffic, lists)).isNotEmpty().allSatisfy(ring -> {
+            assertThat(ring.members()).hasSize(21).startsWith(1L);
+            assertThat(ring.reason()).startsWith("A number on the watch-list closed 10 triangles");
+        });
+    }
+
     @Test
     void aBulkLoadIsNoRing() {
         Traffic traffic = new Traffic(20);
@@ -167,10 +217,14 @@ class DetectorTest {
     }
 
     private static List<Ring> scan(Traffic traffic) {
+        return scan(traffic, Lists.EMPTY);
+    }
+
+    private static List<Ring> scan(Traffic traffic, Lists lists) {
         Detector detector = new Detector(new ReplayedGraph(traffic), TUNING, Supplier::get);
         List<Ring> rings = new ArrayList<>();
         for (long stamp = START; stamp <= traffic.end; stamp += TUNING.stepMillis) {
-            rings.addAll(detector.scan(stamp, stamp - TUNING.lookBackS * 1000L, Lists.EMPTY, _ -> Set.of()));
+            rings.addAll(detector.scan(stamp, stamp - TUNING.lookBackS * 1000L, lists, _ -> Set.of()));
         }
         return rings;
     }

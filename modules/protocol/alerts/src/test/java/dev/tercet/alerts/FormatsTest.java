@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 class FormatsTest {
     private static final PageName NAME = PageName.of(1, 5, new byte[] {1});
     private static final Alerts.Note NOTE = new Alerts.Note("n", 9, "t");
-    private static final Summary SUMMARY = new Summary(1, List.of(2L, 3L), 4, 5, 6.5, 7, "r", Alerts.State.OPEN, "o");
+    private static final Summary SUMMARY =
+            new Summary(1, List.of(2L, 3L), 4, 5, 6.5, 7, "r", Alerts.State.OPEN, "o", null);
 
     @Test
     void aPageOfAlerts() {

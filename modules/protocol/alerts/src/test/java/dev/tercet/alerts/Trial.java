@@ -88,19 +88,23 @@ final class Trial {
         return text + "\n  false alerts by size " + falseBySize;
     }
 
-    private List<Summary> alerts(Traffic traffic) {
+    /** All that were raised, and so were sent to the webhook, also those that a larger one has taken in. */
+    List<Summary> alerts(Traffic traffic) {
         ReplayedGraph graph = new ReplayedGraph(traffic);
         Detector detector = new Detector(graph, TUNING, Supplier::get);
         List<StoredAlert> alerts = new ArrayList<>();
         for (long stamp = Traffic.START; stamp <= traffic.end; stamp += TUNING.stepMillis, scans++) {
             long oldest = stamp - TUNING.lookBackS * 1000L;
             for (Ring ring : detector.scan(stamp, oldest, Lists.EMPTY, _ -> Set.of())) {
-                alerts.stream()
-                        .filter(alert -> ring.isPartOf(alert.summary()))
-                        .findFirst()
-                        .ifPresentOrElse(
-                                same -> alerts.set(alerts.indexOf(same), same.grownBy(ring)),
-                                () -> alerts.add(StoredAlert.raise(alerts.size() + 1, ring)));
+                List<StoredAlert> related = alerts.stream()
+                        .filter(alert -> Growth.belongsTo(ring, alert.summary()))
+                        .toList();
+                if (related.isEmpty()) {
+                    alerts.add(StoredAlert.raise(alerts.size() + 1, ring));
+                } else {
+                    Growth.of(related, ring)
+                            .forEach(alert -> alerts.set((int) alert.summary().id() - 1, alert));
+                }
             }
         }
         contactsRead += graph.contactsRead;

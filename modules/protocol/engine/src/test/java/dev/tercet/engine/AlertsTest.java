@@ -145,6 +145,26 @@ class AlertsTest {
         assertThat(second.verdicts()).map(Alerts.Verdict::members).containsExactly(ring(1, 8));
     }
 
+    @Test
+    void openAlertsThatTurnOutToBeOneRingAreListedOnceAndPointToEachOther() {
+        start(29);
+        raise(0);
+        raise(1);
+        ask("b-1", alerts -> alerts.edit(2, new Alerts.Edit(State.OPEN, "nils", null, null), "nils"));
+        List<Long> both = Stream.concat(ring(0, 8).stream(), ring(1, 8).stream()).sorted().toList();
+        save(clique(both));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("a-1")).singleElement().satisfies(whole -> {
+            assertThat(whole.members()).isEqualTo(both);
+            assertThat(whole.owner()).isEqualTo("nils");
+        });
+        assertThat(ask("c-1", alerts -> alerts.get(2)).history().getLast().text()).contains("alert #1");
+        assertThat(ask("c-1", alerts -> alerts.feed(0, 10)).alerts()).map(Alerts.Alert::partOf).containsExactly("2", null);
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.FRAUD, null, null, null), "kari"));
+        assertThat(list("a-1")).hasSize(2);
+    }
+
     /** The first stage is too small for an alert, and the second would be mostly old links without it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
