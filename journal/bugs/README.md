@@ -277,6 +277,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [T went backward in the list of alerts, and in a new watch](t-went-back-in-alerts.md)
 - [Questions got `site_unreachable` while all sites were up](unreachable-while-all-were-up.md)
 - [A verdict spread to numbers that no analyst had seen](verdict-spread-to-others.md)
+- [One ring raised several alerts](one-ring-raised-several-alerts.md)
+- [A watched number closed thirty triangles and raised nothing](watched-number-raised-nothing.md)
+- [A local question ignored its timeout](local-question-ignored-its-timeout.md)
 
 ## Clients, files and Kafka
 
@@ -370,7 +373,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Revocations made the cluster's record grow without a bound](revocations-without-a-bound.md)
 - [`token revoke-older` brought a revoked token back](revoke-older-revived-a-token.md)
 - [A revoked token still saved the batches that it had begun](revoked-in-mid-request.md)
-- [Revoking a name misses an unlisted token from a clock that is ahead](revoked-name-misses-a-token-from-ahead.md) (**open**)
+- [Revoking a name missed an unlisted token from a clock that is ahead](revoked-name-misses-a-token-from-ahead.md)
+- [The quota of look-ups ended at a tenth of its documented size](quota-ended-at-a-tenth.md)
 - [A stranger used up a bookie's memory, and T froze](stranger-at-the-bookie.md)
 - [A stranger at the tunnel port ended a node](stranger-at-the-tunnel-port.md)
 - [A stranger's unread replies made a node refuse scrapes](stranger-blocked-scrapes.md)
@@ -381,6 +385,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Status, local clusters and the tests
 
+- [`tercet plan` overstated how long the machines last](plan-overstated-how-long-machines-last.md)
 - [A node that started under load could hang for good](deadlock-while-starting.md)
 - [An empty replica hid what T was waiting for](empty-replica-hid-a-wait.md)
 - [The tests' judges excused what the promises do not](judges-excused-too-much.md)

@@ -1,8 +1,8 @@
 package dev.tercet.planner;
 
+import dev.tercet.model.Topology;
 import java.util.Collections;
 import java.util.Comparator;
-import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

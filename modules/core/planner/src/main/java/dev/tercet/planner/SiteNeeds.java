@@ -58,8 +58,9 @@ final class SiteNeeds {
                 topology.sites().stream().mapToLong(Topology.Site::subscribers).sum();
         boolean hasRetention = topology.settings().retentionS() > 0;
         lookupMicros = LOOKUP_MICROS_PER_RECORD + (hasRetention ? RETENTION_MICROS_PER_RECORD : 0);
-        double fileBytesPerEdge =
-                DISK_BYTES_PER_EDGE + (hasRetention ? RETENTION_DISK_BYTES_PER_EDGE : 0) + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
+        double fileBytesPerEdge = DISK_BYTES_PER_EDGE
+                + (hasRetention ? RETENTION_DISK_BYTES_PER_EDGE : 0)
+                + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
         double replicas = Hosting.REPLICAS_AT_A_SITE * forecast.shares().get(index);
         double tallyBytes = forecast.tallied().get(index) * TALLY_BYTES_PER_SUBSCRIBER;
         // A site keeps its own lanes' backlog twice and, at worst, that of two sites that it is the partner of.
@@ -68,7 +69,12 @@ final class SiteNeeds {
         countedPerS = forecast.shares().get(index) * recordsPerS;
         newShare = Math.min(1, goal.newEdgesPerDay() / SECONDS_PER_DAY / Math.max(1, recordsPerS));
         diskBytesPerEdge = replicas * fileBytesPerEdge;
-        double historyBytes = forecast.tallied().get(index) / Math.max(1, subscribers) * HISTORY_BYTES_PER_NEW_EDGE * goal.newEdgesPerDay() / SECONDS_PER_DAY * topology.settings().historyS();
+        double historyBytes = forecast.tallied().get(index)
+                / Math.max(1, subscribers)
+                * HISTORY_BYTES_PER_NEW_EDGE
+                * goal.newEdgesPerDay()
+                / SECONDS_PER_DAY
+                * topology.settings().historyS();
         // A tally's snapshot is there twice while the next is written.
         otherDiskBytes = backlogBytes + 2 * tallyBytes + historyBytes;
         ledBytes = forecast.shares().get(index) * goal.edges() * fileBytesPerEdge;

@@ -28,7 +28,8 @@ class DeploymentTest {
     void theMachinesLastUntilTheirFirstLimitAndNotUntilTheirDisksAreFull() {
         Deployment deployment = size(EDGES, 1_800, 500_000);
         assertThat(deployment.firstFull().runsOutOf()).isEqualTo("memory");
-        assertThat(size(deployment.edgesWhenFull() + 1, 1_800, 500_000).machines()).isGreaterThan(deployment.machines());
+        assertThat(size(deployment.edgesWhenFull() + 1, 1_800, 500_000).machines())
+                .isGreaterThan(deployment.machines());
         assertThat(deployment.daysUntilFull()).isLessThan(3.5);
 
         Deployment smallDisks = size(EDGES, 100, 500_000);

@@ -21,7 +21,7 @@ final class Growth {
     /**
      * Returns the alerts as they are afterwards. One takes the ring in, and with it the open alerts that have turned out
      * to be parts of it. Every closed alert whose ring has merged with it takes the ring in too, since no verdict may go
-     * on covering a ring that has grown. A corner of one alert that only touches another is no merger.
+     * on covering a ring that has grown, and it then stays in the lists. A corner of one alert that only touches another is no merger.
      *
      * @param related those that the ring belongs to, oldest first; at least one
      */
@@ -40,7 +40,7 @@ final class Growth {
                 if (!isKnown || ring.hasMostOf(other.summary())) {
                     changed.add(other.grownBy(ring));
                 }
-            } else if (canTakeIn(whole.summary(), other.summary())) {
+            } else if (other.verdicts().isEmpty() && canTakeIn(whole.summary(), other.summary())) {
                 whole = whole.takingIn(other, ring.formed());
                 changed.add(other.asPartOf(whole, ring.formed()));
             }

@@ -151,7 +151,8 @@ class AlertsTest {
         raise(0);
         raise(1);
         ask("b-1", alerts -> alerts.edit(2, new Alerts.Edit(State.OPEN, "nils", null, null), "nils"));
-        List<Long> both = Stream.concat(ring(0, 8).stream(), ring(1, 8).stream()).sorted().toList();
+        List<Long> both =
+                Stream.concat(ring(0, 8).stream(), ring(1, 8).stream()).sorted().toList();
         save(clique(both));
         world.runFor(SCANNED_MILLIS);
 
@@ -159,8 +160,11 @@ class AlertsTest {
             assertThat(whole.members()).isEqualTo(both);
             assertThat(whole.owner()).isEqualTo("nils");
         });
-        assertThat(ask("c-1", alerts -> alerts.get(2)).history().getLast().text()).contains("alert #1");
-        assertThat(ask("c-1", alerts -> alerts.feed(0, 10)).alerts()).map(Alerts.Alert::partOf).containsExactly("2", null);
+        assertThat(ask("c-1", alerts -> alerts.get(2)).history().getLast().text())
+                .contains("alert #1");
+        assertThat(ask("c-1", alerts -> alerts.feed(0, 10)).alerts())
+                .map(Alerts.Alert::partOf)
+                .containsExactly("2", null);
         ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.FRAUD, null, null, null), "kari"));
         assertThat(list("a-1")).hasSize(2);
     }

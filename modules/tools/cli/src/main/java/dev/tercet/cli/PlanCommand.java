@@ -224,7 +224,11 @@ final class PlanCommand implements Runnable {
                         .formatted(deployment.machines(), machineCores, machineGib, machineDiskGib, Words.number(edges))
                 + "By the estimate, at most half of their cores, disks and reads are then in use.\n"
                 + "The first site to be full is %s, which runs out of %s at %s edges%s.\n"
-                        .formatted(deployment.firstFull().name(), deployment.firstFull().runsOutOf(), Words.number(deployment.edgesWhenFull()), growth)
+                        .formatted(
+                                deployment.firstFull().name(),
+                                deployment.firstFull().runsOutOf(),
+                                Words.number(deployment.edgesWhenFull()),
+                                growth)
                 + (settled == null
                         ? ""
                         : "Under this retention the graph settles at %s edges or more, which take at least %d machines.\n"

@@ -1,17 +1,17 @@
 package dev.tercet.cli;
 
-import java.util.List;
-import java.util.ArrayList;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,7 +36,8 @@ class PlanAndLoadCommandsTest {
 
     @Test
     void planCountsHistoryAndRetentionAndSaysWhenThePartsAreTooFew(@TempDir Path folder) throws IOException {
-        ObjectNode file = (ObjectNode) Json.MAPPER.readTree(Files.readString(Path.of("../../../deploy/five-sites.json")));
+        ObjectNode file =
+                (ObjectNode) Json.MAPPER.readTree(Files.readString(Path.of("../../../deploy/five-sites.json")));
         ObjectNode settings = file.withObjectProperty("settings");
         Path path = folder.resolve("t.json");
         List<JsonNode> plans = new ArrayList<>();
@@ -48,7 +49,10 @@ class PlanAndLoadCommandsTest {
             Files.writeString(path, file.toString());
             plans.add(json("plan", path.toString(), "--json", "--edges", "100G").get("deployment"));
         }
-        assertThat(plans).map(plan -> plan.at("/sites/0/disk_bytes").asLong()).isSorted().doesNotHaveDuplicates();
+        assertThat(plans)
+                .map(plan -> plan.at("/sites/0/disk_bytes").asLong())
+                .isSorted()
+                .doesNotHaveDuplicates();
         assertThat(plans.getLast().at("/settled/edges").asLong()).isEqualTo(777_600_000_000L);
         assertThat(run("plan", path.toString(), "--edges", "100G")).isZero();
         assertThat(out.toString()).contains("settles at 777,600,000,000 edges", "Warning: the file has \"parts\": 6");
