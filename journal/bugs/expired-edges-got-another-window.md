@@ -24,3 +24,6 @@ In the middle of an epoch an entry can be gone while its age is not, or have an 
 A part that is read more than about a minute behind its graph indexes its changes, at 18 bytes each in scratch files. That index is apart from the one for listings, which so stays as small as it was.
 
 **Test.** In `RestoreTest`, `edgesThatExpireDuringABackupDoNotGetAnotherWindow` and the four tests after it; `BackupCommandTest`, which also restores a marked backup.
+
+On six real processes with a window of 60 s, a site was cut off until the window of all 59,940 edges had ended. Each was listed once, with a stamp 0 to 19.5 s after its last record, where the slack is 20 s.
+A second backup, with retention turned off and a node killed, had the same checksum. In the cluster that was restored from it, no count was below what the window keeps, nor above what both slacks allow. The cost under a heavy load has not been measured.

@@ -26,3 +26,4 @@ The list of erasures was not used, because it can trail T, and two answers at on
 
 **Cost.** Erasures in lanes, credits and a tally's blocks each have a new form, which is used only for an erasure. The old forms are still read.
 An erasure that format 5 or 8 saved tells the tallies nothing, so that its epoch gives the same credits when it is computed again. A recount from outside must learn the rule.
+On real processes that were upgraded from each of those formats, a later erasure left surges at its stamp, also after a restart, and an earlier one did not.
