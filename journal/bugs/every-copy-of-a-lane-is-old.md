@@ -34,7 +34,15 @@ It was not kept, since it narrows the bug without closing it. It helps only if t
 - *A 410, or no reply, gets no resend.* The site may only have forgotten the batch, and saving it again could undo an erasure.
 - *Closing does not wait for the 10 s.* It looks everything up at once, since the wait would add to every `tercet ingest`, and the file is still there.
 
+**The Kafka source also holds its offsets back.** What takes a site down may take its source too, and memory then holds nothing. So an offset is committed only once its batches have been looked up, and their names stay in its metadata until then.
+The next source sends them again under those names, which is its look-up. Two things followed:
+
+- *The names had to shrink.* Kafka allows 4 kB beside an offset, which held 64 of them, and 10 s can bring 500. Each is now written as a step from the one before, in 5 to 10 bytes. A partition whose list is full waits.
+- *The list says which were acknowledged, and by which stamp.* A later stamp at a replay is then reported as a loss. And one that the site has since forgotten is skipped, whereas one that was in flight still stops the source.
+
+Keeping only the offset was no option, since a replay under new names could undo an erasure after every crash.
+
 What remains is a limit: batches of a producer that has ended, that are older than it holds, or that came from another client.
 
-**Test.** `HeldBatchesTest`, the Python client's `StandInTest`, and `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. Two tests stop all nodes at the moment of the acknowledgement, and are expected to fail:
+**Test.** `HeldBatchesTest`, `ClusterDestinationTest`, `PollLoopTest.anOffsetWaitsForItsBatchesToBeConfirmedSoThatTheyOutliveTheSourceAndTheSitesDisks`, the Python client's `StandInTest`, and `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. Two tests stop all nodes at the moment of the acknowledgement, and are expected to fail:
 `twoOldDisksAreNoticedAfterEveryNodeHasRestarted` has five sites, and `twoOldDisksAreNoticedIfTheThirdOfThreeSitesWasCutOff` is the case above.

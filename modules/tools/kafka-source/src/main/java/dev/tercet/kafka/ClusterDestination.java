@@ -1,14 +1,20 @@
 package dev.tercet.kafka;
 
+import dev.tercet.api.Ingest.Receipt;
 import dev.tercet.api.Status;
+import dev.tercet.client.HeldBatches;
 import dev.tercet.client.TercetClient;
 import dev.tercet.client.TercetClient.Splitting;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import java.util.OptionalLong;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -39,82 +45,120 @@ final class ClusterDestination implements Destination {
     }
 
     private final TercetClient client;
+    private final Consumer<String> report;
+    private final HeldBatches held;
 
-    ClusterDestination(TercetClient client) {
+    /** @param report is told, on any thread, of acknowledged records that the site had lost */
+    ClusterDestination(TercetClient client, Consumer<String> report) {
         this.client = client;
+        this.report = report;
+        this.held = new HeldBatches(client, report);
     }
 
     @Override
-    public void save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
+    public Saved save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
         Piece whole = first == 0 ? new Piece(slice.producer(), slice, 0, batch) : Piece.of(slice, first, batch);
-        if (System.currentTimeMillis() - slice.cutMillis() > REMEMBERED_MILLIS) {
-            requireRemembered(whole);
+        if (System.currentTimeMillis() - slice.cutMillis() > REMEMBERED_MILLIS && isForgotten(whole)) {
+            if (slice.wasAcknowledged()) {
+                return Saved.nothing();
+            }
+            throw inDoubt(slice);
         }
-        saveInPieces(whole, onRetry);
+        Saved saved = saveInPieces(whole, onRetry);
+        if (slice.wasAcknowledged() && saved.stamp() > slice.savedBy()) {
+            report.accept("the site lacked a batch of " + batch.size() + " records whose messages were acknowledged by "
+                    + slice.savedBy() + "; they are saved again, with the stamp " + saved.stamp());
+        }
+        held.awaitRoom();
+        return saved;
     }
 
-    /** Returns the stamp of the last piece. */
-    private long saveInPieces(Piece piece, Consumer<String> onRetry) {
+    @Override
+    public void confirmNow() {
+        // Each batch's own future tells of a failure.
+        Thread.startVirtualThread(new FutureTask<>(held::confirmAll, null));
+    }
+
+    private Saved saveInPieces(Piece piece, Consumer<String> onRetry) {
         int size = piece.records.size();
         try {
-            return send(piece, piece.records, onRetry, Splitting.ALWAYS);
+            return hold(piece, send(piece, piece.records, onRetry, Splitting.ALWAYS));
         } catch (TercetException e) {
             if (e.code() == ErrorCode.TOO_LARGE && size > 1) {
-                OptionalLong whole = ruleOutWhole(piece, onRetry);
+                Optional<Receipt> whole = ruleOutWhole(piece, onRetry);
                 if (whole.isPresent()) {
-                    return whole.getAsLong();
+                    return hold(piece, whole.get());
                 }
             } else if (e.code() != ErrorCode.CONFLICT) {
                 throw e;
             } else if (size == 1) {
                 // The messages were read differently before, as they are after a compaction or with other options.
-                return client.save("kafka-" + UUID.randomUUID(), 0, piece.records, onRetry)
-                        .stamp();
+                return saveInPieces(
+                        new Piece("kafka-" + UUID.randomUUID(), piece.slice, piece.first, piece.records), onRetry);
             }
         }
         onRetry.accept("a batch is being sent in pieces");
-        awaitCounted(saveInPieces(piece.part(0, size / 2), onRetry));
-        return saveInPieces(piece.part(size / 2, size), onRetry);
+        Saved firstHalf = saveInPieces(piece.part(0, size / 2), onRetry);
+        awaitCounted(firstHalf.stamp());
+        return firstHalf.and(saveInPieces(piece.part(size / 2, size), onRetry));
     }
 
-    /** Returns a stamp if that comes too late, because the partition's last consumer has just saved the piece whole. */
-    private OptionalLong ruleOutWhole(Piece piece, Consumer<String> onRetry) {
+    /** A piece that has to be sent again is confirmed only once that copy is. */
+    private Saved hold(Piece piece, Receipt receipt) {
+        AtomicReference<Saved> again = new AtomicReference<>(Saved.nothing());
+        CompletionStage<Void> released = held.hold(piece.producer, piece.slice.sequence(), receipt, () -> {
+            Saved copy = saveInPieces(piece, _ -> {});
+            again.set(copy);
+            return copy.stamp();
+        });
+        return new Saved(
+                receipt.stamp(),
+                released.thenCompose(_ -> Objects.requireNonNull(again.get()).confirmed())
+                        .toCompletableFuture());
+    }
+
+    /** Returns a receipt if that comes too late, because the partition's last consumer has just saved the piece whole. */
+    private Optional<Receipt> ruleOutWhole(Piece piece, Consumer<String> onRetry) {
         return sendUnlessTaken(piece, new Edges(0), onRetry).isPresent()
-                ? OptionalLong.empty()
+                ? Optional.empty()
                 : sendUnlessTaken(piece, piece.records, onRetry);
     }
 
-    private OptionalLong sendUnlessTaken(Piece piece, Edges records, Consumer<String> onRetry) {
+    private Optional<Receipt> sendUnlessTaken(Piece piece, Edges records, Consumer<String> onRetry) {
         try {
-            return OptionalLong.of(send(piece, records, onRetry, Splitting.NEVER));
+            return Optional.of(send(piece, records, onRetry, Splitting.NEVER));
         } catch (TercetException e) {
             if (e.code() != ErrorCode.CONFLICT) {
                 throw e;
             }
-            return OptionalLong.empty();
+            return Optional.empty();
         }
     }
 
-    private long send(Piece piece, Edges records, Consumer<String> onRetry, Splitting splitting) {
-        return client.save(piece.producer, piece.slice.sequence(), records, onRetry, splitting)
-                .stamp();
+    private Receipt send(Piece piece, Edges records, Consumer<String> onRetry, Splitting splitting) {
+        return client.save(piece.producer, piece.slice.sequence(), records, onRetry, splitting);
     }
 
-    private void requireRemembered(Piece piece) {
+    private boolean isForgotten(Piece piece) {
         try {
             client.stampOf(client.homeSite(), piece.producer, piece.slice.sequence());
+            return false;
         } catch (TercetException e) {
             if (e.code() != ErrorCode.HISTORY_GONE) {
                 throw e;
             }
-            throw new TercetException(
-                    ErrorCode.HISTORY_GONE,
-                    "some messages were in flight at " + piece.slice.cutMillis() + ", and the cluster no longer knows"
-                            + " whether it saved them. Saving them again could bring back numbers that were erased"
-                            + " since. To go on, stop the group's sources, run kafka-consumer-groups.sh --reset-offsets"
-                            + " --to-current --execute for the group and the topic, start them, and then apply those"
-                            + " erasures again");
+            return true;
         }
+    }
+
+    private static TercetException inDoubt(Slice slice) {
+        return new TercetException(
+                ErrorCode.HISTORY_GONE,
+                "some messages were in flight at " + slice.cutMillis() + ", and the cluster no longer knows"
+                        + " whether it saved them. Saving them again could bring back numbers that were erased"
+                        + " since. To go on, stop the group's sources, run kafka-consumer-groups.sh --reset-offsets"
+                        + " --to-current --execute for the group and the topic, start them, and then apply those"
+                        + " erasures again");
     }
 
     /** A producer's token may read the status, but not ask a question. Ingest goes on while T is frozen. */

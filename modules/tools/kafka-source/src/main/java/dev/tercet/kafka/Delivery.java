@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Delivery {
     private static final int BATCH_RECORDS = 100_000;
 
-    private record Totals(long records, Map<String, Long> reasons) {}
+    /** @param reasons how many dead letters had each */
+    record Totals(long records, Map<String, Long> reasons, Destination.Saved saved) {}
 
     final Partition.Cut cut;
     private final FutureTask<Totals> task;
@@ -43,44 +44,55 @@ final class Delivery {
         List<DeadLetters.Sent> rejected = new ArrayList<>();
         Map<String, Long> reasons = new HashMap<>();
         Edges batch = new Edges(cut.messages().size());
+        Destination.Saved saved = Destination.Saved.nothing();
         long records = 0;
         for (Message message : cut.messages()) {
             if (message instanceof Message.Bad(var original, var problem)) {
-                rejected.add(deadLetters.send(original, problem.getMessage()));
-                reasons.merge(problem.reason(), 1L, Long::sum);
+                if (!cut.slice().wasAcknowledged()) {
+                    rejected.add(deadLetters.send(original, problem.getMessage()));
+                    reasons.merge(problem.reason(), 1L, Long::sum);
+                }
                 continue;
             }
             Edges parsed = ((Message.Good) message).records();
             for (int i = 0; i < parsed.size(); i++, records++) {
                 batch.add(parsed.first(i), parsed.second(i));
                 if (batch.size() == BATCH_RECORDS) {
-                    save(destination, records + 1 - BATCH_RECORDS, batch);
+                    saved = saved.and(save(destination, records + 1 - BATCH_RECORDS, batch));
                     batch = new Edges(BATCH_RECORDS);
                 }
             }
         }
         if (batch.size() > 0) {
-            save(destination, records - batch.size(), batch);
+            saved = saved.and(save(destination, records - batch.size(), batch));
         }
         for (DeadLetters.Sent sent : rejected) {
             sent.await();
         }
-        return new Totals(records, reasons);
+        return new Totals(cut.slice().wasAcknowledged() ? 0 : records, reasons, saved);
     }
 
-    private void save(Destination destination, long first, Edges batch) {
-        destination.save(cut.slice(), first, batch, why -> retryReason = why);
+    private Destination.Saved save(Destination destination, long first, Edges batch) {
+        Destination.Saved saved = destination.save(cut.slice(), first, batch, why -> retryReason = why);
         retryReason = null;
+        return saved;
     }
 
     /** Whether every message is safe in Tercet or in the dead-letter topic. Throws if that can no longer happen. */
     boolean isAcknowledged() {
-        if (task.state() == Future.State.FAILED) {
-            throw task.exceptionNow() instanceof TercetException refusal
-                    ? refusal
-                    : new TercetException(ErrorCode.NO_REPLY, "cannot deliver messages: " + task.exceptionNow());
-        }
-        return task.state() == Future.State.SUCCESS;
+        return hasSucceeded(task);
+    }
+
+    /** Throws if it has failed. */
+    static boolean hasSucceeded(Future<?> work) {
+        return switch (work.state()) {
+            case SUCCESS -> true;
+            case RUNNING, CANCELLED -> false;
+            case FAILED ->
+                throw work.exceptionNow() instanceof TercetException refusal
+                        ? refusal
+                        : new TercetException(ErrorCode.NO_REPLY, "cannot deliver messages: " + work.exceptionNow());
+        };
     }
 
     /** Why Tercet has not taken the batch that is being retried, if there is one. */
@@ -88,13 +100,9 @@ final class Delivery {
         return Optional.ofNullable(retryReason);
     }
 
-    long records() {
-        return task.resultNow().records;
-    }
-
-    /** How many dead letters had each. */
-    Map<String, Long> reasons() {
-        return task.resultNow().reasons;
+    /** What an earlier consumer had acknowledged is not counted again. */
+    Totals totals() {
+        return task.resultNow();
     }
 
     void cancel() {

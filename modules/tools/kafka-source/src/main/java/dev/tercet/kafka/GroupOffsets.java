@@ -39,7 +39,7 @@ final class GroupOffsets {
     private static final Duration CHECK_EVERY = Duration.ofSeconds(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    /** Everything before the offset is acknowledged, and the slices follow it. */
+    /** Everything before the offset is confirmed, and the slices follow it. */
     record Position(OffsetAndMetadata next, List<Slice> slices) {}
 
     private final Consumer<?, ?> consumer;

@@ -13,15 +13,19 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Feeds a cluster from Kafka topics.
  *
- * <p>An offset is committed only when every message before it is acknowledged by Tercet or by the dead-letter topic, so
- * a crash loses none. Those that are read again keep their first stamp: see {@link Slice}.
+ * <p>An offset is committed only when every message before it is in the dead-letter topic, or has been acknowledged by
+ * Tercet and confirmed some seconds later. So none is lost if the source crashes, even while the site's disks lose their
+ * last moments. Those that are read again keep their first stamp: see {@link Slice}.
  */
 public final class KafkaSource {
-    private static final Duration FOR_EVER = Duration.ofDays(365_000);
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
+    private static final Duration FOR_EVER = Duration.ofDays(36_500);
 
     /**
      * @param allowsMostlyBad whether to go on when most of a topic's messages are dead letters
@@ -76,7 +80,7 @@ public final class KafkaSource {
     /** Runs until it is stopped, or meets an error that retrying cannot fix, such as a revoked token. */
     public void run() {
         String cluster = clusterName();
-        Destination destination = new ClusterDestination(client);
+        Destination destination = new ClusterDestination(client, LOG::warn);
         try (DeadLetters deadLetters = DeadLetters.connect(options.kafka, options.deadLetterTopic);
                 Admin admin = Admin.create(adminSettings());
                 KafkaConsumer<byte[], byte[]> consumer =

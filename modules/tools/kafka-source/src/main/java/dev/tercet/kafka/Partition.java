@@ -6,38 +6,44 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's messages, from their reading until their acknowledgement, for as long as this consumer has it. */
+/** One partition's messages, from their reading until they are confirmed, for as long as this consumer has it. */
 final class Partition {
     /** About what a message takes on the heap beside its value. */
     private static final long MESSAGE_BYTES = 100;
 
     private static final int LARGE_BYTES = 1 << 20;
 
-    /** @param next the offset to commit once it is acknowledged */
+    /** Kafka allows 4 kB beside an offset. This leaves room for one more slice, and for the cluster's name. */
+    private static final int MOST_CHARACTERS = 3_500;
+
+    /** @param next the offset to commit once it is confirmed */
     record Cut(Partition partition, Slice slice, List<Message> messages, OffsetAndMetadata next) {}
+
+    private record Unconfirmed(Slice slice, OffsetAndMetadata next, Future<?> confirmed) {}
 
     final TopicPartition name;
     private final Deque<Message> waiting = new ArrayDeque<>();
     private final Deque<Slice> inFlight = new ArrayDeque<>();
+    private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
 
     /** The slices that an earlier consumer may have sent, or null until they are known. */
     private @Nullable Deque<Slice> inherited;
 
-    private OffsetAndMetadata acknowledged;
+    private OffsetAndMetadata confirmed;
     private OffsetAndMetadata read;
     private long cutThrough;
     private long waitingBytes;
 
     Partition(TopicPartition name, long firstOffset) {
         this.name = name;
-        acknowledged = new OffsetAndMetadata(firstOffset);
-        read = acknowledged;
+        confirmed = new OffsetAndMetadata(firstOffset);
+        read = confirmed;
         // A transaction's marker moves the offset without a message. Left uncommitted, it would later pass for a loss.
         cutThrough = -1;
     }
@@ -54,14 +60,21 @@ final class Partition {
 
     void inherit(List<Slice> slices) {
         inherited = new ArrayDeque<>(slices);
-        inherited.removeIf(slice -> slice.end() <= acknowledged.offset());
+        inherited.removeIf(slice -> slice.end() <= confirmed.offset());
     }
 
     boolean canBeCut() {
         return inherited != null
                 && (inherited.isEmpty()
-                        ? read.offset() > cutThrough
+                        ? read.offset() > cutThrough && !isFull()
                         : read.offset() >= inherited.getFirst().end());
+    }
+
+    /** Whether it has as many slices as can be committed, so that no new one can be cut until some are confirmed. */
+    boolean isFull() {
+        return inherited != null
+                && inherited.isEmpty()
+                && Slice.encode(position().slices()).length() > MOST_CHARACTERS;
     }
 
     boolean isLarge() {
@@ -90,16 +103,31 @@ final class Partition {
     }
 
     /** Takes the cuts in their order. */
-    void acknowledge(Cut cut) {
+    void acknowledge(Cut cut, Destination.Saved saved) {
         inFlight.removeFirst();
-        acknowledged = cut.next;
+        Slice slice = cut.slice.acknowledged(Math.max(saved.stamp(), cut.slice.savedBy()));
+        unconfirmed.add(new Unconfirmed(slice, cut.next, saved.confirmed()));
+    }
+
+    /** Moves the offset past the slices that are confirmed, and says whether there were any. Throws if one never can be. */
+    boolean confirm() {
+        int before = unconfirmed.size();
+        while (!unconfirmed.isEmpty() && Delivery.hasSucceeded(unconfirmed.getFirst().confirmed)) {
+            confirmed = unconfirmed.removeFirst().next;
+        }
+        return unconfirmed.size() < before;
+    }
+
+    boolean awaitsConfirmation() {
+        return !unconfirmed.isEmpty();
     }
 
     GroupOffsets.Position position() {
-        return new GroupOffsets.Position(
-                acknowledged,
-                Stream.concat(inFlight.stream(), Objects.requireNonNull(inherited).stream())
-                        .toList());
+        List<Slice> slices = new ArrayList<>();
+        unconfirmed.forEach(saved -> slices.add(saved.slice));
+        slices.addAll(inFlight);
+        slices.addAll(Objects.requireNonNull(inherited));
+        return new GroupOffsets.Position(confirmed, slices);
     }
 
     private static long bytesOf(Message message) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -29,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PollLoop.class);
-    /** The names of this many fill half of the 4 kB that Kafka allows beside an offset. */
     private static final int SLICES_IN_FLIGHT = 32;
 
     /** Each slice costs the cluster a receipt, so small ones take turns. */
@@ -107,10 +107,18 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     KafkaSource.Progress finish() {
         isFinishing = true;
         long deadlineNanos = System.nanoTime() + FINISH_WITHIN.toNanos();
+        stepUntil(deliveries::isEmpty, deadlineNanos);
+        destination.confirmNow();
+        return stepUntil(
+                () -> uncommitted.isEmpty() && partitions.values().stream().noneMatch(Partition::awaitsConfirmation),
+                deadlineNanos);
+    }
+
+    private KafkaSource.Progress stepUntil(BooleanSupplier isDone, long deadlineNanos) {
         KafkaSource.Progress progress;
         do {
             progress = step();
-        } while (!(deliveries.isEmpty() && uncommitted.isEmpty()) && System.nanoTime() - deadlineNanos < 0);
+        } while (!isDone.getAsBoolean() && System.nanoTime() - deadlineNanos < 0);
         return progress;
     }
 
@@ -171,10 +179,16 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private void acknowledge() {
         while (!deliveries.isEmpty() && deliveries.getFirst().isAcknowledged()) {
             Delivery delivery = deliveries.removeFirst();
-            delivery.cut.partition().acknowledge(delivery.cut);
+            Delivery.Totals totals = delivery.totals();
+            delivery.cut.partition().acknowledge(delivery.cut, totals.saved());
             noteChange(delivery.cut.partition());
-            acknowledgedRecords += delivery.records();
-            delivery.reasons().forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
+            acknowledgedRecords += totals.records();
+            totals.reasons().forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
+        }
+        for (Partition partition : partitions.values()) {
+            if (partition.confirm()) {
+                noteChange(partition);
+            }
         }
     }
 
@@ -248,6 +262,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             consumer.pause(consumer.assignment());
         } else {
             consumer.resume(consumer.paused());
+            consumer.pause(partitions.values().stream()
+                    .filter(partition -> partition.isLarge() && partition.isFull())
+                    .map(partition -> partition.name)
+                    .toList());
         }
     }
 }

@@ -1,30 +1,87 @@
 package dev.tercet.kafka;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * A run of one partition's messages, and the name under which it is saved. It begins where the slice before it ends.
  *
- * <p>A slice is committed to Kafka before it is sent. Whoever reads those messages again thus sends the same batch under
- * the same name, and the cluster keeps its first stamp. With a new stamp it could undo an erasure.
+ * <p>A slice is committed to Kafka before it is sent, and stays there until it is confirmed. Whoever reads those messages
+ * again thus sends the same batch under the same name, and the cluster keeps its first stamp. With a new stamp it could
+ * undo an erasure.
+ *
+ * <pre>
+ * list  = entry, entry, ...
+ * entry = producer:sequence:end:cutMillis
+ *       | sequence:end    as steps from the slice before, which also gives the rest
+ *       | =savedBy        for all slices before it
+ * </pre>
  *
  * @param end the offset after its last message
- * @param cutMillis when it was cut, by the source's clock
+ * @param cutMillis when it was cut, or a little earlier, by the source's clock
+ * @param savedBy 0 until it is acknowledged, and then a stamp that none of its records exceeds
  */
-record Slice(String producer, long sequence, long end, long cutMillis) {
+record Slice(String producer, long sequence, long end, long cutMillis, long savedBy) {
+    private static final long SAME_TIME_MILLIS = 60_000;
+
+    Slice(String producer, long sequence, long end, long cutMillis) {
+        this(producer, sequence, end, cutMillis, 0);
+    }
+
+    boolean wasAcknowledged() {
+        return savedBy > 0;
+    }
+
+    /** @param stamp 0 if it had no records */
+    Slice acknowledged(long stamp) {
+        return new Slice(producer, sequence, end, cutMillis, Math.max(stamp, 1));
+    }
+
+    /** @param slices those that were acknowledged come first */
     static String encode(List<Slice> slices) {
-        return slices.stream()
-                .map(slice -> slice.producer + ":" + slice.sequence + ":" + slice.end + ":" + slice.cutMillis)
-                .collect(Collectors.joining(","));
+        List<String> entries = new ArrayList<>();
+        Slice whole = null;
+        Slice previous = null;
+        for (Slice slice : slices) {
+            if (whole != null && previous != null && slice.isLike(whole)) {
+                entries.add((slice.sequence - previous.sequence) + ":" + (slice.end - previous.end));
+            } else {
+                entries.add(slice.producer + ":" + slice.sequence + ":" + slice.end + ":" + slice.cutMillis);
+                whole = slice;
+            }
+            previous = slice;
+        }
+        slices.stream()
+                .mapToLong(Slice::savedBy)
+                .filter(stamp -> stamp > 0)
+                .max()
+                .ifPresent(stamp -> entries.add(
+                        (int) slices.stream().filter(Slice::wasAcknowledged).count(), "=" + stamp));
+        return String.join(",", entries);
+    }
+
+    private boolean isLike(Slice earlier) {
+        return producer.equals(earlier.producer) && Math.abs(cutMillis - earlier.cutMillis) < SAME_TIME_MILLIS;
     }
 
     static List<Slice> decode(String text) {
-        return Arrays.stream(text.split(",", -1))
-                .map(slice -> slice.split(":", -1))
-                .map(fields -> new Slice(
-                        fields[0], Long.parseLong(fields[1]), Long.parseLong(fields[2]), Long.parseLong(fields[3])))
-                .toList();
+        List<Slice> slices = new ArrayList<>();
+        for (String entry : text.split(",", -1)) {
+            String[] fields = entry.split(":", -1);
+            if (entry.startsWith("=")) {
+                slices.replaceAll(slice -> slice.acknowledged(Long.parseLong(entry.substring(1))));
+            } else if (fields.length == 2) {
+                Slice previous = slices.getLast();
+                slices.add(new Slice(
+                        previous.producer,
+                        previous.sequence + Long.parseLong(fields[0]),
+                        previous.end + Long.parseLong(fields[1]),
+                        previous.cutMillis));
+            } else {
+                slices.add(new Slice(
+                        fields[0], Long.parseLong(fields[1]), Long.parseLong(fields[2]), Long.parseLong(fields[3])));
+            }
+        }
+        return slices;
     }
 }

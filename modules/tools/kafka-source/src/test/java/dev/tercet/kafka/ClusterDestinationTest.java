@@ -26,13 +26,16 @@ import org.junit.jupiter.api.Timeout;
 /** Against a stand-in for a node, which takes one record at a time, and whose T moves when it is asked for. */
 class ClusterDestinationTest {
     private final List<String> saved = new CopyOnWriteArrayList<>();
+    private final List<String> reports = new CopyOnWriteArrayList<>();
     private final AtomicLong watermark = new AtomicLong();
 
     private final Map<String, ByteBuffer> receipts = new ConcurrentHashMap<>();
+    private final Map<String, Long> stamps = new ConcurrentHashMap<>();
     private final Slice slice = new Slice("kafka-1", 7, 3, System.currentTimeMillis());
     private volatile int mostRecords = 1;
     private volatile boolean losesNextReply;
     private volatile boolean isLinkNarrow;
+    private volatile boolean hasForgotten;
     private HttpServer node;
 
     @BeforeEach
@@ -91,23 +94,73 @@ class ClusterDestinationTest {
 
     @Test
     void aReplayThatTheClusterCanNoLongerRecogniseEndsTheSource() {
+        hasForgotten = true;
         Slice old = new Slice("kafka-1", 7, 3, 0);
         assertThatThrownBy(() -> newSource().save(old, 0, Edges.wrap(1, 2), _ -> {}))
                 .hasMessageContaining("--to-current");
         assertThat(saved).isEmpty();
     }
 
+    @Test
+    void oneThatWasAcknowledgedIsSkippedInstead() {
+        hasForgotten = true;
+        Slice old = new Slice("kafka-1", 7, 3, 0).acknowledged(2);
+        assertThat(newSource().save(old, 0, Edges.wrap(1, 2), _ -> {}).confirmed())
+                .isCompleted();
+        assertThat(saved).isEmpty();
+    }
+
+    @Test
+    @Timeout(60)
+    void aBatchThatTheSiteHasLostIsSavedAgainAndReportedBeforeItIsConfirmed() {
+        mostRecords = 2;
+        Destination source = newSource();
+        Destination.Saved first = source.save(slice, 0, Edges.wrap(1, 2, 3, 4), _ -> {});
+        putDisksBack();
+        mostRecords = 1;
+        source.confirmNow();
+        first.confirmed().join();
+        assertThat(saved).hasSize(2);
+        assertThat(reports).singleElement().asString().contains("lost 2 records");
+    }
+
+    @Test
+    void aReplayReportsOnlyWhatTheSiteHadLost() {
+        long stamp = newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {}).stamp();
+        newSource().save(slice.acknowledged(stamp), 0, Edges.wrap(1, 2), _ -> {});
+        assertThat(reports).isEmpty();
+        putDisksBack();
+        newSource().save(slice.acknowledged(stamp), 0, Edges.wrap(1, 2), _ -> {});
+        assertThat(saved).hasSize(1);
+        assertThat(reports).first().asString().contains("saved again");
+    }
+
+    private void putDisksBack() {
+        receipts.clear();
+        stamps.clear();
+        saved.clear();
+        watermark.addAndGet(100);
+    }
+
     private Destination newSource() {
         URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-        return new ClusterDestination(TercetClient.of(List.of(url), null, null));
+        return new ClusterDestination(TercetClient.of(List.of(url), null, null), reports::add);
     }
 
     private void serve(HttpExchange exchange) throws IOException {
         ByteBuffer body =
                 ByteBuffer.wrap(exchange.getRequestBody().readAllBytes()).order(ByteOrder.LITTLE_ENDIAN);
         String name = String.valueOf(exchange.getRequestURI().getQuery()).replaceFirst("&not_after=\\d+", "");
-        if (exchange.getRequestURI().getPath().equals("/v1/batches/oslo/kafka-1/7")) {
-            reply(exchange, 410, "{'code': 'history_gone'}");
+        String[] path = exchange.getRequestURI().getPath().split("/", -1);
+        if (path[2].equals("batches")) {
+            Long stamp = stamps.get("producer=" + path[4] + "&sequence=" + path[5]);
+            if (hasForgotten) {
+                reply(exchange, 410, "{'code': 'history_gone'}");
+            } else if (stamp == null) {
+                reply(exchange, 404, "{'code': 'not_found', 'through': 1}");
+            } else {
+                reply(exchange, 200, "{'stamp': " + stamp + "}");
+            }
         } else if (exchange.getRequestMethod().equals("GET")) {
             reply(
                     exchange,
@@ -126,7 +179,8 @@ class ClusterDestinationTest {
             }
             int status = losesNextReply ? 504 : 200;
             losesNextReply = false;
-            reply(exchange, status, "{'stamp': " + (watermark.get() + 2) + "}");
+            long stamp = stamps.computeIfAbsent(name, _ -> watermark.get() + 2);
+            reply(exchange, status, "{'stamp': " + stamp + ", 'records': " + body.remaining() / (2 * Long.BYTES) + "}");
         }
     }
 

@@ -55,6 +55,7 @@ class PollLoopTest {
     private static final long SLOW = 100;
 
     private static final long REFUSED = 200;
+    private static final long STAMP = 1_800_000_000_000L;
 
     private static final MessageFormat TEXT = (message, sink) -> CsvRecords.read(message.value(), sink);
 
@@ -97,6 +98,8 @@ class PollLoopTest {
 
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final List<String> saved = new CopyOnWriteArrayList<>();
+    private final List<Slice> sent = new CopyOnWriteArrayList<>();
+    private volatile CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
     private final Set<String> receipts = new HashSet<>();
     private MessageFormat format = TEXT;
     private boolean allowsMostlyBad;
@@ -519,6 +522,77 @@ class PollLoopTest {
         assertThatThrownBy(loop::step).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
     }
 
+    @Test
+    void anOffsetWaitsForItsBatchesToBeConfirmedSoThatTheyOutliveTheSourceAndTheSitesDisks()
+            throws InterruptedException {
+        deadTopic = _ -> CompletableFuture.completedFuture(null);
+        confirmed = new CompletableFuture<>();
+        poll("1,2", "x");
+        stepUntil(progress -> progress.records() == 1);
+        poll("3,4");
+        stepUntil(progress -> progress.records() == 2);
+        assertThat(committed()).isZero();
+
+        loop.close();
+        receipts.clear();
+        saved.clear();
+        loop = loop("production");
+        nextOffset = 0;
+        consumer.seek(CALLS, 0);
+        poll("1,2", "x", "3,4");
+        stepUntil(_ -> sent.size() == 4);
+        assertThat(saved).containsExactlyInAnyOrder("1,2", "3,4");
+        assertThat(sent.subList(2, 4)).map(Slice::savedBy).containsOnly(STAMP);
+
+        assertThat(loop.finish().deadLetters()).as("written again").isZero();
+        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS))
+                .isEqualTo(new OffsetAndMetadata(3, "tercet cluster production"));
+    }
+
+    @Test
+    void aLostBatchThatCannotBeSavedAgainEndsTheSourceUncommitted() throws InterruptedException {
+        confirmed = new CompletableFuture<>();
+        poll("1,2");
+        stepUntil(progress -> progress.records() == 1);
+        confirmed.completeExceptionally(new TercetException(ErrorCode.FORBIDDEN, "revoked"));
+        assertThatThrownBy(loop::step).hasMessage("revoked");
+        assertThat(committed()).isZero();
+    }
+
+    @Test
+    void aPartitionWaitsWhileItsUnconfirmedSlicesFillWhatKafkaAllows() throws InterruptedException {
+        confirmed = new CompletableFuture<>();
+        String large = "1,2" + " ".repeat(1 << 20);
+        format = (_, sink) -> sink.add(1, 2);
+        loop = loop("production");
+        byte[] value = large.getBytes(StandardCharsets.UTF_8);
+        while (consumer.paused().isEmpty()) {
+            nextOffset += 1_000_000_000;
+            consumer.addRecord(new ConsumerRecord<>("calls", 0, nextOffset, null, value));
+            long records = loop.step().records();
+            stepUntil(progress ->
+                    progress.records() > records || !consumer.paused().isEmpty());
+        }
+        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS).metadata()).hasSizeBetween(3_500, 4_096);
+        confirmed.complete(null);
+        stepUntil(_ -> committed() == nextOffset + 1);
+        assertThat(consumer.paused()).isEmpty();
+    }
+
+    @Test
+    void slicesAreReadBackAsTheyWereWrittenAndAsFormat8WroteThem() {
+        List<Slice> slices = List.of(
+                new Slice("kafka-a", 7, 100, 5, STAMP),
+                new Slice("kafka-a", 9, 130, 5, STAMP),
+                new Slice("kafka-a", 10, 131, 3_600_000),
+                new Slice("kafka-b", 0, 140, 3_600_000));
+        String text = "kafka-a:7:100:5,2:30,=" + STAMP + ",kafka-a:10:131:3600000,kafka-b:0:140:3600000";
+        assertThat(Slice.encode(slices)).isEqualTo(text);
+        assertThat(Slice.decode(text)).isEqualTo(slices);
+        assertThat(Slice.decode("kafka-a:7:100:5,kafka-a:9:130:6"))
+                .containsExactly(new Slice("kafka-a", 7, 100, 5), new Slice("kafka-a", 9, 130, 6));
+    }
+
     private static String[] copies(int count, String message) {
         return Collections.nCopies(count, message).toArray(String[]::new);
     }
@@ -528,7 +602,17 @@ class PollLoopTest {
                 consumer,
                 new GroupOffsets(consumer, topicIds(), cluster, false, () -> nanos.getAsLong()),
                 new MessageReader(format, allowsMostlyBad, () -> nanos.getAsLong()),
-                this::save,
+                new Destination() {
+                    @Override
+                    public Saved save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
+                        return PollLoopTest.this.save(slice, first, batch, onRetry);
+                    }
+
+                    @Override
+                    public void confirmNow() {
+                        confirmed.complete(null);
+                    }
+                },
                 new DeadLetters(dead, "calls.dead"));
     }
 
@@ -543,7 +627,7 @@ class PollLoopTest {
                 () -> nanos.getAsLong());
     }
 
-    private void save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
+    private Destination.Saved save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
         if (batch.first(0) == REFUSED) {
             onRetry.accept("the buffers are full");
         }
@@ -557,6 +641,8 @@ class PollLoopTest {
                 }
             }
         }
+        sent.add(slice);
+        return new Destination.Saved(STAMP, confirmed);
     }
 
     private void poll(String... messages) {
