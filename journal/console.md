@@ -37,6 +37,29 @@ larger than the console. The file is not signed, so it proves no more than its s
 the page, so the page runs only its own (`Content-Security-Policy`), and builds everything from text nodes. An `HttpOnly` cookie
 would be safer against scripts, but every route would then need a defence against forged requests.
 
+**A double-click is one click, everywhere.** Three buttons turned into their opposite under the pointer. We weighed these remedies:
+
+| Remedy | Why not alone |
+|---|---|
+| Keep dangerous buttons apart | It must be proved again for every state and width, and a toggle is its own opposite |
+| Confirm every verdict | It doubles the clicks of the commonest act |
+| Ignore clicks that the system counts as the second | Touch screens and remote desktops may not count them |
+| Ignore a click within 600 ms and 12 px of the last | It misses a colleague's change, which can turn **Take** into **Take over** just before a single click |
+
+So `clicks.js` does the last two for the whole page, and an alert's buttons rest for 700 ms whenever its state, owner or evidence changes. The cost is
+that nobody can page faster than that with the mouse. The test forges the second click's timestamp, and so does not depend on the machine's speed.
+
+**A second reason is added to the first.** Refusing it with `conflict` is simpler, but would stop programs that fill a list with `PUT`, and ignoring it loses the second
+analyst's words. A list of notes in each entry would need erasure and backups to learn a new field. A line in the same text needs neither. For the sake of the same programs the
+server still lets a number be on both lists, which loses nothing. The console refuses to do that, and marks such entries.
+
+**The node reads pasted numbers.** libphonenumber alone was not enough. Norway has no trunk prefix, so it keeps the zero of `+47 (0)912 34 567`, which Italy needs. It reads letters as keypad digits, and the
+graph holds ids that no numbering plan has. So `WrittenNumber` tries the number without and with that zero, and says how sure it is. Digits that are in the graph as they stand are not corrected.
+
+**A subscriber's panel stays a snapshot.** Following T would redraw a busy number every few seconds, and take away the page and the zoom. One cheap look-up every 3 s tells instead when the counts have moved on.
+
+**Drafts are kept where the token is,** under its name. They can name subscribers, and no erasure reaches a browser, so signing out deletes them, and on a shared computer they end with the tab.
+
 ## What went wrong
 
 - The note field took no typing: its handler for Ctrl+Enter returned `false` for every other key. Screenshots could not show that, and `ConsoleTest` did.

@@ -280,6 +280,12 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One ring raised several alerts](one-ring-raised-several-alerts.md)
 - [A watched number closed thirty triangles and raised nothing](watched-number-raised-nothing.md)
 - [A local question ignored its timeout](local-question-ignored-its-timeout.md)
+- [A double-click closed an unread alert](double-click-closed-an-unread-alert.md)
+- [The console's exports and listings were cut short in silence](console-exports-were-cut-short.md)
+- [Listing a number again erased a colleague's reason](listing-again-erased-a-reason.md)
+- [The console cut long notes and lost drafts](console-cut-notes-and-lost-drafts.md)
+- [The console showed the past as the present](console-showed-the-past-as-present.md)
+- [The console misread pasted numbers](console-misread-pasted-numbers.md)
 
 ## Clients, files and Kafka
 

@@ -66,7 +66,6 @@
     <dependency>
       <groupId>com.googlecode.libphonenumber</groupId>
       <artifactId>libphonenumber</artifactId>
-      <version>9.0.46</version>
     </dependency>
     <dependency>
       <groupId>me.tongfei</groupId>

@@ -168,6 +168,7 @@ public interface Alerts {
 
     Numbers numbers(ListName list);
 
+    /** A number that is listed already keeps what others wrote about it, and this note is added to theirs. */
     Numbers add(ListName list, long number, String note, String author);
 
     Numbers remove(ListName list, long number);

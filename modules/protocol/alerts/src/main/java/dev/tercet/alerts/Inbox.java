@@ -129,9 +129,14 @@ final class Inbox implements Alerts {
     @Override
     public Numbers add(ListName list, long number, String note, String author) {
         requireShort("a note", note, MAX_LABEL_LENGTH);
-        Listed entry = new Listed(number, author, membership.clock().nowMillis(), note);
+        Listed given = new Listed(number, author, membership.clock().nowMillis(), note);
         long takenUpMillis = scheduler.monotonicMillis();
         return store.change(draft -> {
+            Listed entry = draft.lists().entries(list).stream()
+                    .filter(listed -> listed.subscriber() == number)
+                    .findAny()
+                    .map(listed -> merged(listed, given))
+                    .orElse(given);
             if (!draft.lists().entries(list).contains(entry)) {
                 requireNoErasureMissed(draft, takenUpMillis);
                 membership.peers().requireNotAbandoned(takenUpMillis);
@@ -241,6 +246,27 @@ final class Inbox implements Alerts {
     /** It covers what the edit says, so that an id which is used again by mistake hides nothing. */
     private static long fingerprintOf(Edit edit, String author) {
         return PageName.hashOf(Json.write(List.of(author, edit)));
+    }
+
+    /** Listing a number again takes away nobody else's words. Each later reason is a line that names its author. */
+    private static Listed merged(Listed listed, Listed given) {
+        String line = "\n" + given.author() + ": " + given.note();
+        if (given.note().isBlank()
+                || (listed.note() + "\n").startsWith(given.note() + "\n")
+                || (listed.note() + "\n").contains(line + "\n")) {
+            return listed;
+        }
+        if (listed.note().isBlank()
+                || (listed.author().equals(given.author()) && !listed.note().contains("\n"))) {
+            return given;
+        }
+        if (listed.note().length() + line.length() > MAX_LABEL_LENGTH) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    listed.author() + " has listed this number already, and its notes hold at most " + MAX_LABEL_LENGTH
+                            + " characters together");
+        }
+        return new Listed(listed.subscriber(), listed.author(), listed.stamp(), listed.note() + line);
     }
 
     /** @param change is given the entries of all other numbers */

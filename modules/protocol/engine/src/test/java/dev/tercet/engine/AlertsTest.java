@@ -632,6 +632,31 @@ class AlertsTest {
     }
 
     @Test
+    void listingANumberAgainKeepsWhatColleaguesWrote() {
+        isWatching = false;
+        start(36);
+        allow("Switchbord", "kari");
+        Alerts.Listed first = allow("Switchboard", "kari");
+        assertThat(first.note()).isEqualTo("Switchboard");
+        assertThat(allow("", "nils")).isEqualTo(first);
+        assertThat(allow("Switchboard", "nils")).isEqualTo(first);
+
+        Alerts.Listed both =
+                new Alerts.Listed(first.subscriber(), "kari", first.stamp(), "Switchboard\nnils: Test line");
+        assertThat(allow("Test line", "nils")).isEqualTo(both);
+        assertThat(allow("Test line", "nils")).isEqualTo(both);
+        assertThatThrownBy(() -> allow("x".repeat(200), "anna"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+        assertThat(allow("Ours", "kari").note()).isEqualTo(both.note() + "\nkari: Ours");
+    }
+
+    private Alerts.Listed allow(String note, String author) {
+        return ask("a-1", alerts -> alerts.add(ListName.ALLOW, 4_791_234_567L, note, author))
+                .numbers()
+                .getFirst();
+    }
+
+    @Test
     void changesThatHaveWaitedInAPausedNodeDoNotUndoLaterOnes() {
         start(36);
         raise(0);

@@ -1,10 +1,13 @@
 // One alert: what it is, who has it, how the ring formed, its members, and the notes on it.
 
 import {get, send} from './api.js';
+import {DOUBLE_CLICK_MS} from './clicks.js';
 import {diary} from './diary.js';
 import {button, copyLink, element, heading, placeholder, toast, update} from './dom.js';
+import {dropDraftIfSaved, keepDraft, tooLong} from './drafts.js';
 import {savePairs, saveReport} from './evidence.js';
 import {Formation} from './formation.js';
+import {now} from './freshness.js';
 import {Members} from './members.js';
 import {person, stateBadge} from './parts.js';
 import {Picture} from './picture.js';
@@ -12,29 +15,29 @@ import {poll} from './poll.js';
 import {me} from './session.js';
 import {Timeline} from './timeline.js';
 import {linkTo, linkToAlert} from './view.js';
-import {dateTime, explain, explainChange, minute, whole} from './words.js';
+import {dateTime, datedReason, explain, explainChange, minute, notRefreshed, whole} from './words.js';
 
 const EVERY_MS = 3_000;
 const MAX_NOTE_LENGTH = 2_000;
 
-/** Unsent notes by alert, so that looking up a member does not lose them. */
-const drafts = new Map();
-
-/** By alert, the last edit that was not confirmed. If it is sent again it keeps its id, and so is made only once. */
-const unconfirmed = new Map();
+/** A little longer than a double-click, so that buttons which look ready do take the next click. */
+const SETTLE_MS = DOUBLE_CLICK_MS + 100;
 
 export class AlertPanel {
   id;
   #box;
   #events;
   #alert = null;
+  #readAt;
+  #settling = null;
   #formation = null;
   #stop;
   #closed = false;
   #summary = element('div', {className: 'summary'});
   #stale = element('p', {className: 'problem stale', hidden: true});
   #notes = element('ol', {className: 'rows', tabIndex: 0});
-  #draft = element('textarea', {id: 'note', rows: 2, maxLength: MAX_NOTE_LENGTH, placeholder: 'Write a note', ariaLabel: 'Note'});
+  #draft = element('textarea', {id: 'note', rows: 2, placeholder: 'Write a note', ariaLabel: 'Note'});
+  #excess = element('p', {id: 'note-problem', className: 'problem stale', role: 'alert'});
   #members = new Members(() => this.#draw());
   #picture = new Picture(number => this.#members.toggle(number));
   #timeline = new Timeline(moment => this.#picture.showAt(moment));
@@ -44,8 +47,8 @@ export class AlertPanel {
     this.id = id;
     this.#box = box;
     this.#events = events;
-    this.#draft.value = drafts.get(id) ?? '';
-    this.#draft.oninput = () => drafts.set(id, this.#draft.value);
+    keepDraft(this.#draft, `note on alert ${id}`);
+    this.#draft.oninput = () => this.#checkLength();
     this.#draft.onkeydown = event => {
       if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) this.#addNote();
     };
@@ -77,7 +80,7 @@ export class AlertPanel {
       this.#instead(placeholder('empty', `There is no alert ${this.id}. Alerts are kept for 90 days.`));
     } else if (this.#alert) {
       this.#stale.hidden = false;
-      this.#stale.textContent = `Not refreshed. ${explain(problem)}`;
+      this.#stale.textContent = notRefreshed(this.#readAt, problem);
     } else {
       this.#instead(placeholder('problem', explain(problem)));
     }
@@ -90,9 +93,12 @@ export class AlertPanel {
   #show(alert) {
     const before = this.#alert;
     this.#alert = alert;
+    this.#readAt = now();
     this.#stale.hidden = true;
     if (!before) this.#layOut();
-    update(this.#summary, [this.#title(alert), this.#actions(alert), element('p', {className: 'reason'}, alert.reason)]);
+    if (!before || String(standing(before)) !== String(standing(alert))) this.#settle();
+    this.#summarise();
+    this.#checkLength();
     const entries = diary(alert);
     update(this.#notes, entries.length ? entries.map(entry) : [element('li', {className: 'quiet'}, 'No notes yet.')]);
     if (!before || entries.length !== diary(before).length) this.#notes.scrollTop = this.#notes.scrollHeight;
@@ -103,11 +109,31 @@ export class AlertPanel {
     }
   }
 
+  /** The buttons rest for a moment when their meaning changes, since a click that is on its way was meant for the old ones. */
+  #settle() {
+    clearTimeout(this.#settling);
+    this.#settling = setTimeout(() => {
+      this.#settling = null;
+      if (this.#alert) this.#summarise();
+    }, SETTLE_MS);
+  }
+
+  #summarise() {
+    const alert = this.#alert;
+    update(this.#summary, [this.#title(alert), this.#actions(alert), element('p', {className: 'reason'}, datedReason(alert))]);
+  }
+
+  #checkLength() {
+    const excess = tooLong(this.#draft.value.trim(), MAX_NOTE_LENGTH);
+    if (this.#excess.textContent !== excess) this.#excess.textContent = excess;
+    return excess;
+  }
+
   #layOut() {
     const exports = element('div', {className: 'exports'},
       button('Share', () => copyLink(linkToAlert(this.id)), {title: 'Copy this alert’s address. It holds no token.'}),
-      button('Report', () => saveReport(this.#alert), {id: 'save-report', title: 'One file with the picture, every link, and the notes'}),
-      button('CSV', () => savePairs(this.#alert), {id: 'save-pairs', title: 'Every link, and when its first record was received'}));
+      button('Report', () => saveReport(this.#alert, this.#readAt), {id: 'save-report', title: 'One file with the picture, every link, and the notes'}),
+      button('CSV', () => savePairs(this.#alert, this.#stale.hidden ? null : this.#readAt), {id: 'save-pairs', title: 'Every link, and when its first record was received'}));
     const form = element('form', {onsubmit: event => (event.preventDefault(), this.#addNote())},
       this.#draft, element('button', {id: 'add-note'}, 'Add'));
     this.#box.replaceChildren(
@@ -115,7 +141,7 @@ export class AlertPanel {
         backLink(), this.#summary, this.#stale, this.#picture.box, this.#timeline.box,
         element('footer', {}, Picture.legend(), exports)),
       this.#members.box,
-      element('section', {id: 'notes', className: 'card list'}, heading('Notes and history'), this.#notes, form));
+      element('section', {id: 'notes', className: 'card list'}, heading('Notes and history'), this.#notes, this.#excess, form));
     this.#box.scrollTo(0, 0);
   }
 
@@ -145,6 +171,7 @@ export class AlertPanel {
     } else {
       buttons = owner ? [act('take-over', 'Take over', '', {state: 'open', owner: me()})] : [take('Take'), ...verdicts];
     }
+    for (const each of buttons) each.disabled = this.#settling !== null;
     return element('div', {className: 'actions'}, ...buttons);
   }
 
@@ -163,18 +190,16 @@ export class AlertPanel {
 
   /** Polling stops meanwhile, or an older answer could undo the change on the screen. */
   async #patch(body) {
+    if (body.note && this.#checkLength()) {
+      toast(this.#excess.textContent, 'problem');
+      return;
+    }
     this.#stop();
     const focused = document.activeElement;
     this.#box.inert = true;
-    const text = JSON.stringify(body);
-    if (unconfirmed.get(this.id)?.text !== text) unconfirmed.set(this.id, {text, id: crypto.getRandomValues(new Uint32Array(4)).join('-')});
     try {
-      const alert = await send('PATCH', `/v1/alerts/${this.id}`, {...body, edit_id: unconfirmed.get(this.id).id});
-      unconfirmed.delete(this.id);
-      if (body.note) {
-        this.#draft.value = '';
-        drafts.delete(this.id);
-      }
+      const alert = await sendOnce(this.id, body);
+      if (body.note) dropDraftIfSaved(this.#draft.dataset.draft, body.note);
       if (!this.#closed) this.#show(alert);
     } catch (problem) {
       toast(explainChange(problem), 'problem');
@@ -185,6 +210,20 @@ export class AlertPanel {
     focused.focus({preventScroll: true});
     this.#poll();
   }
+}
+
+const standing = ({state, owner, edges}) => [state, owner, edges.length];
+
+/**
+ * An edit's id stays the same until one is confirmed, even through a reload. The node knows an edit by its id and its
+ * content together, so one that is sent again is made only once.
+ */
+async function sendOnce(id, body) {
+  const key = `edit of ${id}`;
+  if (!sessionStorage.getItem(key)) sessionStorage.setItem(key, crypto.getRandomValues(new Uint32Array(4)).join('-'));
+  const alert = await send('PATCH', `/v1/alerts/${id}`, {...body, edit_id: sessionStorage.getItem(key)});
+  sessionStorage.removeItem(key);
+  return alert;
 }
 
 const backLink = () => element('a', {href: linkTo({alert: null}), className: 'back'}, '‹ All alerts');

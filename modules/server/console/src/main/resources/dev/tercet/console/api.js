@@ -1,12 +1,16 @@
 // Requests to the node that served this page.
 
+import {draftNames} from './drafts.js';
 import {signOut, token} from './session.js';
 
+/** The most rows that a node gives at once. */
+export const MAX_LIMIT = 1_000;
 const TIMEOUT_MS = 15_000;
 const STATUS_TIMEOUT_MS = 4_000;
 
 let highestWatermark = Number(sessionStorage.getItem('watermark'));
 let local = false;
+let changesUnderWay = 0;
 
 /** A failed request. Its code is the server's, or `no_reply`. */
 class Problem extends Error {
@@ -47,7 +51,23 @@ export function get(path, parameters = {}, timeoutMs = TIMEOUT_MS) {
   return exchange(`${path}?${query}`, {}, timeoutMs);
 }
 
-export const send = (method, path, body) => exchange(path, {method, body: JSON.stringify(body)}, TIMEOUT_MS);
+export function send(method, path, body) {
+  changesUnderWay++;
+  return exchange(path, {method, body: JSON.stringify(body)}, TIMEOUT_MS).finally(() => changesUnderWay--);
+}
+
+/** The rows of a listing's every page, at one T. `onPage` is told how many there are so far, and may throw to give up. */
+export async function askAll(path, field, at, onPage) {
+  const rows = [];
+  let cursor = null;
+  do {
+    const page = await ask(path, {limit: MAX_LIMIT, cursor, at});
+    rows.push(...page[field]);
+    cursor = page.next;
+    onPage(rows.length);
+  } while (cursor);
+  return rows;
+}
 
 async function exchange(url, request, timeoutMs) {
   let response, body;
@@ -62,7 +82,10 @@ async function exchange(url, request, timeoutMs) {
   } catch {
     throw new Problem('no_reply', 'this node does not answer');
   }
-  if (response.status === 401) signOut(`That token was refused: ${body.detail}`);
+  if (response.status === 401) {
+    signOut(`That token was refused: ${body.detail}.${changesUnderWay ? ' Your last change may not be saved, so check it when you are back.' : ''}`
+      + `${draftNames().length ? ' What you had typed is kept for when you sign in again.' : ''}`);
+  }
   if (!response.ok) throw new Problem(body.code, body.detail);
   return body;
 }

@@ -1,17 +1,18 @@
 // The main panel of Explore: one ring or one subscriber, with every figure at one T.
 
-import {ask} from './api.js';
+import {MAX_LIMIT, ask, askAll} from './api.js';
 import {Chart} from './chart.js';
 import {button, byId, element, placeholder, toast} from './dom.js';
 import {drawAround, drawRing} from './drawing.js';
 import {listToggles} from './lists.js';
 import {numberLink} from './parts.js';
+import {poll} from './poll.js';
 import {Table} from './table.js';
 import {currentView, linkTo} from './view.js';
-import {clock, explain, instant, percent, phone, whole} from './words.js';
+import {clock, dateTime, explain, instant, percent, phone, plural, whole} from './words.js';
 
 const TRIANGLES_A_PAGE = 200;
-const CONTACTS_LISTED = 1_000;
+const COUNTS_EVERY_MS = 3_000;
 const MAX_MEMBERS_ASKED = 32;
 const TRIANGLES_A_MEMBER = 1_000;
 const MEMBERS_ASKED_AT_ONCE = 4;
@@ -33,6 +34,7 @@ export const showSubscriber = number => open(phone(number), panel => fillSubscri
 
 function replace(...content) {
   shown?.chart?.close();
+  shown?.stop?.();
   shown = {};
   byId('detail').replaceChildren(...content);
   return shown;
@@ -42,6 +44,7 @@ function replace(...content) {
 async function open(title, fill) {
   const parts = {
     note: element('span', {className: 'note'}),
+    snapshot: element('p', {className: 'snapshot'}),
     actions: element('span', {className: 'actions'}),
     facts: element('dl', {className: 'facts'}),
     drawing: element('div', {className: 'drawing'}, placeholder('loading', 'Loading…')),
@@ -50,7 +53,7 @@ async function open(title, fill) {
   };
   const refresh = button('Refresh', () => open(title, fill), {hidden: currentView().at !== null});
   const head = element('div', {className: 'head'}, element('h1', {}, title), parts.note, parts.actions, refresh);
-  const panel = Object.assign(replace(head, parts.facts, parts.drawing, parts.caption, parts.below), parts);
+  const panel = Object.assign(replace(head, parts.snapshot, element('div', {className: 'anchor'}, parts.facts), parts.drawing, parts.caption, parts.below), parts);
   await fill(panel).catch(problem => {
     panel.drawing.replaceChildren(placeholder('problem', explain(problem)));
     if (problem.code === 'history_gone' && panel === shown && currentView().at) {
@@ -64,6 +67,22 @@ function fixWatermark(panel, watermark) {
   panel.watermark = watermark;
   panel.note.textContent = `exact at ${clock(watermark)} UTC`;
   panel.note.title = instant(watermark);
+  if (!currentView().at) panel.snapshot.textContent = `A snapshot of ${dateTime(watermark)}. It does not follow new calls. Press Refresh to see them.`;
+}
+
+/** Redrawing would take away the analyst's page and zoom, so the panel stays, and tells when the counts have moved on. */
+function tellOfChanges(panel, {subscriber, triangles, contacts}) {
+  if (panel !== shown || currentView().at) return;
+  panel.stop = poll({
+    everyMs: COUNTS_EVERY_MS,
+    fetch: () => ask(`/v1/subscribers/${subscriber}`),
+    show: later => {
+      if (later.triangles === triangles && later.contacts === contacts) return;
+      panel.snapshot.classList.add('outdated');
+      panel.snapshot.textContent = `This snapshot is out of date. At ${clock(later.watermark)} UTC the number has `
+        + `${plural(later.triangles, 'triangle')} and ${plural(later.contacts, 'contact')}. Press Refresh to see them.`;
+    },
+  });
 }
 
 function addFacts(panel, facts) {
@@ -120,10 +139,11 @@ async function fillSubscriber(panel, number) {
   panel.actions.append(...listToggles(number));
   const counts = await ask(`/v1/subscribers/${number}`, {at: currentView().at});
   fixWatermark(panel, counts.watermark);
+  tellOfChanges(panel, counts);
   addFacts(panel, {Triangles: whole(counts.triangles), Contacts: whole(counts.contacts), Clustering: percent(counts.clustering)});
   if (counts.contacts === 0) {
     panel.drawing.replaceChildren(placeholder('empty',
-      'No call to or from this number has been seen. A number needs its country code, as in +47 912 34 567.'));
+      'No call to or from this number is in the graph at this moment. A number needs its country code, as in +47 912 34 567.'));
     return;
   }
   addHistory(panel, number);
@@ -156,14 +176,18 @@ async function addHistory(panel, number) {
 
 function addContacts(panel, {subscriber, contacts: total, watermark}) {
   const table = addTable(panel, 'Contacts', [{title: 'Number', cell: row => numberLink(row.subscriber)}]);
-  ask(`/v1/subscribers/${subscriber}/contacts`, {limit: CONTACTS_LISTED, at: watermark}).then(
-    ({contacts}) => table.show({
-      rows: contacts,
+  const path = `/v1/subscribers/${subscriber}/contacts`;
+  const all = async onPage => ({rows: await askAll(path, 'contacts', watermark, onPage)});
+  const showAfter = (before, cursor) => ask(path, {limit: MAX_LIMIT, cursor, at: watermark}).then(({contacts, next}) => {
+    const rows = [...before, ...contacts];
+    table.show({
+      rows,
       name: `contacts-${subscriber}`,
       context: {contact_of: subscriber, watermark},
-      note: contacts.length < total ? `the first ${whole(contacts.length)}` : '',
-    }),
-    problem => table.fail(problem));
+      ...(next && {note: `${whole(rows.length)} of ${whole(total)}`, all, onMore: () => showAfter(rows, next)}),
+    });
+  }, problem => (cursor ? toast(explain(problem), 'problem') : table.fail(problem)));
+  showAfter([], null);
 }
 
 /** A place is a page's cursor, the number of triangles before it, and the place before it. */
@@ -184,9 +208,15 @@ async function turnTo(panel, counts, table, place) {
   const triangles = page.triangles.map(triangle => triangle.members);
   const through = place.before + triangles.length;
   const empty = counts.triangles === 0 ? 'No two of its contacts know each other.' : 'None among this stretch of its contacts.';
-  const rows = triangles.map(members => members.filter(member => member !== subscriber))
-    .map(([second, third]) => ({subscriber, second, third}));
-  table.show({rows, name: `triangles-${subscriber}`, context: {watermark}, empty});
+  const rowOf = ({members}) => {
+    const [second, third] = members.filter(member => member !== subscriber);
+    return {subscriber, second, third};
+  };
+  const rows = page.triangles.map(rowOf);
+  const isPart = rows.length < counts.triangles;
+  const all = async onPage => ({rows: (await askAll(`/v1/subscribers/${subscriber}/triangles`, 'triangles', watermark, onPage)).map(rowOf)});
+  const note = isPart ? `${whole(rows.length)} of ${whole(counts.triangles)}` : '';
+  table.show({rows, name: `triangles-${subscriber}`, context: {watermark}, note, empty, all: isPart ? all : null});
   panel.drawing.replaceChildren(rows.length ? drawAround(subscriber, triangles) : placeholder('empty', empty));
   if (triangles.length === counts.triangles) {
     panel.caption.append(rows.length ? 'All of its triangles. Scroll to zoom; click a contact to follow it.' : '');

@@ -45,12 +45,27 @@ export function download(name, type, text) {
 export const downloadCsv = (name, rows) => download(name, 'text/csv', `${d3.csvFormat(rows)}\n`);
 
 const TOAST_MS = 6_000;
+const PROBLEM_TOAST_MS = 20_000;
 
 /** Says briefly how an action ended. */
 export function toast(text, className = '') {
   const message = element('p', {className}, text);
   byId('toast').replaceChildren(message);
-  setTimeout(() => message.remove(), TOAST_MS);
+  setTimeout(() => message.remove(), className === 'problem' ? PROBLEM_TOAST_MS : TOAST_MS);
+}
+
+/** Asks a question, and tells whether the answer was yes. Enter and Escape both say no. */
+export function agree(question, {yes, no}) {
+  const dialog = element('dialog', {className: 'card'}, element('p', {}, question), element('div', {className: 'actions'},
+    button(no, () => dialog.close(), {className: 'primary no'}), button(yes, () => dialog.close('yes'), {className: 'yes'})));
+  document.body.append(dialog);
+  dialog.showModal();
+  return new Promise(resolve => {
+    dialog.onclose = () => {
+      dialog.remove();
+      resolve(dialog.returnValue === 'yes');
+    };
+  });
 }
 
 export async function copyLink(link) {

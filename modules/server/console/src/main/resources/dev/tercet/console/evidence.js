@@ -7,7 +7,7 @@ import {now} from './freshness.js';
 import {drawAlert} from './picture.js';
 import {me} from './session.js';
 import {linkToAlert} from './view.js';
-import {STATES, instant, phone, whole} from './words.js';
+import {STATES, datedReason, instant, phone, whole} from './words.js';
 
 const STYLE = `
   body { max-width: 760px; margin: 40px auto; padding: 0 16px; color: #17202e; font: 14px/1.5 system-ui, sans-serif; }
@@ -26,8 +26,11 @@ const STYLE = `
 
 const EARLIER = 'long before the ring formed';
 
-/** One row for each pair. Every row says where it came from, since rows get copied out of files. */
-export function savePairs(alert) {
+/**
+ * One row for each pair. Every row says where it came from, since rows get copied out of files.
+ * `staleSince` is when the alert was last read, if it cannot be refreshed.
+ */
+export function savePairs(alert, staleSince) {
   const exported = new Date(now());
   downloadCsv(`alert-${alert.id}.csv`, new Formation(alert).edges.map(({a, b, stamp}) => ({
     alert: alert.id,
@@ -37,11 +40,12 @@ export function savePairs(alert) {
     state: alert.state,
     exported_by: me(),
     exported: exported.toISOString(),
+    ...(staleSince && {not_refreshed_since: new Date(staleSince).toISOString()}),
   })));
 }
 
 /** A page that needs no other file and no script, and prints to PDF. Built from elements, so no note can become markup. */
-export function saveReport(alert) {
+export function saveReport(alert, readAt) {
   const formation = new Formation(alert);
   const title = `Alert ${alert.id}: a ring of ${alert.members.length}`;
   const facts = {
@@ -49,6 +53,7 @@ export function saveReport(alert) {
     Owner: alert.owner ?? 'nobody',
     Formed: instant(alert.formed),
     Score: String(alert.score),
+    'Read from the cluster': instant(readAt),
     Exported: `${instant(now())} by ${me()}`,
     Source: linkToAlert(alert.id),
   };
@@ -56,12 +61,13 @@ export function saveReport(alert) {
     element('head', {}, element('title', {}, title), element('style', {}, STYLE)),
     element('body', {},
       element('h1', {}, title),
-      element('p', {}, alert.reason),
+      element('p', {}, datedReason(alert)),
       element('table', {}, ...Object.entries(facts).map(([name, value]) =>
         element('tr', {}, element('th', {}, name), element('td', {}, value)))),
       drawAlert({formation, width: 760, height: 440}).node(),
       element('p', {}, 'A link joins two numbers that have been in touch, in either direction. A dashed one is older than the ring. Its time is when its first record was received, which can be long after the call.'),
       ...section('Notes and history', ['Time', 'By', 'What'], diary(alert).map(({stamp, author, text}) => [instant(stamp), author, text])),
+      element('p', {}, 'An alert keeps every note, and its latest changes of state and owner.'),
       ...section('Members', ['', 'Number', 'Links in the ring', 'First new link received'],
         formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? instant(joined) : 'none'])),
       ...section('Links', ['First received', 'Number', 'Number', 'Triangles by then'],

@@ -4,15 +4,14 @@ import {ask} from './api.js';
 import {detailWatermark, showNothing, showRing, showSubscriber} from './detail.js';
 import {byId, copyLink, element} from './dom.js';
 import {poll} from './poll.js';
-import {ringTable, showRings, showSurges, surgeTable} from './rankings.js';
-import {countWatermark, showRates} from './totals.js';
+import {RANKED, ringTable, showRings, showSurges, surgeTable} from './rankings.js';
+import {countWatermark, showRates, showRatesProblem} from './totals.js';
 import {WINDOWS_S, currentView, linkTo} from './view.js';
 import {span} from './words.js';
 
 const RATES_EVERY_MS = 2_500;
 /** Surges and rings cost the cluster far more than a count, so only this page asks for them. */
 const RANKINGS_EVERY_MS = 5_000;
-const RANKED = 50;
 const HUB_CONTACTS = 1_000;
 
 let stops = [];
@@ -25,6 +24,7 @@ let drawnRing = null;
 export function follow(view) {
   if (view.page !== 'explore') {
     stop();
+    showNothing();
     return;
   }
   showControls(view);
@@ -46,15 +46,18 @@ function stop() {
 
 function pollAnswers(view) {
   const {at} = view;
-  const ranking = (path, more) => async () =>
-    ask(path, {window_s: view.window, limit: RANKED, at: at ?? await roundWatermark(), ...more});
+  const ranking = (path, more) => async () => {
+    const question = {window_s: view.window, at: at ?? await roundWatermark(), ...more};
+    const askAgain = limit => ask(path, {...question, limit});
+    return {...await askAgain(RANKED + 1), askAgain};
+  };
   const surges = ranking('/v1/surges', {max_contacts: byId('hubs').checked ? null : HUB_CONTACTS});
   stop();
   polled = view;
   ringTable.loading();
   surgeTable.loading();
   stops = [
-    {everyMs: RATES_EVERY_MS, fetch: () => ask('/v1/history', {window_s: 300, points: 61, at}), show: showRates},
+    {everyMs: RATES_EVERY_MS, fetch: () => ask('/v1/history', {window_s: 300, points: 61, at}), show: showRates, fail: showRatesProblem},
     {everyMs: RANKINGS_EVERY_MS, fetch: surges, show: showSurges, fail: problem => surgeTable.failToRefresh(problem)},
     {everyMs: RANKINGS_EVERY_MS, fetch: ranking('/v1/rings'), show: showRingsAndLeader, fail: problem => ringTable.failToRefresh(problem)},
   ].map(question => poll({...question, once: at !== null}));

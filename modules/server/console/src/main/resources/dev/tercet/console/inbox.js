@@ -8,7 +8,7 @@ import {person} from './parts.js';
 import {poll} from './poll.js';
 import {me} from './session.js';
 import {currentView, linkTo} from './view.js';
-import {age, dateTime, explain, phone, plural, whole} from './words.js';
+import {age, dateTime, notRefreshed, phone, plural, whole} from './words.js';
 
 const EVERY_MS = 3_000;
 const ROWS_A_PAGE = 100;
@@ -27,6 +27,7 @@ let folder = null;
 let pages = 1;
 /** The folder's {alerts, counts, next}, or null while it loads. */
 let listing = null;
+let readAt = null;
 let counts = {};
 let stop = () => {};
 let panel = null;
@@ -37,6 +38,7 @@ export function follow(view) {
     folder = wanted;
     pages = 1;
     listing = null;
+    readAt = null;
     refresh();
   }
   byId('inbox').classList.toggle('chosen', Boolean(view.alert));
@@ -50,8 +52,12 @@ export function follow(view) {
 export function step(rows) {
   if (currentView().page !== 'inbox' || !listing) return;
   const ids = listing.alerts.map(alert => alert.id);
-  const id = ids.includes(panel?.id) ? ids[ids.indexOf(panel.id) + rows] : ids[0];
-  if (id) location.assign(linkTo({alert: id}));
+  const place = ids.includes(panel?.id) ? ids.indexOf(panel.id) + rows : 0;
+  if (ids[place]) {
+    location.assign(linkTo({alert: ids[place]}));
+    byId('alerts').querySelectorAll('.row')[place].scrollIntoView({block: 'nearest'});
+  }
+  if (listing.next && place >= ids.length - 1) showMore();
 }
 
 function open(id) {
@@ -85,6 +91,7 @@ async function fetchFolder({state, onlyMine, byOwner}) {
 
 function show(answer) {
   listing = answer;
+  readAt = now();
   counts = answer.counts;
   noteNewAlerts(counts.new);
   byId('new-count').hidden = !counts.new;
@@ -95,7 +102,8 @@ function show(answer) {
 
 function fail(problem) {
   byId('queue-problem').hidden = false;
-  byId('queue-problem').textContent = `Not refreshed. ${explain(problem)}`;
+  byId('queue-problem').textContent = notRefreshed(readAt, problem);
+  render();
 }
 
 function render() {
@@ -107,20 +115,22 @@ function render() {
   }
   update(byId('folders'), Object.entries(FOLDERS).map(([name, {title, state, onlyMine}]) =>
     element('a', {href: linkTo({folder: name, alert: null}), ariaCurrent: name === folder, className: name},
-      title, !onlyMine && counts[state] ? element('b', {}, whole(counts[state])) : '')));
-  update(byId('alerts'), listing ? rows(listing) : [placeholder('loading', 'Loading…')]);
+      title, !onlyMine && counts[state] ? element('b', {title: 'Of any time'}, whole(counts[state])) : '')));
+  update(byId('alerts'), listing ? rows(listing) : byId('queue-problem').hidden ? [placeholder('loading', 'Loading…')] : []);
 }
 
 function rows({alerts, next}) {
   const {byOwner, empty} = FOLDERS[folder];
   if (alerts.length === 0) return [placeholder('empty', byId('period').value ? 'None of these formed in that time.' : empty)];
   const listed = !byOwner ? alerts.map(row) : d3.groups(alerts, alert => alert.owner).flatMap(([owner, own]) =>
-    [element('h3', {}, owner ? person(owner) : 'Nobody', element('span', {className: 'quiet'}, plural(own.length, 'alert'))), ...own.map(row)]);
-  return next ? [...listed, button('Show more', showMore, {className: 'more'})] : listed;
+    [element('h3', {}, owner ? person(owner) : 'Nobody', element('span', {className: 'quiet'}, `${next ? 'at least ' : ''}${plural(own.length, 'alert')}`)), ...own.map(row)]);
+  return next
+    ? [...listed, element('p', {className: 'more quiet'}, `These are the ${whole(alerts.length)} with the highest scores.`, button('Show more', showMore))]
+    : listed;
 }
 
 function showMore() {
-  pages++;
+  pages = Math.ceil(listing.alerts.length / ROWS_A_PAGE) + 1;
   refresh();
 }
 
@@ -136,4 +146,9 @@ function row({id, members, score, formed, owner, watched}) {
 
 const heat = d3.scaleLog([3, 150], [0, 1]).clamp(true);
 
-byId('period').onchange = refresh;
+byId('period').onchange = () => {
+  listing = null;
+  readAt = null;
+  refresh();
+  render();
+};

@@ -1,24 +1,28 @@
 // The watch-list and the allow-list: their page, and the buttons beside a number anywhere else.
 
 import {get, send} from './api.js';
-import {button, byId, element, heading, placeholder, toast, update} from './dom.js';
-import {numberLink, person, readNumber} from './parts.js';
+import {agree, button, byId, element, heading, toast, update} from './dom.js';
+import {dropDraftIfSaved, keepDraft, tooLong} from './drafts.js';
+import {now} from './freshness.js';
+import {isInGraph, readNumber, refuse} from './numbers.js';
+import {numberLink, person} from './parts.js';
 import {poll} from './poll.js';
-import {dateTime, explain, explainChange, minute, phone} from './words.js';
+import {dateTime, explain, explainChange, minute, notRefreshed, phone} from './words.js';
 
 const EVERY_MS = 10_000;
+const MAX_NOTE_LENGTH = 200;
 
 const LISTS = {
-  watch: {title: 'Watch-list', verb: 'Watch', effect: 'A group with one of these numbers raises an alert at a lower score.'},
-  allow: {title: 'Allow-list', verb: 'Allow', effect: 'These numbers are left out of new alerts. Use it for switchboards and test lines.'},
+  watch: {title: 'Watch-list', verb: 'Watch', other: 'allow', effect: 'A group with one of these numbers raises an alert at a lower score.'},
+  allow: {title: 'Allow-list', verb: 'Allow', other: 'watch', effect: 'These numbers are left out of new alerts. Use it for switchboards and test lines.'},
 };
 
-/** By list: {numbers, rows, stop}. */
+/** By list: {entries, readAt, rows, stale, stop}. Entries are by number. */
 const known = {};
 
 export function followLists() {
   byId('lists').append(...Object.keys(LISTS).map(name => {
-    known[name] = {numbers: new Set(), rows: element('ul', {className: 'rows'})};
+    known[name] = {entries: new Map(), rows: element('ul', {className: 'rows'}), stale: element('p', {className: 'problem stale', hidden: true})};
     refresh(name);
     return section(name);
   }));
@@ -26,63 +30,128 @@ export function followLists() {
 
 /** Buttons that put the number on each list or take it off, and stay current. */
 export const listToggles = number => Object.entries(LISTS).map(([name, {verb, title}]) => {
-  const toggle = button(verb, () => change(name, number, !known[name].numbers.has(number)),
+  const toggle = button(verb, () => (known[name].entries.has(number) ? remove : add)(name, number),
     {className: `toggle ${name}`, value: number, title, ariaLabel: `${verb} ${phone(number)}`});
-  toggle.ariaPressed = known[name].numbers.has(number);
+  toggle.ariaPressed = known[name].entries.has(number);
   return toggle;
 });
 
 function refresh(name) {
   const list = known[name];
+  list.stop?.();
   list.stop = poll({
     everyMs: EVERY_MS,
     fetch: () => get(`/v1/lists/${name}`),
     show: answer => show(name, answer),
-    fail: problem => list.numbers.size || update(list.rows, [element('li', {}, placeholder('problem', explain(problem)))]),
+    fail: problem => Object.assign(list.stale, {hidden: false, textContent: notRefreshed(list.readAt, problem)}),
   });
 }
 
+/** The number's entry by list, read anew, since the screen may not show what a colleague has just written. Null on a failure. */
+async function entriesOf(number) {
+  try {
+    await Promise.all(Object.keys(LISTS).map(async name => show(name, await get(`/v1/lists/${name}`))));
+    return {watch: known.watch.entries.get(number), allow: known.allow.entries.get(number)};
+  } catch (problem) {
+    toast(`Nothing was changed. ${explain(problem)}`, 'problem');
+    return null;
+  }
+}
+
+const listTitle = name => LISTS[name].title.toLowerCase();
+
+const origin = ({author, stamp, note}) => `${author} added it on ${dateTime(stamp)}${note ? `, with the reason “${note}”` : ''}.`;
+
+/** Returns whether the number and its note are now on the list. */
+async function add(name, number, note = '', remark = '') {
+  const entries = await entriesOf(number);
+  if (!entries) return false;
+  const {[name]: same, [LISTS[name].other]: opposite} = entries;
+  if (same && !note) {
+    toast(`Already listed: ${phone(number)} is on the ${listTitle(name)}. ${origin(same)}`);
+    return true;
+  }
+  if (opposite && !same) {
+    toast(`Not saved: ${phone(number)} is on the ${listTitle(LISTS[name].other)}, and an allowed number is never watched. `
+      + `${origin(opposite)} Take it off that list first.`, 'problem');
+    return false;
+  }
+  return change(name, 'PUT', number, note ? {note} : undefined,
+    same ? `Already listed: ${phone(number)} is on the ${listTitle(name)}. Your reason is saved.` : `${phone(number)} is on the ${listTitle(name)}.${remark}`);
+}
+
+/** The entry is read again after the question, since a colleague may have added to the reason meanwhile. */
+async function remove(name, number, agreedNote = '') {
+  const entries = await entriesOf(number);
+  if (!entries) return;
+  const entry = entries[name];
+  if (!entry?.note || entry.note === agreedNote) {
+    await change(name, 'DELETE', number, undefined, `${phone(number)} is off the ${listTitle(name)}.`);
+  } else if (await agree(`Take ${phone(number)} off the ${listTitle(name)}? ${origin(entry)} The reason is deleted with it.`,
+    {yes: 'Remove it', no: 'Keep it'})) {
+    await remove(name, number, entry.note);
+  }
+}
+
 /** Returns whether it was saved. Polling stops meanwhile, or an older answer could undo the change on the screen. */
-async function change(name, number, listed, note) {
+async function change(name, method, number, body, done) {
   known[name].stop();
   try {
-    show(name, await send(listed ? 'PUT' : 'DELETE', `/v1/lists/${name}/${number}`, note ? {note} : undefined));
-    toast(`${phone(number)} is ${listed ? 'on' : 'off'} the ${LISTS[name].title.toLowerCase()}.`);
+    show(name, await send(method, `/v1/lists/${name}/${number}`, body));
+    toast(done);
     return true;
   } catch (problem) {
     toast(explainChange(problem), 'problem');
     return false;
   } finally {
-    known[name].stop();
     refresh(name);
   }
 }
 
 function show(name, {numbers}) {
-  const list = known[name];
-  list.numbers = new Set(numbers.map(entry => entry.subscriber));
-  for (const toggle of document.querySelectorAll(`.toggle.${name}`)) toggle.ariaPressed = list.numbers.has(Number(toggle.value));
-  update(list.rows, numbers.length
-    ? d3.sort(numbers, entry => -entry.stamp).map(entry => row(name, entry))
-    : [element('li', {className: 'quiet'}, 'No number is on this list.')]);
+  const list = Object.assign(known[name], {entries: new Map(numbers.map(entry => [entry.subscriber, entry])), readAt: now()});
+  list.stale.hidden = true;
+  for (const toggle of document.querySelectorAll(`.toggle.${name}`)) toggle.ariaPressed = list.entries.has(Number(toggle.value));
+  // Both, since a row tells if its number is on the other list too.
+  for (const [each, {entries, rows}] of Object.entries(known).filter(([, {readAt}]) => readAt)) {
+    update(rows, entries.size
+      ? d3.sort(entries.values(), entry => -entry.stamp).map(entry => row(each, entry))
+      : [element('li', {className: 'quiet'}, 'No number is on this list.')]);
+  }
 }
 
 const row = (name, {subscriber, author, stamp, note}) => element('li', {},
-  element('div', {}, numberLink(subscriber), element('p', {className: 'quiet'}, note ?? '')),
+  element('div', {}, numberLink(subscriber), element('p', {className: 'quiet'}, note ?? ''),
+    known[LISTS[name].other].entries.has(subscriber) ? element('p', {className: 'problem'}, 'On both lists, so it is allowed and not watched.') : ''),
   person(author),
   element('time', {title: dateTime(stamp)}, minute(stamp)),
-  button('Remove', () => change(name, subscriber, false), {ariaLabel: `Remove ${phone(subscriber)}`}));
+  button('Remove', () => remove(name, subscriber), {ariaLabel: `Remove ${phone(subscriber)}`}));
+
+/** A number without its country code would sit on the list and never match a call. */
+async function isMeant({subscriber, international}, typed) {
+  return international || await isInGraph(subscriber)
+    || agree(`Does “${typed}” begin with its country code? It would be saved as ${phone(subscriber)}, of which no call is known.`,
+      {yes: `Save ${phone(subscriber)}`, no: 'Add the country code'});
+}
 
 function section(name) {
   const {title, verb, effect} = LISTS[name];
   const number = element('input', {name: 'number', type: 'tel', required: true, placeholder: '+47 912 34 567', ariaLabel: 'Number'});
-  const note = element('input', {name: 'why', maxLength: 200, placeholder: 'Why (optional)', ariaLabel: 'Why'});
-  const form = element('form', {}, number, note, element('button', {className: 'primary'}, verb));
+  const why = element('input', {name: 'why', placeholder: 'Why (optional)', ariaLabel: 'Why'});
+  keepDraft(number, `${name}-list number`);
+  keepDraft(why, `${name}-list reason`);
+  const form = element('form', {noValidate: true}, number, why, element('button', {className: 'primary'}, verb));
   form.onsubmit = async event => {
     event.preventDefault();
-    const given = readNumber(number);
-    if (given && await change(name, given, true, note.value.trim())) form.reset();
+    const [typed, note] = [number.value.trim(), why.value.trim()];
+    const excess = tooLong(note, MAX_NOTE_LENGTH);
+    const given = excess ? refuse(why, excess) : await readNumber(number);
+    if (given && await isMeant(given, typed)
+      && await add(name, given.subscriber, note, given.valid ? '' : ' Check it, since no country is known to have such a number.')) {
+      dropDraftIfSaved(number.dataset.draft, typed);
+      dropDraftIfSaved(why.dataset.draft, note);
+    }
   };
   return element('section', {id: `${name}-list`, className: 'card list'},
-    heading(title), element('p', {className: 'quiet effect'}, effect), form, known[name].rows);
+    heading(title), element('p', {className: 'quiet effect'}, effect), form, known[name].stale, known[name].rows);
 }

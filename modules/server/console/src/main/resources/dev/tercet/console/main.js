@@ -1,13 +1,16 @@
 // Signs in, keeps the header current, and opens the page that the address names.
 
 import {ask, seekQuorum, status} from './api.js';
-import {byId} from './dom.js';
+import {ignoreRepeatedClicks} from './clicks.js';
+import {agree, byId} from './dom.js';
+import {draftNames, writeDraft} from './drafts.js';
 import * as explore from './explore.js';
 import {noteStatus, noteStatusProblem} from './freshness.js';
 import * as inbox from './inbox.js';
 import {followLists} from './lists.js';
+import {readNumber} from './numbers.js';
 import {showOperations} from './operations.js';
-import {person, readNumber} from './parts.js';
+import {person} from './parts.js';
 import {poll} from './poll.js';
 import {keepToken, me, signOut, token, whySignedOut} from './session.js';
 import {showCount, showCountProblem} from './totals.js';
@@ -65,12 +68,21 @@ function adoptToken() {
   return Boolean(given);
 }
 
-byId('search').onsubmit = event => {
+byId('search').onsubmit = async event => {
   event.preventDefault();
-  const number = readNumber(byId('number'));
-  if (number) location.assign(linkToNumber(number));
+  const given = await readNumber(byId('number'));
+  if (!given) return;
+  const link = linkToNumber(given.subscriber);
+  if (link === location.href) follow();
+  else location.assign(link);
 };
-byId('sign-out').onclick = () => signOut();
+byId('sign-out').onclick = async () => {
+  const unsaved = draftNames();
+  if (unsaved.length && !await agree(`Signing out deletes what you have typed and not saved: ${unsaved.join(', ')}.`,
+    {yes: 'Sign out', no: 'Stay'})) return;
+  unsaved.forEach(name => writeDraft(name, ''));
+  signOut();
+};
 byId('sign-in').onsubmit = event => {
   event.preventDefault();
   keepToken(byId('token').value.trim(), {onDevice: byId('remember').checked});
@@ -86,6 +98,7 @@ addEventListener('keydown', event => {
 });
 addEventListener('hashchange', () => adoptToken() && location.reload());
 
+ignoreRepeatedClicks();
 adoptToken();
 if (token()) {
   start();

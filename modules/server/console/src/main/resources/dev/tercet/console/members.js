@@ -4,37 +4,50 @@ import {ask} from './api.js';
 import {button, element, heading, update} from './dom.js';
 import {listToggles} from './lists.js';
 import {numberLink} from './parts.js';
-import {explain, phone, plural, whole} from './words.js';
+import {poll} from './poll.js';
+import {clock, explain, phone, plural, whole} from './words.js';
 
 const CONTACTS_A_PAGE = 50;
 const MAX_COUNTS_ASKED = 1_000;
+const COUNTS_EVERY_MS = 10_000;
 
 export class Members {
   #rows = element('ul', {className: 'rows'});
-  box = element('section', {id: 'members', className: 'card list'},
-    heading('Members', element('span', {className: 'note'}, 'Open one to see who else it calls')), this.#rows);
+  #note = element('span', {className: 'note'});
+  box = element('section', {id: 'members', className: 'card list'}, heading('Members', this.#note), this.#rows);
+  #stop = () => {};
   #onChange;
   #members = [];
   /** Each member's number of contacts now, once it is known. */
   #totals = new Map();
-  /** For each expanded member: {contacts, next, loading, problem}. */
+  /** For each expanded member: {contacts, next, watermark, loading, problem}. */
   #expanded = new Map();
 
   constructor(onChange) {
     this.#onChange = onChange;
   }
 
-  async show({members}) {
+  show({members}) {
     this.#members = members;
     this.#changed();
     const numbers = members.slice(0, MAX_COUNTS_ASKED).map(member => member.number);
     // The evidence does not need today's counts, so the list does without them if they cannot be had.
-    const {subscribers} = await ask('/v1/subscribers', {numbers}).catch(() => ({subscribers: []}));
+    this.#stop();
+    this.#stop = poll({everyMs: COUNTS_EVERY_MS, fetch: () => ask('/v1/subscribers', {numbers}), show: answer => this.#showTotals(answer)});
+  }
+
+  #showTotals({subscribers, watermark}) {
+    const before = this.#totals;
     this.#totals = new Map(subscribers.map(({subscriber, contacts}) => [subscriber, contacts]));
+    this.#note.textContent = `Contacts at ${clock(watermark)} UTC`;
+    // A longer list stays at its own T, so that the pages which the analyst has fetched are not taken away.
+    [...this.#expanded].filter(([number, {contacts, next}]) => !next && contacts.length <= CONTACTS_A_PAGE
+      && this.#totals.get(number) !== before.get(number)).forEach(([number]) => this.#expand(number));
     this.#render();
   }
 
   close() {
+    this.#stop();
     this.#onChange = () => {};
   }
 
@@ -49,9 +62,13 @@ export class Members {
     if (this.#expanded.delete(number)) {
       this.#changed();
     } else {
-      this.#expanded.set(number, {contacts: [], next: null});
-      this.#load(number);
+      this.#expand(number);
     }
+  }
+
+  #expand(number) {
+    this.#expanded.set(number, {contacts: [], next: null});
+    this.#load(number);
   }
 
   async #load(number) {
@@ -61,7 +78,7 @@ export class Members {
       const limit = CONTACTS_A_PAGE + Math.min(this.#members.length, CONTACTS_A_PAGE);
       const page = await ask(`/v1/subscribers/${number}/contacts`, {limit, cursor: state.next});
       state.contacts.push(...page.contacts.map(contact => contact.subscriber));
-      state.next = page.next;
+      Object.assign(state, {next: page.next, watermark: page.watermark});
     } catch (problem) {
       Object.assign(state, {contacts: [], next: null, problem});
     }
@@ -82,7 +99,7 @@ export class Members {
 
   #row({number, place, ties}, outside, sharers) {
     const total = this.#totals.get(number);
-    const open = button('', () => this.toggle(number), {id: `expand-${number}`, className: 'expand', ariaExpanded: Boolean(outside)});
+    const open = button('', () => this.toggle(number), {id: `expand-${number}`, className: 'expand', title: 'See who else it calls', ariaExpanded: Boolean(outside)});
     open.append(
       element('i', {}, place),
       element('span', {}, phone(number)),
@@ -93,7 +110,7 @@ export class Members {
   }
 
   #outside(number, contacts, sharers) {
-    const {next, loading, problem} = this.#expanded.get(number);
+    const {next, watermark, loading, problem} = this.#expanded.get(number);
     const links = d3.sort(contacts, contact => -sharers.get(contact)).map(contact => {
       const link = numberLink(contact);
       link.classList.toggle('shared', sharers.get(contact) > 1);
@@ -101,7 +118,7 @@ export class Members {
     });
     const summary = loading ? 'Loading…'
       : problem ? explain(problem)
-        : `${next ? 'At least ' : ''}${plural(contacts.length, 'contact')} outside the ring.`;
+        : `${next ? 'At least ' : ''}${plural(contacts.length, 'contact')} outside the ring at ${clock(watermark)} UTC.`;
     const more = !loading && (next || problem) ? button(problem ? 'Try again' : 'More', () => this.#load(number)) : '';
     return element('div', {className: 'outside'},
       element('p', {className: problem ? 'problem' : 'quiet'}, summary, ' ', Object.assign(numberLink(number), {textContent: 'Look up', className: 'look-up'})),

@@ -21,7 +21,7 @@ const nodeTable = new Table(byId('nodes'), [
   {title: 'Memory', numeric: true, cell: row => (row.up ? percent(row.memory_bytes / row.memory_budget_bytes) : '–')},
   {title: 'Disk free', numeric: true, cell: row => (row.up ? bytes(row.disk_free_bytes) : '–')},
   {title: 'Version', cell: row => row.version ?? '–'},
-  {title: 'Roles', cell: row => element('span', {className: 'quiet'}, row.roles.join(', '))},
+  {title: 'Roles', cell: row => element('span', {className: 'quiet wrapped'}, row.roles.join(', '))},
 ]);
 
 const moveTable = new Table(byId('moves'), [

@@ -1,7 +1,7 @@
 // Small elements that several pages use.
 
 import {element} from './dom.js';
-import {isNumber, linkToNumber} from './view.js';
+import {linkToNumber} from './view.js';
 import {STATES, phone} from './words.js';
 
 export const numberLink = number => element('a', {href: linkToNumber(number), className: 'number'}, phone(number));
@@ -13,13 +13,5 @@ export function person(name) {
   const hue = [...name].reduce((sum, letter) => (sum * 31 + letter.charCodeAt(0)) % 360, 0);
   const initial = element('i', {style: `--hue: ${hue}`, ariaHidden: true});
   initial.dataset.initial = name.charAt(0).toUpperCase();
-  return element('span', {className: 'who'}, initial, element('span', {}, name));
-}
-
-/** The number typed into a field, or null after telling the analyst what is wrong with it. */
-export function readNumber(field) {
-  const digits = field.value.replace(/[\s+().-]/g, '').replace(/^00/, '');
-  field.oninput = () => field.setCustomValidity('');
-  field.setCustomValidity(isNumber(digits) ? '' : 'Give up to 15 digits, starting with the country code.');
-  return field.reportValidity() ? Number(digits) : null;
+  return element('span', {className: 'who', title: name}, initial, element('span', {}, name));
 }

@@ -1,5 +1,6 @@
 // The tables of rings and surges.
 
+import {MAX_LIMIT} from './api.js';
 import {byId, element} from './dom.js';
 import {numberLink} from './parts.js';
 import {Table} from './table.js';
@@ -18,13 +19,23 @@ const ringLink = ({members}) => element('a', {href: linkTo({ring: members, numbe
 export const ringTable = new Table(byId('rings'), [{title: 'Members', cell: ringLink}, closed]);
 export const surgeTable = new Table(byId('surges'), [{title: 'Number', cell: row => numberLink(row.subscriber)}, closed]);
 
-export const showRings = answer => show(ringTable, 'rings', answer.rings, answer, 'No ring closed');
-export const showSurges = answer => show(surgeTable, 'surges', answer.subscribers, answer, 'No triangle closed');
+/** The places that a table shows. One more is asked for, to learn whether there are others. */
+export const RANKED = 50;
 
-function show(table, name, rows, {since, watermark, cut_short: isCutShort}, nothing) {
+/** An answer's `askAgain(limit)` gives the same ranking at the same T. */
+export const showRings = answer => show(ringTable, 'rings', 'rings', answer, 'No ring closed');
+export const showSurges = answer => show(surgeTable, 'surges', 'subscribers', answer, 'No triangle closed');
+
+function show(table, name, field, answer, nothing) {
+  const {[field]: rows, since, watermark, cut_short: isCutShort, askAgain} = answer;
+  const hasMore = rows.length > RANKED;
   const empty = isCutShort
     ? 'So many hubs closed triangles that nobody else could be ranked. Tick Hubs, or choose a shorter window.'
     : `${nothing} in the last ${span(currentView().window)}.`;
-  const note = `${clock(since)} to ${clock(watermark)}${isCutShort ? ', cut short by hubs' : ''}`;
-  table.show({rows, name, context: {since, watermark}, note, empty});
+  const note = `${clock(since)} to ${clock(watermark)}${hasMore ? `, top ${RANKED}` : ''}${isCutShort ? ', cut short by hubs' : ''}`;
+  const all = async () => {
+    const {[field]: longest, cut_short: isStillShort} = hasMore ? await askAgain(MAX_LIMIT) : answer;
+    return {rows: longest, extent: isStillShort || longest.length === MAX_LIMIT ? `only the top ${longest.length}` : null};
+  };
+  table.show({rows: rows.slice(0, RANKED), name, context: {since, watermark}, note, empty, all: rows.length ? all : null});
 }

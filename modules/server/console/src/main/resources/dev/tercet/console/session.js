@@ -2,7 +2,11 @@
 
 export const token = () => sessionStorage.getItem('token') ?? localStorage.getItem('token');
 
+/** Where the token is kept. */
+export const storage = () => (sessionStorage.getItem('token') ? sessionStorage : localStorage);
+
 export function keepToken(value, {onDevice = false} = {}) {
+  sessionStorage.removeItem('reason');
   sessionStorage.removeItem('token');
   (onDevice ? localStorage : sessionStorage).setItem('token', value);
 }
@@ -16,8 +20,12 @@ export function me() {
   }
 }
 
-/** The reload clears every subscriber's number from the screen. */
+let leaving = false;
+
+/** The reload clears every subscriber's number from the screen. Requests that fail meanwhile do not replace the reason. */
 export function signOut(reason = '') {
+  if (leaving) return;
+  leaving = true;
   sessionStorage.removeItem('token');
   localStorage.removeItem('token');
   sessionStorage.setItem('reason', reason);

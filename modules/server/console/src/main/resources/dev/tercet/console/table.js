@@ -1,5 +1,5 @@
-import {downloadCsv, element, placeholder, update} from './dom.js';
-import {explain} from './words.js';
+import {button, downloadCsv, element, placeholder, toast, update} from './dom.js';
+import {explain, whole} from './words.js';
 
 /** A titled table that exports itself. A column is {title, cell(row, rows), numeric}. */
 export class Table {
@@ -7,6 +7,7 @@ export class Table {
   #body;
   #note;
   #export;
+  #saving = false;
 
   /** The section holds a `.head` with a `.note` and a button, and `.rows`. */
   constructor(section, columns) {
@@ -41,16 +42,38 @@ export class Table {
     else this.fail(problem);
   }
 
-  /** The export holds the rows' own fields, each row with the `context` (its watermark, at least) beside it. */
-  show({rows, name, context, note = '', empty}) {
+  /**
+   * The export holds the rows' own fields, each row with the `context` (its watermark, at least) beside it. If the screen
+   * has only some of the rows, `all(onPage)` fetches the {rows} of the export, and `onMore` shows further ones. An export
+   * that cannot be whole has an `extent`, which goes into its name and each of its rows.
+   */
+  show({rows, name, context, note = '', empty, all, onMore}) {
     if (rows.length === 0) {
       this.#instead(placeholder('empty', empty));
     } else {
-      update(this.#body, [this.#table(rows)]);
-      this.#export.disabled = false;
-      this.#export.onclick = () => downloadCsv(`${name}-${context.watermark}.csv`, rows.map(row => ({...row, ...context})));
+      update(this.#body, [this.#table(rows), ...(onMore ? [element('p', {className: 'more'}, button('Show more', onMore))] : [])]);
     }
+    this.#export.disabled = rows.length === 0 && !all;
+    this.#export.onclick = () => this.#save(name, context, all ?? (() => ({rows})));
     this.#note.textContent = note;
+  }
+
+  /** A file is saved only once all its rows are here. */
+  async #save(name, context, all) {
+    if (this.#saving) return;
+    this.#saving = true;
+    try {
+      const {rows, extent} = await all(count => {
+        if (!this.#export.isConnected) throw new DOMException('', 'AbortError');
+        this.#export.textContent = `${whole(count)} rows…`;
+      });
+      downloadCsv(`${[name, extent?.replaceAll(' ', '-'), context.watermark].filter(Boolean).join('-')}.csv`,
+        rows.map(row => ({...row, ...context, ...(extent && {extent})})));
+    } catch (problem) {
+      toast(`No file was saved. ${problem.name === 'AbortError' ? 'Its table was closed before every row had come.' : explain(problem)}`, 'problem');
+    }
+    this.#export.textContent = 'CSV';
+    this.#saving = false;
   }
 
   #table(rows) {

@@ -3,7 +3,7 @@
 import {Chart} from './chart.js';
 import {byId} from './dom.js';
 import {noteCount} from './freshness.js';
-import {clock, explain, instant, plural, whole} from './words.js';
+import {clock, explain, instant, plural, signed, whole} from './words.js';
 
 const chart = new Chart(byId('rate-chart'), [{label: 'a second', colour: '#4fd1c5', value: point => point.triangles}]);
 
@@ -26,12 +26,18 @@ export function showCountProblem(problem) {
   byId('totals-problem').textContent = explain(problem);
 }
 
+/** The chart can stay, since its axis dates it. */
+export function showRatesProblem() {
+  byId('triangle-rate').textContent = '';
+  byId('edge-rate').textContent = '';
+}
+
 export function showRates({points}) {
   const rates = d3.pairs(points, (before, after) => {
     const seconds = (after.stamp - before.stamp) / 1000;
     return {stamp: after.stamp, triangles: (after.triangles - before.triangles) / seconds, edges: (after.edges - before.edges) / seconds};
   });
   chart.show(rates);
-  byId('triangle-rate').textContent = `+${whole(rates.at(-1).triangles)} a second`;
-  byId('edge-rate').textContent = `+${whole(rates.at(-1).edges)} a second`;
+  byId('triangle-rate').textContent = `${signed(rates.at(-1).triangles)} a second`;
+  byId('edge-rate').textContent = `${signed(rates.at(-1).edges)} a second`;
 }

@@ -5,7 +5,7 @@ const DEFAULTS = {page: 'inbox', folder: 'new', window: 60};
 const PAGES = ['inbox', 'explore', 'lists', 'operations'];
 const FOLDERS = ['new', 'mine', 'team', 'fraud', 'benign'];
 
-export const isNumber = text => /^[1-9]\d{0,14}$/.test(text);
+const isNumber = text => /^[1-9]\d{0,14}$/.test(text);
 
 export function currentView() {
   const given = new URLSearchParams(location.hash.slice(1));

@@ -2,11 +2,13 @@
 
 export const whole = d3.format(',.0f');
 export const brief = value => d3.format(value < 1000 ? '.3~r' : '.3~s')(value);
-export const percent = d3.format('.0%');
+export const signed = d3.format('+,.0f');
+/** Rounding never turns some into none, or most into all. */
+export const percent = share => (share > 0 && share < 0.01 ? '<1%' : share > 0.99 && share < 1 ? '>99%' : d3.format('.0%')(share));
 export const clock = stamp => d3.utcFormat('%H:%M:%S')(stamp);
 export const instant = stamp => d3.utcFormat('%Y-%m-%d %H:%M:%S.%L UTC')(stamp);
 export const dateTime = stamp => d3.utcFormat('%-d %b %Y, %H:%M:%S UTC')(stamp);
-export const minute = stamp => d3.utcFormat('%-d %b %H:%M')(stamp);
+export const minute = stamp => d3.utcFormat('%-d %b %Y, %H:%M')(stamp);
 export const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? '' : 's'}`;
 export const bytes = value => `${d3.format('.3~s')(value).replace(/([a-zA-Z]?)$/, ' $1')}B`;
 export const phone = number => `+${number}`;
@@ -35,7 +37,16 @@ export function explain(problem) {
   }
 }
 
+/** `readAt` is when what stays on the screen was read, if anything was. */
+export const notRefreshed = (readAt, problem) => `${readAt ? `Not refreshed since ${dateTime(readAt)}. ` : ''}${explain(problem)}`;
+
+/** An alert's reason is written once, and its members go on calling. */
+export const datedReason = ({reason, formed, edges}) => {
+  const [from, to] = [formed, edges.reduce((latest, edge) => Math.max(latest, edge.stamp), formed)].map(dateTime);
+  return `As found ${from === to ? `on ${from}` : `between ${from} and ${to}`}: ${reason}`;
+};
+
 /** Without a clear refusal, a change may have been saved after all. */
-export const explainChange = problem => (['no_reply', 'in_doubt', 'no_quorum'].includes(problem.code)
+export const explainChange = problem => (['no_reply', 'in_doubt', 'no_quorum', 'internal', 'corrupt', 'fenced'].includes(problem.code)
   ? 'There was no confirmation, so this may or may not be saved. Check before you try again.'
   : `Not saved: ${problem.message}.`);

@@ -85,6 +85,7 @@ public final class ApiServer implements AutoCloseable {
                 new IngestEndpoints(backend.ingest(), backend.alerts(), quota, status, auditCounts, metrics, limits)
                         .routes());
         routes.addAll(new AnswerEndpoints(backend.answers(), audit, metrics, limits).routes());
+        routes.add(WrittenNumber.route());
         routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());
         routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());

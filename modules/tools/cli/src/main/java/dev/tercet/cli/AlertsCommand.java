@@ -141,14 +141,15 @@ final class AlertsCommand implements Callable<Void> {
                 + (page.next() == null ? "" : "For more: --cursor " + page.next());
     }
 
-    private static String describe(Alerts.Details details) {
+    static String describe(Alerts.Details details) {
         Alerts.Alert alert = details.alert();
         Table edges = new Table("FIRST RECEIVED", "MEMBERS");
         details.edges()
                 .forEach(edge -> edges.row(
                         edge.stamp() == 0 ? "earlier" : Instant.ofEpochMilli(edge.stamp()),
                         Words.numbers(edge.members())));
-        return headline(alert) + "\nState: " + alert.state().id() + ". Owner: "
+        return headline(alert) + "\nThat was recorded as the ring formed, from " + Instant.ofEpochMilli(alert.formed())
+                + " on.\nState: " + alert.state().id() + ". Owner: "
                 + Words.printable(Objects.requireNonNullElse(alert.owner(), "nobody")) + ".\n\n" + edges
                 + details.verdicts().stream()
                         .map(verdict -> "\nEarlier, " + verdict.author() + " marked "

@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.client.TercetClient;
 import java.io.IOException;
 import java.util.List;
@@ -9,6 +10,14 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class AlertsCommandTest {
+    @Test
+    void anAlertsReasonIsDated() {
+        Alerts.Alert alert = new Alerts.Alert(
+                "7", List.of(1L, 2L, 3L), 60_000, 90_000, 5, 1, "Sudden.", Alerts.State.NEW, null, List.of());
+        assertThat(AlertsCommand.describe(new Alerts.Details(99_000, alert, List.of(), List.of(), List.of())))
+                .containsSubsequence("Sudden.", "1970-01-01T00:01:00Z");
+    }
+
     /** A page may be short without being the last, and a restore leaves a gap in the ids. */
     @Test
     void theAlertsThatARestoredClusterMayHaveInheritedAreReadToTheEndOfItsFeed() throws IOException {

@@ -19,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.WindowType;
@@ -32,8 +33,13 @@ import org.openqa.selenium.logging.LogType;
 final class Browser implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
+    /** The console takes two clicks at one place for a double-click, unless they are this far apart. */
+    private static final Duration BETWEEN_CLICKS = Duration.ofMillis(700);
+
     private final ChromeDriver driver;
     private final Path downloads;
+    private Instant lastClick = Instant.EPOCH;
+    private Rectangle lastClicked = new Rectangle(0, 0, 0, 0);
 
     Browser(Path downloads) {
         this.downloads = downloads;
@@ -105,7 +111,69 @@ final class Browser implements AutoCloseable {
     }
 
     void click(String selector) {
-        eventually(() -> find(selector).click());
+        eventually(() -> readyForClick(selector).click());
+        lastClick = Instant.now();
+    }
+
+    /**
+     * Clicks twice near the right edge. The page has all the time it needs in between, yet the second click's timestamp
+     * is only 450 ms after the first.
+     */
+    void doubleClick(String selector, Runnable between) {
+        eventually(() -> readyForClick(selector));
+        int x = lastClicked.x + lastClicked.width - 8;
+        int y = lastClicked.y + lastClicked.height / 2;
+        long first = System.currentTimeMillis();
+        clickAt(x, y, first);
+        between.run();
+        clickAt(x, y, first + 450);
+        lastClick = Instant.now().plusMillis(450);
+    }
+
+    private void clickAt(int x, int y, long millis) {
+        for (String type : List.of("mousePressed", "mouseReleased")) {
+            driver.executeCdpCommand(
+                    "Input.dispatchMouseEvent",
+                    Map.of("type", type, "x", x, "y", y, "button", "left", "clickCount", 1, "timestamp", millis / 1e3));
+        }
+    }
+
+    private WebElement readyForClick(String selector) {
+        WebElement element = find(selector);
+        run("arguments[0].scrollIntoView({block: 'nearest'})", element);
+        assertThat(element.isEnabled() && element.isDisplayed())
+                .as("%s can be clicked", selector)
+                .isTrue();
+        Rectangle box = element.getRect();
+        assertThat(!isNear(box, lastClicked) || Instant.now().isAfter(lastClick.plus(BETWEEN_CLICKS)))
+                .isTrue();
+        lastClicked = box;
+        return element;
+    }
+
+    private static boolean isNear(Rectangle a, Rectangle b) {
+        int margin = 12;
+        return a.x < b.x + b.width + margin
+                && b.x < a.x + a.width + margin
+                && a.y < b.y + b.height + margin
+                && b.y < a.y + a.height + margin;
+    }
+
+    /** Replaces what the field holds. */
+    void paste(String selector, String text) {
+        eventually(() -> find(selector).sendKeys(Keys.chord(Keys.CONTROL, "a"), Keys.DELETE));
+        driver.executeCdpCommand("Input.insertText", Map.of("text", text));
+    }
+
+    String value(String selector) {
+        awaitCount(selector, 1);
+        return find(selector).getDomProperty("value");
+    }
+
+    /** Waits for the message that the browser shows beside a field. */
+    void awaitRefusal(String selector, String part) {
+        eventually(() ->
+                assertThat(find(selector).getDomProperty("validationMessage")).contains(part));
     }
 
     void enter(String selector, String text) {

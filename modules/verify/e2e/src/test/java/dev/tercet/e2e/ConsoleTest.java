@@ -129,6 +129,7 @@ class ConsoleTest {
     }
 
     private void anAlertIsNotTakenFromAColleagueUnawares() {
+        browser.awaitCount("#take:enabled", 1);
         // One script does both, so that the page cannot learn in between that Nils was first.
         browser.run("""
                 const request = new XMLHttpRequest();
@@ -182,6 +183,9 @@ class ConsoleTest {
 
     private void numbersAreWatchedAndAllowed() {
         browser.awaitCount("#detail .toggle.allow[aria-pressed=true]", 1);
+        // An allowed number cannot be watched too.
+        browser.enter("#number", "+" + (OUTSIDER + 1));
+        browser.awaitExactly("#detail h1", "+" + (OUTSIDER + 1));
         browser.click("#detail .toggle.watch");
         browser.awaitCount("#detail .toggle.watch[aria-pressed=true]", 1);
         browser.click("#to-inbox");
@@ -190,8 +194,8 @@ class ConsoleTest {
         browser.awaitText("#alerts .row", "Watched");
 
         browser.click("#pages [data-page=lists]");
-        browser.awaitText("#watch-list", "+" + OUTSIDER, "+" + LAST, "kari");
-        browser.click("#watch-list [aria-label='Remove +" + OUTSIDER + "']");
+        browser.awaitText("#watch-list", "+" + (OUTSIDER + 1), "+" + LAST, "kari");
+        browser.click("#watch-list [aria-label='Remove +" + (OUTSIDER + 1) + "']");
         browser.awaitCount("#watch-list .number", 1);
         browser.click("#to-inbox");
     }

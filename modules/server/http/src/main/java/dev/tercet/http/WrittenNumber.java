@@ -1,0 +1,87 @@
+package dev.tercet.http;
+
+import com.google.i18n.phonenumbers.NumberParseException;
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
+import dev.tercet.api.Role;
+import dev.tercet.model.Numbers;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subscriber, read from text as people type or paste it. An id need not be a real telephone number, so the reading says
+ * how sure it is, and leaves the decision to the caller.
+ *
+ * @param valid whether some country's numbering plan has the number
+ * @param international whether the text surely begins with a country code
+ * @param literal the digits as they stand, if they were unbroken and the reading differs. They may be an id in the graph.
+ */
+record WrittenNumber(
+        long subscriber,
+        boolean valid,
+        boolean international,
+        @Nullable Long literal) {
+    /** Direction marks, soft hyphens and the like. */
+    private static final Pattern INVISIBLE = Pattern.compile("\\p{Cf}");
+
+    /** It has no letters, because libphonenumber would read them as keypad digits, or drop them as an extension. */
+    private static final Pattern WRITTEN = Pattern.compile(
+            "(?iU)[\\s'\"‘“«<]*+(?:tel:)?[\\s(]*+(?<plus>[+＋])?" + "(?<number>[\\d\\s\\p{Pd}−()./]++)[\\s'\"’”»>,;]*+");
+
+    /** How a spreadsheet writes a number. Its point is no separator. */
+    private static final Pattern DECIMAL = Pattern.compile("\\d+\\.0+");
+
+    private static final Pattern OPTIONAL_ZERO = Pattern.compile("(?U)\\(\\s*0\\s*\\)");
+
+    static Route route() {
+        return Route.get(
+                        "/v1/written-number",
+                        exchange -> exchange.reply(read(
+                                Objects.requireNonNullElse(exchange.parameters().text("text"), ""))),
+                        Role.ANALYST)
+                .taking("text");
+    }
+
+    static WrittenNumber read(String text) {
+        Matcher parts = WRITTEN.matcher(INVISIBLE.matcher(text).replaceAll(""));
+        if (!parts.matches() || DECIMAL.matcher(parts.group("number").strip()).matches()) {
+            throw Parameters.bad("give one number, with no letters, extension or decimals");
+        }
+        String written = parts.group("number").strip();
+        boolean prefixed = parts.group("plus") != null
+                || PhoneNumberUtil.normalizeDigitsOnly(written).startsWith("00");
+        boolean unbroken = written.chars().allMatch(Character::isDigit);
+        long all = digits(written);
+        long withoutZero = digits(OPTIONAL_ZERO.matcher(written).replaceFirst(""));
+        // The zero in brackets is dialled only at home, except in a few countries such as Italy.
+        Optional<Long> planned = inPlan(withoutZero).or(() -> inPlan(all));
+        long subscriber = planned.orElse(withoutZero);
+        return new WrittenNumber(
+                subscriber,
+                planned.isPresent(),
+                prefixed || (unbroken && planned.isPresent() && subscriber == all),
+                unbroken && subscriber != all ? all : null);
+    }
+
+    private static long digits(String written) {
+        String digits = PhoneNumberUtil.normalizeDigitsOnly(written).replaceFirst("^00", "");
+        if (!digits.matches("[1-9]\\d{0,17}") || Long.parseLong(digits) > Numbers.MAX) {
+            throw Parameters.bad("give up to 15 digits, starting with the country code");
+        }
+        return Long.parseLong(digits);
+    }
+
+    private static Optional<Long> inPlan(long digits) {
+        PhoneNumberUtil library = PhoneNumberUtil.getInstance();
+        try {
+            return Optional.of(library.parse("+" + digits, null))
+                    .filter(library::isValidNumber)
+                    .map(number -> Long.parseLong(library.format(number, PhoneNumberFormat.E164)));
+        } catch (NumberParseException e) {
+            return Optional.empty();
+        }
+    }
+}
