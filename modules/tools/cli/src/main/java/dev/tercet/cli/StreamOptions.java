@@ -38,7 +38,7 @@ final class StreamOptions {
             paramLabel = "N",
             description =
                     "With --rate max: try this many records a second, counting those that are sent again after a refusal."
-                            + " Default: as many as 24 batches in flight at each site allow.")
+                            + " Default: as many as the cluster takes.")
     private long offeredPerS;
 
     @Option(

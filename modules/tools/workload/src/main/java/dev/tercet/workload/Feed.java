@@ -12,7 +12,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,7 +26,10 @@ final class Feed {
     /** Bounds memory. Batches beyond it wait their turn, which shows as delay. */
     private static final int MAX_IN_FLIGHT = 128;
 
-    private static final int MAX_IN_FLIGHT_UNPACED = 24;
+    /** Without a rate, the bound moves between these. The most is 12.8 million records, or 200 MB. */
+    private static final int LEAST_UNPACED = 24;
+
+    private static final int MOST_UNPACED = 256;
     private static final long RETRY_MS = 200;
 
     private final Load load;
@@ -43,6 +45,7 @@ final class Feed {
     private final long offeredPerS;
     private final AtomicLong lastTurnNanos = new AtomicLong(System.nanoTime());
     private volatile boolean retired;
+    private volatile boolean ranOutOfPatience;
 
     Feed(Load load, Workload workload, int site, List<NodeClient> cluster, Recorder recorder) {
         this.load = load;
@@ -78,22 +81,21 @@ final class Feed {
         long until = load.spec().partOf(site, load.untilRecord());
         long perS = load.recordsPerS() == 0 ? 0 : Math.max(1, load.spec().partOf(site, load.recordsPerS()));
         int size = perS == 0 ? MAX_BATCH_RECORDS : Math.clamp(perS / BATCHES_PER_S, 1, MAX_BATCH_RECORDS);
-        Semaphore room = new Semaphore(perS == 0 && offeredPerS == 0 ? MAX_IN_FLIGHT_UNPACED : MAX_IN_FLIGHT);
+        InFlight room = perS == 0 && offeredPerS == 0
+                ? new InFlight(LEAST_UNPACED, MOST_UNPACED)
+                : new InFlight(MAX_IN_FLIGHT, MAX_IN_FLIGHT);
         Deque<Future<?>> sending = new ArrayDeque<>();
         long next = first;
-        boolean isOver = false;
         try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
             for (long sequence = 0; next < until; sequence++, next += size) {
-                room.acquire();
+                room.begin();
                 long dueMs = perS == 0 ? System.currentTimeMillis() : load.startMs() + (next - first) * 1000 / perS;
                 Thread.sleep(Math.max(0, dueMs - System.currentTimeMillis()));
                 while (!sending.isEmpty() && sending.peek().isDone()) {
                     Driver.resultOf(sending.remove());
                 }
                 awaitTurn(size);
-                isOver = System.currentTimeMillis() - load.startMs()
-                        > load.pressure().forMs();
-                if (isOver || retired || firstUnsaved.get() < until) {
+                if (isOver() || retired || firstUnsaved.get() < until) {
                     break;
                 }
                 Delivery delivery = new Delivery(sequence, next, (int) Math.min(size, until - next), dueMs);
@@ -104,11 +106,15 @@ final class Feed {
             }
         }
         long saved = Math.min(next, firstUnsaved.get());
-        if (saved < (isOver ? next : until) && !retired) {
+        if (ranOutOfPatience && !retired) {
             recorder.problem("liveness: %s did not acknowledge a batch in %d s"
                     .formatted(siteName, load.patience().toSeconds()));
         }
         return saved >= until ? load.untilRecord() : (long) ((double) saved / until * load.untilRecord());
+    }
+
+    private boolean isOver() {
+        return System.currentTimeMillis() - load.startMs() > load.pressure().forMs();
     }
 
     /** Keeps the attempts to the offered rate, if there is one. */
@@ -139,11 +145,15 @@ final class Feed {
             this.dueMs = dueMs;
         }
 
-        Void run(Semaphore room) throws InterruptedException {
+        Void run(InFlight room) throws InterruptedException {
             try {
                 byte[] body = Export.bytesOf(workload.batch(site, firstRecord, records));
                 long deadlineMs = System.currentTimeMillis() + load.patience().toMillis();
-                while (!(retired ? lookUp() : send(body)) && System.currentTimeMillis() < deadlineMs) {
+                while (!(retired ? lookUp() : send(body)) && !(isOver() && outcome == History.Outcome.NOT_SAVED)) {
+                    if (System.currentTimeMillis() >= deadlineMs) {
+                        ranOutOfPatience = true;
+                        break;
+                    }
                     Thread.sleep(RETRY_MS);
                     awaitTurn(records);
                 }
@@ -154,7 +164,7 @@ final class Feed {
                 if (outcome != History.Outcome.SAVED) {
                     firstUnsaved.accumulateAndGet(firstRecord, Math::min);
                 }
-                room.release();
+                room.end(refusals > 0);
             }
         }
 

@@ -36,9 +36,9 @@ public record Load(
     /**
      * How hard and how long a load without a rate presses.
      *
-     * @param offeredPerS the records in all attempts of a second, repeated ones included, over all sites; 0 for a fixed
-     *     number of batches in flight
-     * @param forMs no batch is begun later than this after the start
+     * @param offeredPerS the records in all attempts of a second, repeated ones included, over all sites; 0 for as many
+     *     as the cluster takes
+     * @param forMs later than this after the start, no batch is begun, and none that was refused is sent again
      */
     public record Pressure(long offeredPerS, long forMs) {
         public static final Pressure USUAL = new Pressure(0, Long.MAX_VALUE);
