@@ -51,6 +51,10 @@ record Forks(Path output, boolean quick, List<String> flags) {
         if (job.stage().background) {
             command.addAll(FOR_THROUGHPUT);
         }
+        if (job.stage() == Stage.SEEDS) {
+            int heapMb = 1_024 * Machine.current().gigabytesFor(Stage.SEEDS);
+            command.addAll(List.of("-Xms" + heapMb + "m", "-Xmx" + heapMb + "m", "-Xmn" + heapMb * 2 / 3 + "m"));
+        }
         command.addAll(flags);
         return start(command, job.module(), "run", job.name(), job.selectors());
     }

@@ -1,9 +1,7 @@
 package dev.tercet.runner;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,11 +63,10 @@ public final class Runner {
     }
 
     private List<Run> run(List<Job> jobs) throws IOException, InterruptedException {
-        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        Schedule schedule = new Schedule(jobs, system.getAvailableProcessors(), system.getTotalMemorySize() / 1e9);
+        Machine machine = Machine.current();
+        Schedule schedule = new Schedule(jobs, machine);
         System.out.printf(
-                "Running %d jobs on %d cores. Their logs are in %s.%n",
-                jobs.size(), system.getAvailableProcessors(), forks.output());
+                "Running %d jobs on %d cores. Their logs are in %s.%n", jobs.size(), machine.cores(), forks.output());
         List<Run> runs = new ArrayList<>();
         while (!schedule.isOver()) {
             // One at a time, because Linux lets an ordinary user change a session's weight only ten times a second.

@@ -19,15 +19,15 @@ final class Schedule {
     /** The rest is for the page cache. */
     private static final double MEMORY_SHARE = 0.85;
 
+    private final Machine machine;
     private final int cores;
-    private final double gigabytes;
     private final List<Job> waiting;
     private final List<Job> running = new ArrayList<>();
     private long nextClusterMillis;
 
-    Schedule(List<Job> jobs, int cores, double gigabytes) {
-        this.cores = cores;
-        this.gigabytes = gigabytes * MEMORY_SHARE;
+    Schedule(List<Job> jobs, Machine machine) {
+        this.machine = machine;
+        cores = machine.cores();
         // Isolated jobs come last, when the background has little or nothing left to do.
         waiting = new ArrayList<>(jobs);
         waiting.sort(Comparator.comparing(Job::isolated)
@@ -71,13 +71,15 @@ final class Schedule {
         if (running.isEmpty()) {
             return true;
         }
-        double memory =
-                running.stream().mapToInt(other -> other.stage().gigabytes).sum();
+        double memory = running.stream()
+                .mapToInt(other -> machine.gigabytesFor(other.stage()))
+                .sum();
         double taken = running.stream()
                 .filter(other -> inBackground(other) == inBackground(job))
                 .mapToDouble(this::coresOf)
                 .sum();
-        return memory + job.stage().gigabytes <= gigabytes && taken + coresOf(job) <= cores;
+        return memory + machine.gigabytesFor(job.stage()) <= machine.gigabytes() * MEMORY_SHARE
+                && taken + coresOf(job) <= cores;
     }
 
     private double coresOf(Job job) {

@@ -5,13 +5,13 @@ import java.util.Locale;
 /** The kinds of test. They differ in what they need of the machine, and run at the same time. */
 enum Stage {
     /** The modules that use no clock but a virtual one, and so cannot be starved. */
-    VIRTUAL(true, new Cost(60, 2), 3),
+    VIRTUAL(true, new Cost(60, 2)),
     /** The other modules, whose tests wait for real threads and sockets. */
-    REALTIME(false, new Cost(40, 2), 2),
+    REALTIME(false, new Cost(40, 2)),
     /** The simulation, which takes whatever the others leave, and so is charged no cores. */
-    SEEDS(true, new Cost(1_200, 0), 12),
+    SEEDS(true, new Cost(1_200, 0)),
     /** The tests with clusters of real processes. */
-    CLUSTERS(false, new Cost(180, 6), 10);
+    CLUSTERS(false, new Cost(120, 7));
 
     /** Whether its jobs run at idle priority, on the cores that others are not using at the moment. */
     final boolean background;
@@ -19,13 +19,9 @@ enum Stage {
     /** What we assume of a job that costs.tsv does not list. */
     final Cost usualCost;
 
-    /** The memory that a job uses, with the processes that it starts. */
-    final int gigabytes;
-
-    Stage(boolean background, Cost usualCost, int gigabytes) {
+    Stage(boolean background, Cost usualCost) {
         this.background = background;
         this.usualCost = usualCost;
-        this.gigabytes = gigabytes;
     }
 
     static Stage of(MavenModule module) {

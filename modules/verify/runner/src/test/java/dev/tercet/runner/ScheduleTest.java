@@ -21,7 +21,7 @@ class ScheduleTest {
 
     @Test
     void theLongestStartsFirstAndNoneStartsWithoutItsCores() {
-        Schedule schedule = new Schedule(List.of(SHORT, MIDDLE, LONG), 16, 128);
+        Schedule schedule = new Schedule(List.of(SHORT, MIDDLE, LONG), new Machine(16, 128));
         assertThat(startAll(schedule)).containsExactly(LONG);
         schedule.ended(LONG);
         assertThat(startAll(schedule)).containsExactly(MIDDLE, SHORT);
@@ -33,7 +33,7 @@ class ScheduleTest {
 
     @Test
     void twoClustersDoNotStartAtOnce() {
-        Schedule schedule = new Schedule(List.of(MIDDLE, LONG), 32, 128);
+        Schedule schedule = new Schedule(List.of(MIDDLE, LONG), new Machine(32, 128));
         assertThat(schedule.start(0)).contains(LONG);
         assertThat(schedule.start(1_000)).isEmpty();
         assertThat(schedule.start(MINUTE)).contains(MIDDLE);
@@ -41,7 +41,7 @@ class ScheduleTest {
 
     @Test
     void onlyTheBackgroundRunsBesideAnIsolatedJob() {
-        Schedule schedule = new Schedule(List.of(OVERLOAD, SHORT, SEEDS, ENGINE), 32, 128);
+        Schedule schedule = new Schedule(List.of(OVERLOAD, SHORT, SEEDS, ENGINE), new Machine(32, 128));
         assertThat(startAll(schedule)).containsExactly(SEEDS, ENGINE, SHORT);
         schedule.ended(SHORT);
         assertThat(startAll(schedule)).containsExactly(OVERLOAD);
@@ -49,12 +49,13 @@ class ScheduleTest {
 
     @Test
     void jobsWaitForMemory() {
-        assertThat(startAll(new Schedule(List.of(MIDDLE, LONG), 32, 16))).containsExactly(LONG);
+        assertThat(startAll(new Schedule(List.of(MIDDLE, LONG), new Machine(32, 16))))
+                .containsExactly(LONG);
     }
 
     @Test
     void aSmallMachineRunsEveryJobInTurn() {
-        Schedule schedule = new Schedule(List.of(OVERLOAD, SHORT, MIDDLE, SEEDS, ENGINE, LONG), 2, 24);
+        Schedule schedule = new Schedule(List.of(OVERLOAD, SHORT, MIDDLE, SEEDS, ENGINE, LONG), new Machine(2, 24));
         for (Job job : List.of(SEEDS, LONG, ENGINE, MIDDLE, SHORT, OVERLOAD)) {
             assertThat(startAll(schedule)).containsExactly(job);
             schedule.ended(job);
