@@ -40,6 +40,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
 - [A site that returned took the lanes of a healthy one](returning-site-took-a-lane.md)
 - [A batch was saved after a look-up had denied it](saved-after-its-denial.md)
+- [A slow disk was blamed on a sound machine at another site](slow-disk-blamed-on-the-partner.md)
 - [Slow neighbours kept taking a lane from each other](slow-neighbours-fenced-each-other.md) (**open**)
 - [Without a quorum, the death of a spare's node stops its lane](spare-dies-without-a-quorum.md) (**open**)
 - [A takeover stopped reading the spare that it had waited for, and acknowledged batches vanished](takeover-left-the-returning-spare.md)

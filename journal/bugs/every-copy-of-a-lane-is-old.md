@@ -42,6 +42,9 @@ The next source sends them again under those names, which is its look-up. Two th
 
 Keeping only the offset was no option, since a replay under new names could undo an erasure after every crash.
 
+It was shown on real processes, with the three sites above. `tercet ingest`, the Python client and a bare HTTP request each had ten edges acknowledged. All nodes were then killed, and two folders put back from copies.
+The voters noticed, since their machine had kept running, and were started with `trustVoterDisk`. Both clients then reported their ten edges and saved them again. Those of the bare request stayed lost.
+
 What remains is a limit: batches of a producer that has ended, that are older than it holds, or that came from another client.
 
 **Test.** `HeldBatchesTest`, `ClusterDestinationTest`, `PollLoopTest.anOffsetWaitsForItsBatchesToBeConfirmedSoThatTheyOutliveTheSourceAndTheSitesDisks`, the Python client's `StandInTest`, and `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. Two tests stop all nodes at the moment of the acknowledgement, and are expected to fail:

@@ -1,6 +1,7 @@
 package dev.tercet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.List;
 
 /**
  * A lane, as reported by its leader. If two nodes claim to lead it, the one with the higher term is right.
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
  * @param sealed the last epoch whose seal is confirmed at two sites
  * @param records acknowledged since this node became its leader
  * @param partner the node that has the second copy
+ * @param laggards the nodes that have lately been slow to store their copies
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record LaneReport(
@@ -18,4 +20,5 @@ public record LaneReport(
         long backlogBytes,
         long records,
         String partner,
-        boolean redundant) {}
+        boolean redundant,
+        List<String> laggards) {}

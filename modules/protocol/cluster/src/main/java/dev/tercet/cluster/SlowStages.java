@@ -49,7 +49,13 @@ final class SlowStages {
                 if (lane.isPresent() && !peers.isAlive(lane.get().node())) {
                     causes.add(new Cause("node", lane.get().node(), "down; lane " + name + " is failing over"));
                 } else if (lane.isEmpty() || lane.get().report().sealed() < expectedEpoch) {
-                    causes.add(new Cause("lane", name, "not sealing epochs"));
+                    List<String> laggards =
+                            lane.map(from -> from.report().laggards()).orElse(List.of());
+                    laggards.forEach(
+                            node -> causes.add(new Cause("node", node, "slow to store its copy of lane " + name)));
+                    if (laggards.isEmpty()) {
+                        causes.add(new Cause("lane", name, "not sealing epochs"));
+                    }
                 }
             }
         }

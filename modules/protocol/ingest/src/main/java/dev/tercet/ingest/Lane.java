@@ -49,6 +49,7 @@ final class Lane {
     private final SavedErasures erasures;
     private final Coarseness coarseness;
     private final Stamper stamper;
+    private final Laggards laggards;
     private final LaneFeed feed;
     private final LaneGate gate;
     private final Uplink uplink;
@@ -90,6 +91,7 @@ final class Lane {
         this.erasures = erasures;
         coarseness = new Coarseness(platform, settings);
         stamper = new Stamper(platform, clock, record, coarseness, log);
+        laggards = new Laggards(platform, log);
         feed = new LaneFeed(platform, record.epochs(tuning.feedCacheMillis), peers::liveNodes, log);
         long configuredPerS = record.topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
         EpochLimit epochLimit = new EpochLimit(
@@ -106,6 +108,7 @@ final class Lane {
                 configuredPerS,
                 settings,
                 stamper,
+                laggards,
                 epochLimit);
         uplink = new Uplink(platform, network, log::partner);
         traffic = new TrafficMix(
@@ -122,6 +125,7 @@ final class Lane {
             CompletableFuture<?> confirming = scope.async(() -> stamper.confirmInOrder(this::confirmed));
             CompletableFuture<?> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !hasNewerLeader()) {
+                laggards.observe();
                 gate.observe(health.counted.stamp(), health.counted.stillMillis());
                 coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
                 // The lane ends with the failure of any of its tasks.
@@ -171,7 +175,15 @@ final class Lane {
     LaneReport report() {
         boolean redundant = log.isRedundant() && receipts != null && receipts.isRedundant();
         return new LaneReport(
-                id.site(), id.index(), log.term(), feed.sealed(), log.storedBytes(), records, log.partner(), redundant);
+                id.site(),
+                id.index(),
+                log.term(),
+                feed.sealed(),
+                log.storedBytes(),
+                records,
+                log.partner(),
+                redundant,
+                laggards.recent());
     }
 
     /**
@@ -295,7 +307,8 @@ final class Lane {
         if (stamper.stalledMillis() > tuning.logStuckMillis) {
             throw new TercetException(
                     ErrorCode.NO_SECOND_SITE,
-                    log.partner() + " is not taking the second copy, and no other site has taken its place");
+                    "lane " + name + " waits for " + laggards.names()
+                            + " to store a copy, and no other node has taken over");
         }
         long limitMb = state.record().settings().backlogMb();
         if (health.isFull(log.storedBytes())) {
@@ -330,8 +343,7 @@ final class Lane {
             return append.wasWithdrawn() ? OptionalLong.empty() : OptionalLong.of(append.epoch());
         } catch (TercetException unconfirmed) {
             throw new TercetException(
-                    ErrorCode.IN_DOUBT,
-                    "not confirmed by " + state.self() + " and " + log.partner() + ": " + unconfirmed.getMessage());
+                    ErrorCode.IN_DOUBT, "not confirmed by " + laggards.names() + ": " + unconfirmed.getMessage());
         }
     }
 

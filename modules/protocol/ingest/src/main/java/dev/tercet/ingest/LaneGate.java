@@ -36,6 +36,7 @@ final class LaneGate {
     private final long configuredPerS;
     private final Settings settings;
     private final Stamper stamper;
+    private final Laggards laggards;
     private final EpochLimit epochLimit;
     private final BacklogLimit backlog;
     private final Turns turns;
@@ -80,6 +81,7 @@ final class LaneGate {
             long configuredPerS,
             Settings settings,
             Stamper stamper,
+            Laggards laggards,
             EpochLimit epochLimit) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
@@ -89,6 +91,7 @@ final class LaneGate {
         this.configuredPerS = configuredPerS;
         this.settings = settings;
         this.stamper = stamper;
+        this.laggards = laggards;
         this.epochLimit = epochLimit;
         backlog = new BacklogLimit(tuning, platform.threads(), lanes, scheduler.monotonicMillis());
         turns = new Turns(tuning, throughput, id, scheduler.monotonicMillis());
@@ -264,7 +267,7 @@ final class LaneGate {
                 logHasRoom() && !findsEpoch(records)
                         ? "this lane's share of an epoch is " + epochLimit.records(epochWithRoom)
                                 + " records just now; it grows with the smallest heap of any node"
-                        : "batches arrive faster than " + stamper.partner() + " takes their second copies");
+                        : "batches arrive faster than " + laggards.names() + " can store their copies");
     }
 
     private void wakeFirst() {

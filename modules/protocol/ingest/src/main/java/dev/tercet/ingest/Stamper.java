@@ -99,11 +99,6 @@ final class Stamper {
         return log.unconfirmedBytes();
     }
 
-    /** The node that takes the second copies. */
-    String partner() {
-        return log.partner();
-    }
-
     /** Seals each epoch as it ends. While the log is stalled it skips them, since one seal covers all earlier epochs. */
     void sealOnTime() {
         while (true) {

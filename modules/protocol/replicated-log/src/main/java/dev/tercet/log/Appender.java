@@ -106,6 +106,13 @@ final class Appender {
         return writer.laggards();
     }
 
+    /** How long the oldest entry in flight has waited. */
+    long waitedMillis() {
+        return inFlight.isEmpty()
+                ? 0
+                : scheduler.monotonicMillis() - inFlight.getFirst().atMillis();
+    }
+
     boolean isBroken() {
         return broken;
     }

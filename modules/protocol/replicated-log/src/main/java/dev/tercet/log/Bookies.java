@@ -34,8 +34,8 @@ final class Bookies {
     private final LogTuning tuning;
     private final Backoff failures;
     private final Map<String, Long> deadSinceMillis = new TreeMap<>();
-    /** When each neighbour last failed to take a spare copy. One that has restarted since is another key. */
-    private final Map<Copy, Long> failedSpareMillis = new HashMap<>();
+    /** When each node of this site last failed to take a copy. One that has restarted since is another key. */
+    private final Map<Copy, Long> failedLocalMillis = new HashMap<>();
 
     Bookies(Platform platform, ClusterState state, Peers peers, LinkHealth links) {
         this.platform = platform;
@@ -73,17 +73,26 @@ final class Bookies {
         return local < 2 && countLocal(best(List.of()).orElse(List.of())) > local;
     }
 
-    /** A spare that lags is left out for a while. Unless it alone lags, the partner and the link to it are suspected. */
+    /**
+     * A node of this site that lags is left out for a while. The partner and the link to it are suspected only if it lags too.
+     *
+     * @param laggards empty if they are not known
+     */
     void reportFailure(List<Copy> copies, List<String> laggards) {
+        String partner = copies.getLast().node();
+        boolean isLocal = !laggards.isEmpty() && !laggards.contains(partner);
         if (copies.size() > 2 && laggards.contains(copies.get(1).node())) {
-            failedSpareMillis.put(copies.get(1), scheduler.monotonicMillis());
+            failedLocalMillis.put(copies.get(1), scheduler.monotonicMillis());
             if (laggards.size() == 1) {
                 return;
             }
         }
         failures.fail();
-        String partner = copies.getLast().node();
-        siteOf(partner).ifPresent(site -> links.writeFailed(site, partner));
+        if (isLocal) {
+            failedLocalMillis.put(copies.getFirst(), scheduler.monotonicMillis());
+        } else {
+            siteOf(partner).ifPresent(site -> links.writeFailed(site, partner));
+        }
     }
 
     /** It grows when one pair after another is slow, since moving again would only send the same bytes again. */
@@ -197,7 +206,7 @@ final class Bookies {
     /** The site's voter is the last choice for the spare, since a move away from it may have to wait for an election. */
     private List<Copy> localCopies(List<String> suspects) {
         long now = scheduler.monotonicMillis();
-        failedSpareMillis.values().removeIf(failedMillis -> now - failedMillis >= tuning.failureMemoryMillis);
+        failedLocalMillis.values().removeIf(failedMillis -> now - failedMillis >= tuning.failureMemoryMillis);
         String first = localNode();
         List<String> nodes = new ArrayList<>(usable(state.site()));
         Collections.rotate(nodes, -nodes.indexOf(first));
@@ -206,13 +215,19 @@ final class Bookies {
                 .sorted(Comparator.comparing(
                         state.record().topology().nodeNames(state.site()).getFirst()::equals))
                 .map(this::copyAt)
-                .filter(spare -> !failedSpareMillis.containsKey(spare));
+                .filter(spare -> !failedLocalMillis.containsKey(spare));
         return Stream.concat(Stream.of(copyAt(first)), spares.limit(1)).toList();
     }
 
-    /** This node at first. After every second failure in a row it is the next one, in case the local bookie is at fault. */
+    /**
+     * This node at first, unless it has just lagged and another has not. After every second failure in a row it is the next
+     * one, in case the local bookie is at fault unnoticed.
+     */
     private String localNode() {
-        List<String> nodes = usable(state.site());
+        List<String> sound = usable(state.site()).stream()
+                .filter(node -> !failedLocalMillis.containsKey(copyAt(node)))
+                .toList();
+        List<String> nodes = sound.isEmpty() ? usable(state.site()) : sound;
         return nodes.isEmpty()
                 ? state.self()
                 : nodes.get((Math.max(0, nodes.indexOf(state.self())) + failures.failures() / 2) % nodes.size());

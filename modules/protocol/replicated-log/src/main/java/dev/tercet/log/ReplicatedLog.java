@@ -229,6 +229,11 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
         return appender.confirmed().nodes().getLast();
     }
 
+    /** The nodes that have yet to store an entry that was sent at least this long ago, or that have refused one. */
+    public List<String> laggards(long waitedMillis) {
+        return appender.waitedMillis() >= waitedMillis ? appender.laggards() : List.of();
+    }
+
     /** Whether, as far as this node has heard, every record is at two sites. */
     public boolean isRedundant() {
         return isOpenSegmentIntact() && repair.isWhole();
