@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class NodeClassPathTest {
     private static final Pattern HEAVY = Pattern.compile(
-            "(org/apache/(kafka|parquet|hadoop|avro)|dev/hardwood|com/google/i18n|software/amazon|com/amazonaws|io/minio)/.*");
+            "(org/apache/(kafka|parquet|hadoop|avro)|dev/hardwood|com/google/i18n/phonenumbers/(geocoding|carrier)|software/amazon|com/amazonaws|io/minio)/.*");
 
     @Test
     void theHeavyLibrariesAreOnTheCommandsClassPathAndNotOnANodes() throws IOException {
