@@ -74,5 +74,13 @@ so a pass could count the common neighbours that are a day old or less, and name
 
 ## Backups
 
-A backup's edge is a pair of numbers, with a byte of age in the second. The date joins it there, as a code of 12 bits that stays the same from one backup to the next until the date fades.
-So an edge is in at most three incremental backups because of its date. A table of its own would have listed every dated edge twice.
+A backup's edge is a pair of numbers, with a byte of age in the second. The date joins it there, as a code of 13 bits that stays the same from one backup to the next until the date fades.
+So an edge is in at most three incremental backups because of its date. It is written apart from the gap to the last edge, so it takes one byte, or two while it has its minute.
+A table of its own would have listed every dated edge twice.
+
+Without retention a backup moves on with T, and hears again of each edge that has come or gone. Equal pairs cancel each other, but a date may have faded between the two. So the pairs are all faded to the last watermark first.
+
+## Who may backdate
+
+An ordinary producer may date its calls at most five minutes back. Checking that against the clock of the node that takes the request would fail twice: a wrong clock would decide, and a saved batch that is sent again after an outage would be refused.
+So the node turns `called_at` into a `not_after`, and the lane judges it by the stamp, after it has looked for a receipt.

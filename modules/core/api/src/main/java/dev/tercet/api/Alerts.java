@@ -74,8 +74,16 @@ public interface Alerts {
         }
     }
 
-    /** @param stamp 0 if the two had been in touch long before */
-    record Edge(List<Long> members, long stamp) {}
+    /**
+     * @param stamp 0 if the two had been in touch long before
+     * @param firstSeen as in {@link Answers.Contact}
+     */
+    record Edge(
+            List<Long> members,
+            long stamp,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long firstSeen) {}
 
     record Note(String author, long stamp, String text) {}
 

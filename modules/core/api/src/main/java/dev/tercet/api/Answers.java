@@ -22,8 +22,15 @@ public interface Answers {
 
     record Subscribers(long watermark, List<Subscriber> subscribers) {}
 
-    /** @param members in ascending order */
-    record Triangle(List<Long> members) {}
+    /**
+     * @param members in ascending order
+     * @param closedAt the latest {@code firstSeen} of its edges; null if none has one
+     */
+    record Triangle(
+            List<Long> members,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long closedAt) {}
 
     /** @param next the cursor of the next page, which is at the same watermark; null after the last */
     record TrianglePage(
@@ -33,7 +40,12 @@ public interface Answers {
             @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
             String next) {}
 
-    record Contact(long subscriber) {}
+    /** @param firstSeen when the two first called each other; null if that is too long ago, or not known */
+    record Contact(
+            long subscriber,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long firstSeen) {}
 
     /** @param next the cursor of the next page, which is at the same watermark; null after the last */
     record ContactPage(

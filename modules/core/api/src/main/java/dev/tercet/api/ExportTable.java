@@ -9,8 +9,8 @@ public enum ExportTable {
     SUBSCRIBERS("subscriber", "triangles", "contacts"),
     /** Each edge once, with the smaller number first. */
     EDGES("a", "b"),
-    /** For backups: the same edges, each with a stamp by which it was last seen. */
-    AGES("a", "b", "last_seen");
+    /** For backups: the same edges, each with a stamp by which it was last seen, and that of its first call or 0. */
+    AGES("a", "b", "last_seen", "first_seen");
 
     private final List<String> columns;
 

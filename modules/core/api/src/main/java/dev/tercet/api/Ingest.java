@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public interface Ingest {
     int MAX_RECORDS = 1_000_000;
 
-    /** The {@code notAfter} of an attempt that has no such limit. */
+    /** The {@code notAfter} of an attempt that has no such limit, and the {@code calledAt} of calls that are made now. */
     long ANY_TIME = Long.MAX_VALUE;
 
     /** Clients know by these words that a refusal with BUFFERS_FULL is for the batch's size, so they never change. */
@@ -20,10 +20,11 @@ public interface Ingest {
      * @param producer null if the batch will not be resent under a name and sequence
      * @param token the id of the token that sent it, or empty for a batch that came by no token
      * @param notAfter the latest stamp that this attempt may give it
+     * @param calledAt when its calls were made. One that is later than its stamp counts as the stamp, and 0 is unknown
      */
-    record Batch(@Nullable String producer, long sequence, Edges records, String token, long notAfter) {
+    record Batch(@Nullable String producer, long sequence, Edges records, String token, long notAfter, long calledAt) {
         public Batch(@Nullable String producer, long sequence, Edges records, String token) {
-            this(producer, sequence, records, token, ANY_TIME);
+            this(producer, sequence, records, token, ANY_TIME, ANY_TIME);
         }
 
         public Batch(@Nullable String producer, long sequence, Edges records) {
@@ -31,7 +32,11 @@ public interface Ingest {
         }
 
         public Batch withNotAfter(long stamp) {
-            return new Batch(producer, sequence, records, token, stamp);
+            return new Batch(producer, sequence, records, token, stamp, calledAt);
+        }
+
+        public Batch withCalledAt(long stamp) {
+            return new Batch(producer, sequence, records, token, notAfter, stamp);
         }
     }
 

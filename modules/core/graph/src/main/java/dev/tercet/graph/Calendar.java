@@ -83,13 +83,16 @@ public final class Calendar {
     }
 
     /**
-     * The age for an entry in the files on which a cluster is founded, or 0 if it needs none. An edge that is overdue
-     * leaves at its first visit.
+     * The {@link Value} for an entry in the files on which a cluster is founded. An edge that is overdue leaves at its
+     * first visit.
      */
-    public int firstAgeOf(long key, long neighbour, long lastSeen) {
-        return isOn() && lastSeen < turnedOn && sharding().number(key) < neighbour
-                ? ageOf(key, neighbour, Math.max(lastSeen, turnedOn - sweep().window()))
-                : Ages.NONE;
+    public long firstValueOf(long key, long neighbour, long lastSeen, int date) {
+        if (sharding().number(key) > neighbour) {
+            return Value.NONE;
+        }
+        boolean needsAge = isOn() && lastSeen < turnedOn;
+        return Value.of(
+                needsAge ? ageOf(key, neighbour, Math.max(lastSeen, turnedOn - sweep().window())) : Ages.NONE, date);
     }
 
     /** @param epoch one of the edge's visits */

@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
  * of the epoch, so they do not depend on when this replica has rewritten its files. Any number of threads may use it.
  */
 public final class Valuation {
-    /** For a graph whose edges get neither ages nor dates. */
-    static final Valuation NONE = new Valuation(null, 0, Dates.NONE, new Parcel());
+    static final Valuation NONE = of(Dates.NONE);
 
     private final @Nullable Calendar calendar;
     private final long epoch;
@@ -30,6 +29,11 @@ public final class Valuation {
     /** For a step in which no edge arrives. */
     Valuation(Calendar calendar, long epoch) {
         this(calendar, epoch, Dates.NONE, new Parcel());
+    }
+
+    /** For a graph without a calendar. Its new edges get this date and no age, and nothing fades. */
+    public static Valuation of(int date) {
+        return new Valuation(null, 0, date, new Parcel());
     }
 
     long faded(long state) {

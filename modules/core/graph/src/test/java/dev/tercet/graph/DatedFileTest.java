@@ -75,8 +75,7 @@ class DatedFileTest {
             ShardGroup group = group(shard);
             for (int epoch = 4; epoch < 6; epoch++) {
                 long[] old = Valuation.NONE.ofStored(group, new Rows(), some);
-                long[] fresh =
-                        new Valuation(null, epoch, NOW + epoch, new Parcel()).ofArriving(Samples.ONE_SHARD, some);
+                long[] fresh = Valuation.of(NOW + epoch).ofArriving(Samples.ONE_SHARD, some);
                 for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
                     log.addAll(new ChangeList(group, half)
                             .add(Changes.Cause.EDGES, some, half.departures() ? old : fresh)

@@ -1,5 +1,7 @@
 package dev.tercet.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How well the dates of edges are known at some moment. A <i>date</i> is the minute, counted from 1970, in which an edge's
  * first call was made. It <i>fades</i>: first to the start of its day in UTC, and then to {@link #NONE}. Fading at one
@@ -52,5 +54,10 @@ public record Dates(int minutesFrom, int daysFrom) {
 
     public int fade(int date) {
         return date >= minutesFrom ? date : date >= daysFrom ? dayOf(date) : NONE;
+    }
+
+    /** The date as an answer gives it. */
+    public @Nullable Long stampOfFaded(int date) {
+        return fade(date) == NONE ? null : stampOf(fade(date));
     }
 }

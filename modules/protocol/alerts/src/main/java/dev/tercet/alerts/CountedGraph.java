@@ -3,10 +3,12 @@ package dev.tercet.alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.query.Answerer;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The cluster's own graph, reached by the queries that analysts use. */
@@ -50,6 +52,17 @@ record CountedGraph(ClusterState state, Answerer answerer, AlertTuning tuning) i
                 .map(row -> Stream.of(row)
                         .map(contact -> new Contact(contact.number(), settings.stampOf(contact.epoch())))
                         .toList())
+                .toList();
+    }
+
+    @Override
+    public List<Link> dated(long stamp, List<Link> links) {
+        Edges edges = new Edges(links.size());
+        links.forEach(link -> edges.add(link.low(), link.high()));
+        int[] dates =
+                answerer.contacts().datesOf(edges, state.record().settings().epochAt(stamp));
+        return IntStream.range(0, dates.length)
+                .mapToObj(i -> links.get(i).withDate(dates[i]))
                 .toList();
     }
 }

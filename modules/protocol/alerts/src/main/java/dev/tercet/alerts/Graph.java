@@ -27,4 +27,7 @@ interface Graph {
 
     /** In the order asked, each list ascending. */
     List<List<Contact>> contacts(long stamp, long since, List<Long> numbers, int limit);
+
+    /** The same links, in the same order, with the dates of their first calls. */
+    List<Link> dated(long stamp, List<Link> links);
 }

@@ -2,6 +2,7 @@ package dev.tercet.alerts;
 
 import dev.tercet.api.Alerts;
 import dev.tercet.cluster.Membership;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -302,11 +303,11 @@ final class Inbox implements Alerts {
         return new Details(
                 watermark,
                 alert.summary().shown(draft.lists().numbers(ListName.WATCH)),
-                Link.shown(alert.links()),
+                Link.shown(alert.links(), Dates.shownAt(watermark)),
                 alert.notes(),
                 alert.history(),
                 alert.verdicts().stream()
-                        .map(verdict -> verdict.shown(alert.links()))
+                        .map(verdict -> verdict.shown(alert.links(), Dates.shownAt(watermark)))
                         .toList());
     }
 

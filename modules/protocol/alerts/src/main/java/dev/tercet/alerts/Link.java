@@ -3,13 +3,19 @@ package dev.tercet.alerts;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.tercet.api.Alerts;
+import dev.tercet.model.Dates;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
-/** An edge between two members of a group, with its stamp or {@link #OLD}. */
+/**
+ * An edge between two members of a group, with its stamp or {@link #OLD}.
+ *
+ * @param date of its first call (see {@link Dates}). It gets that when it becomes evidence
+ */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"low", "high", "stamp"})
-record Link(long low, long high, long stamp) {
+@JsonPropertyOrder({"low", "high", "stamp", "date"})
+record Link(long low, long high, long stamp, int date) {
     /** The stamp of an edge that is too old to be dated, or that came in a backfill. */
     static final long OLD = 0;
 
@@ -22,15 +28,27 @@ record Link(long low, long high, long stamp) {
         }
     }
 
-    static Link of(Alerts.Edge edge) {
-        return new Link(edge.members().getFirst(), edge.members().getLast(), edge.stamp());
+    Link(long low, long high, long stamp) {
+        this(low, high, stamp, Dates.NONE);
     }
 
-    static List<Alerts.Edge> shown(List<Link> links) {
+    static Link of(Alerts.Edge edge) {
+        return new Link(
+                edge.members().getFirst(),
+                edge.members().getLast(),
+                edge.stamp(),
+                Dates.of(Objects.requireNonNullElse(edge.firstSeen(), 0L)));
+    }
+
+    static List<Alerts.Edge> shown(List<Link> links, Dates dates) {
         return links.stream()
                 .sorted(OLDEST_FIRST)
-                .map(link -> new Alerts.Edge(List.of(link.low, link.high), link.stamp))
+                .map(link -> new Alerts.Edge(List.of(link.low, link.high), link.stamp, dates.stampOfFaded(link.date)))
                 .toList();
+    }
+
+    Link withDate(int known) {
+        return new Link(low, high, stamp, known);
     }
 
     Ends ends() {

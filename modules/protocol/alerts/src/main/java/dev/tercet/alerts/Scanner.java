@@ -9,9 +9,11 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -159,11 +161,22 @@ final class Scanner {
             platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);
         }
         if (!rings.isEmpty() || !detector.earlyStages().isEmpty()) {
-            lifecycle.raise(rings, detector.earlyStages(), stamp);
+            lifecycle.raise(dated(rings, stamp), detector.earlyStages(), stamp);
         }
         learn(position.change(old -> new Position(Math.max(old.scannedThrough, stamp), old.standIn)));
         detector.forget(store.index().lists().erasures());
         lifecycle.expire(state.watermarkMillis(), scannedThrough);
+    }
+
+    /** One question serves all rings, so a scan that has found many does not fall behind. */
+    private List<Ring> dated(List<Ring> rings, long stamp) {
+        Iterator<Link> dated = graph.dated(
+                        stamp,
+                        rings.stream()
+                                .flatMap(ring -> Stream.concat(ring.links().stream(), ring.ties().stream()))
+                                .toList())
+                .iterator();
+        return rings.stream().map(ring -> ring.with(dated)).toList();
     }
 
     /** Scans that have fallen behind stop overlapping, which doubles their speed. */

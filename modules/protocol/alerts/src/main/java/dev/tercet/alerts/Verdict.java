@@ -1,6 +1,7 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.model.Dates;
 import java.util.List;
 
 /**
@@ -18,8 +19,8 @@ record Verdict(Alerts.State state, String author, long stamp, List<Long> members
                 shown.edges().size());
     }
 
-    Alerts.Verdict shown(List<Link> all) {
-        return new Alerts.Verdict(state, author, stamp, members, Link.shown(all.subList(0, links)));
+    Alerts.Verdict shown(List<Link> all, Dates dates) {
+        return new Alerts.Verdict(state, author, stamp, members, Link.shown(all.subList(0, links), dates));
     }
 
     Verdict without(Erasures erased, List<Link> all) {

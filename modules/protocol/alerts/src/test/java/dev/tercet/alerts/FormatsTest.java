@@ -24,14 +24,23 @@ class FormatsTest {
                         SUMMARY, List.of(new Link(2, 3, 4)), List.of(NOTE), List.of(NOTE), List.of(), List.of()))),
                 "bf66616c6572747381bf6773756d6d617279bf62696401676d656d6265727382020366666f726d656404677570"
                         + "6461746564056573636f7265fb401a00000000000066636c6f7365640766726561736f6e617265737461746564"
-                        + "6f70656e656f776e6572616fff656c696e6b73819f020304ff656e6f74657381bf66617574686f72616e657374"
+                        + "6f70656e656f776e6572616fff656c696e6b73819f02030400ff656e6f74657381bf66617574686f72616e657374"
                         + "616d700964746578746174ff67686973746f727981bf66617574686f72616e657374616d700964746578746174"
                         + "ffffff");
     }
 
     @Test
     void aPageOfEarlyStages() {
-        assertBytes(new EarlyStages.Sheet(1, List.of(new Link(2, 3, 4))), "bf65626567756e01656c696e6b73819f020304ffff");
+        assertBytes(
+                new EarlyStages.Sheet(1, List.of(new Link(2, 3, 4, 5))),
+                "bf65626567756e01656c696e6b73819f02030405ffff");
+    }
+
+    @Test
+    void linksThatWereStoredBeforeFormat9HaveNoDate() {
+        byte[] stored = HexFormat.of().parseHex("bf65626567756e01656c696e6b73819f020304ffff");
+
+        assertThat(Wire.decode(stored, EarlyStages.Sheet.class).links()).containsExactly(new Link(2, 3, 4, 0));
     }
 
     @Test

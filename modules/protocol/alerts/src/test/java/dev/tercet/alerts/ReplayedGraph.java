@@ -1,6 +1,7 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Answers;
+import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.ArrayDeque;
@@ -102,6 +103,13 @@ final class ReplayedGraph implements Graph {
                                 .limit(limit)
                                 .map(edge -> new Contact(edge.getKey(), edge.getValue() > since ? edge.getValue() : 0))
                                 .toList())
+                .toList();
+    }
+
+    @Override
+    public List<Link> dated(long stamp, List<Link> links) {
+        return links.stream()
+                .map(link -> link.withDate(Dates.of(rowOf(link.low()).getOrDefault(link.high(), 0L))))
                 .toList();
     }
 

@@ -91,6 +91,7 @@ class AlertsTest {
         List<Alerts.Edge> edges = ask("c-1", alerts -> alerts.get(1)).edges();
         assertThat(edges).filteredOn(edge -> edge.stamp() == first).hasSize(15);
         assertThat(edges).filteredOn(edge -> edge.stamp() == second).hasSize(21);
+        assertThat(edges).allSatisfy(edge -> assertThat(edge.firstSeen()).isEqualTo(edge.stamp() / 60_000 * 60_000));
     }
 
     @ParameterizedTest

@@ -77,9 +77,18 @@ final class ContactSearch {
         List<Row> dated = ask.since() < ask.epoch()
                 ? rows.amongOwn(ask.numbers(), contacts)
                 : Collections.nCopies(contacts.size(), Row.NOTHING);
-        return read.offload(() -> new GraphCalls.ContactLists(IntStream.range(0, contacts.size())
-                .mapToObj(i -> pairs(contacts.get(i), dated.get(i).arrivalByNeighbour()))
-                .toList()));
+        int[] firstCalls = !ask.withDates()
+                ? new int[0]
+                : rows.dates(IntStream.range(0, contacts.size())
+                        .boxed()
+                        .flatMapToLong(i -> Arrays.stream(contacts.get(i))
+                                .flatMap(contact -> LongStream.of(ask.numbers()[i], contact)))
+                        .toArray());
+        return read.offload(() -> new GraphCalls.ContactLists(
+                IntStream.range(0, contacts.size())
+                        .mapToObj(i -> pairs(contacts.get(i), dated.get(i).arrivalByNeighbour()))
+                        .toList(),
+                firstCalls));
     }
 
     private static long[] pairs(long[] contacts, Map<Long, Long> arrivals) {

@@ -2,6 +2,7 @@ package dev.tercet.reads;
 
 import dev.tercet.cluster.FanOut;
 import dev.tercet.graph.Grouping;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
@@ -10,7 +11,9 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -44,7 +47,7 @@ final class DutyRows {
      * is dated, since millions of others may have come and gone in the same stretch.
      */
     List<Row> next(long[] numbers, long[] afters, int limit) {
-        return fetch(new RowQuestion(epoch, epoch, numbers, afters, limit, List.of()));
+        return fetch(new RowQuestion(epoch, epoch, numbers, afters, limit, List.of(), false));
     }
 
     Row next(long number, long after, int limit) {
@@ -53,18 +56,50 @@ final class DutyRows {
 
     /** Those of the ascending candidates that each has as later neighbours. */
     List<Row> among(long[] numbers, long[] afters, long[] candidates) {
-        return fetch(new RowQuestion(since, epoch, numbers, afters, 1, List.of(candidates)));
+        return fetch(new RowQuestion(since, epoch, numbers, afters, 1, List.of(candidates), false));
     }
 
     /** The same, with a list of candidates for each. */
     List<Row> amongOwn(long[] numbers, List<long[]> candidates) {
-        return fetch(new RowQuestion(since, epoch, numbers, new long[numbers.length], 1, candidates));
+        return fetch(new RowQuestion(since, epoch, numbers, new long[numbers.length], 1, candidates, false));
     }
 
     long[] among(long number, long[] candidates) {
         return candidates.length == 0
                 ? candidates
                 : among(new long[] {number}, new long[1], candidates).getFirst().neighbours();
+    }
+
+    /** The {@link Dates} of edges whose classes the duty holds, in the order given. Each is read at its smaller end. */
+    int[] dates(long[] ends) {
+        SortedMap<Long, SortedMap<Long, Integer>> bySmaller = read.offload(() -> {
+            SortedMap<Long, SortedMap<Long, Integer>> edges = new TreeMap<>();
+            for (int i = 0; i < ends.length; i += 2) {
+                edges.computeIfAbsent(Math.min(ends[i], ends[i + 1]), _ -> new TreeMap<>())
+                        .put(Math.max(ends[i], ends[i + 1]), Dates.NONE);
+            }
+            return edges;
+        });
+        long[] numbers = toArray(bySmaller.keySet());
+        List<long[]> candidates =
+                bySmaller.values().stream().map(row -> toArray(row.keySet())).toList();
+        List<Row> rows = fetch(new RowQuestion(epoch, epoch, numbers, numbers, 1, candidates, true));
+        return read.offload(() -> {
+            for (int row = 0; row < numbers.length; row++) {
+                long[] found = rows.get(row).dates();
+                for (int at = 0; at < found.length; at += 2) {
+                    Objects.requireNonNull(bySmaller.get(numbers[row])).put(found[at], (int) found[at + 1]);
+                }
+            }
+            return IntStream.range(0, ends.length / 2)
+                    .map(i -> Objects.requireNonNull(bySmaller.get(Math.min(ends[2 * i], ends[2 * i + 1])))
+                            .getOrDefault(Math.max(ends[2 * i], ends[2 * i + 1]), Dates.NONE))
+                    .toArray();
+        });
+    }
+
+    private static long[] toArray(Set<Long> numbers) {
+        return numbers.stream().mapToLong(number -> number).toArray();
     }
 
     private List<Row> fetch(RowQuestion question) {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The excerpts that make one page of a part's edges. An edge is listed where its smaller end has the entry, by the duty
@@ -64,18 +63,21 @@ final class EdgeReads {
     }
 
     /** Visits those of the changed entries that the pages before this one list, or would list now. */
-    void forEachEarlier(Changes changes, Excerpt.Visitor visitor) {
+    void forEachEarlier(Changes changes, Changes.Visitor visitor) {
+        if (changes.isOfAges()) {
+            return;
+        }
         Excerpt.Place start = new Excerpt.Place(ask.key(), ask.neighbour());
         boolean wasReadWhole = changes.shard() < firstShard() + ask.shard();
-        changes.forEach((key, neighbour) -> {
+        changes.forEachChange((key, neighbour, change) -> {
             if ((wasReadWhole || new Excerpt.Place(key, neighbour).compareTo(start) <= 0) && isListed(key, neighbour)) {
-                visitor.entry(key, neighbour);
+                visitor.change(key, neighbour, change);
             }
         });
     }
 
-    /** @param lastSeen gives a third column, if there is to be one */
-    GraphCalls.ScannedEdges reply(@Nullable ToLongBiFunction<Visit, Excerpt.Place> lastSeen) {
+    /** @param columns give what follows the two ends in each row */
+    GraphCalls.ScannedEdges reply(List<ToLongBiFunction<Visit, Excerpt.Place>> columns) {
         LongStream.Builder ends = LongStream.builder();
         int left = ask.limit();
         for (Stretch stretch : stretches) {
@@ -84,9 +86,7 @@ final class EdgeReads {
             List<Excerpt.Place> listed = counted.subList(0, Math.min(left, counted.size()));
             for (Excerpt.Place entry : listed) {
                 ends.add(grouping.sharding().number(entry.key())).add(entry.neighbour());
-                if (lastSeen != null) {
-                    ends.add(lastSeen.applyAsLong(stretch.visit, entry));
-                }
+                columns.forEach(column -> ends.add(column.applyAsLong(stretch.visit, entry)));
             }
             left -= listed.size();
             Excerpt.Place reached = left == 0 ? listed.getLast() : excerpt.through();

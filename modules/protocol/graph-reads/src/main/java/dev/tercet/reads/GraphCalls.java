@@ -22,8 +22,12 @@ public final class GraphCalls {
 
     public record ListTriangles(int duty, long epoch, long number, Corners after, int limit) {}
 
-    /** All the triangles that the duty owns after the place asked for and up to {@code through}, in order. */
-    public record Triangles(List<Corners> triangles, Corners through) {}
+    /**
+     * All the triangles that the duty owns after the place asked for and up to {@code through}, in order.
+     *
+     * @param dates for each, the latest date of its edges. Like all dates here, it has yet to fade.
+     */
+    public record Triangles(List<Corners> triangles, int[] dates, Corners through) {}
 
     /** @param numbers ascending */
     public record ListEdges(int duty, long since, long epoch, long[] numbers) {}
@@ -39,13 +43,21 @@ public final class GraphCalls {
     /** The edges among the numbers that the duty is the one to count, and all that befell such edges after {@code since}. */
     public record EdgeList(List<Edge> edges, List<Flip> flips) {}
 
-    public record ListContacts(int duty, long since, long epoch, long[] numbers, long after, int limit) {}
+    public record ListContacts(
+            int duty, long since, long epoch, long[] numbers, long after, int limit, boolean withDates) {}
 
     /**
      * For each number, the first contacts that the duty is the one to count. Each is followed by the epoch in which it
      * arrived, or by 0 if that is not after {@code since}.
+     *
+     * @param dates of all those edges in turn, if they were asked for
      */
-    public record ContactLists(List<long[]> contacts) {}
+    public record ContactLists(List<long[]> contacts, int[] dates) {}
+
+    /** @param ends of edges whose classes the duty holds */
+    public record DateEdges(int duty, long epoch, long[] ends) {}
+
+    public record EdgeDates(int[] dates) {}
 
     /** For the edges that the duty is the one to count, after a place in one of the part's shards. */
     public record ScanEdges(Part part, long epoch, int shard, long key, long neighbour, int limit) {}
@@ -54,7 +66,7 @@ public final class GraphCalls {
     public record ScannedEdges(long[] ends, long @Nullable [] next) {}
 
     /** For the edges that a scan up to that place has listed, or would list now, and that changed after {@code since}. */
-    public record ScanChanges(ScanEdges upTo, long since) {}
+    public record ScanChanges(ScanEdges upTo, long since, boolean withValues) {}
 
     /** @param through it has all changes up to this epoch; an edge is listed each time that it arrived or departed */
     public record ChangedEdges(long[] ends, long through) {}
@@ -66,6 +78,7 @@ public final class GraphCalls {
     public static final Rpc<ListEdges, EdgeList> EDGES = new Rpc<>("duty.edges", ListEdges.class, EdgeList.class);
     public static final Rpc<ListContacts, ContactLists> CONTACTS =
             new Rpc<>("duty.contacts", ListContacts.class, ContactLists.class);
+    public static final Rpc<DateEdges, EdgeDates> DATES = new Rpc<>("duty.dates", DateEdges.class, EdgeDates.class);
     public static final Rpc<ScanEdges, ScannedEdges> SCAN =
             new Rpc<>("graph.scan", ScanEdges.class, ScannedEdges.class);
 

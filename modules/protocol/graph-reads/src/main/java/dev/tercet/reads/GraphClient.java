@@ -43,6 +43,11 @@ public final class GraphClient {
         return askDuty(ask.duty(), ask.numbers()[0], ask.epoch(), GraphCalls.CONTACTS, ask);
     }
 
+    /** There must be at least one edge. */
+    public GraphCalls.EdgeDates dates(GraphCalls.DateEdges ask) {
+        return askDuty(ask.duty(), ask.ends()[0], ask.epoch(), GraphCalls.DATES, ask);
+    }
+
     public GraphCalls.ScannedEdges scan(GraphCalls.ScanEdges ask) {
         return hedge.call(nearest.graphs(ask.part(), ask.epoch()), GraphCalls.SCAN, _ -> ask, withPart);
     }

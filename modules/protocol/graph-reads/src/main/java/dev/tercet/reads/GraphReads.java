@@ -49,6 +49,7 @@ public final class GraphReads {
         network.serve(GraphCalls.TRIANGLES, this::triangles);
         network.serve(GraphCalls.EDGES, this::edges);
         network.serve(GraphCalls.CONTACTS, this::contacts);
+        network.serve(GraphCalls.DATES, this::dates);
     }
 
     private GraphCalls.Triangles triangles(GraphCalls.ListTriangles ask) {
@@ -114,6 +115,11 @@ public final class GraphReads {
         Read read = begin();
         DutyRows rows = new DutyRows(platform, read, client, ask.duty(), ask.since(), ask.epoch());
         return new ContactSearch(platform, read, state, rows, ask).run();
+    }
+
+    private GraphCalls.EdgeDates dates(GraphCalls.DateEdges ask) {
+        return new GraphCalls.EdgeDates(
+                new DutyRows(platform, begin(), client, ask.duty(), ask.epoch(), ask.epoch()).dates(ask.ends()));
     }
 
     private Read begin() {

@@ -5,7 +5,8 @@ import dev.tercet.graph.Calendar;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Shard;
-import dev.tercet.model.Edges;
+import dev.tercet.graph.Value;
+import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
@@ -20,11 +21,11 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.QueryTuning;
 import dev.tercet.store.PartStore;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 
 /**
  * Reads one replica of a part at an epoch. It takes {@link Excerpt}s while the shards are locked, and moves them to the
@@ -75,7 +76,7 @@ final class PartReader {
             for (int first = 0; first < question.numbers().length; first += tuning.rowsPerTurn) {
                 int from = first;
                 int to = Math.min(question.numbers().length, from + tuning.rowsPerTurn);
-                visits.addAll(take(store, read, (shards, _) -> reads.take(shards, from, to)));
+                visits.addAll(take(store, read, (shards, staged) -> reads.take(shards, staged, from, to)));
             }
             changes.show(store, read, visits);
             return read.offload(reads::reply);
@@ -108,11 +109,14 @@ final class PartReader {
             }
             (withAges ? changesWithAges : changes).show(store, read, visits);
             if (!withAges) {
-                return read.offload(() -> reads.reply(null));
+                return read.offload(() -> reads.reply(List.of()));
             }
             Settings settings = state.record().settings();
             Calendar calendar = new Calendar(state.pastRules(epoch).retention(), settings, store.grouping());
-            return read.offload(() -> reads.reply((visit, entry) -> settings.stampOf(visit.lastSeen(calendar, entry))));
+            Dates shown = Dates.shownAt(settings.stampOf(epoch));
+            return read.offload(() -> reads.reply(List.of(
+                    (visit, entry) -> settings.stampOf(visit.lastSeen(calendar, entry)),
+                    (visit, entry) -> Dates.stampOf(shown.fade(visit.date(entry.key(), entry.neighbour()))))));
         });
     }
 
@@ -122,10 +126,13 @@ final class PartReader {
         requireSameCounters(ask.since(), epoch);
         return admit(epoch, (store, read) -> {
             EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask.upTo(), epoch);
-            Edges changed = new Edges(0);
+            LongStream.Builder rows = LongStream.builder();
+            int[] listed = {0};
+            long stamp = state.record().settings().stampOf(epoch);
+            Dates shown = Dates.shownAt(stamp);
             long stretch = Math.ceilDiv(epoch - ask.since(), STRETCHES);
             long through = ask.since();
-            while (through < epoch && changed.size() < ask.upTo().limit()) {
+            while (through < epoch && listed[0] < ask.upTo().limit()) {
                 long after = through;
                 through = Math.min(epoch, after + stretch);
                 store.scan(
@@ -133,13 +140,16 @@ final class PartReader {
                         through,
                         reads::hasReached,
                         read,
-                        changes -> reads.forEachEarlier(
-                                changes,
-                                (key, neighbour) -> changed.add(store.sharding().number(key), neighbour)));
+                        changes -> reads.forEachEarlier(changes, (key, neighbour, change) -> {
+                            listed[0]++;
+                            rows.add(store.sharding().number(key)).add(neighbour);
+                            if (ask.withValues()) {
+                                rows.add(stamp).add(Dates.stampOf(shown.fade(Value.date(change))));
+                            }
+                        }));
             }
-            long[] ends = new long[2 * changed.size()];
-            Arrays.setAll(ends, end -> end % 2 == 0 ? changed.first(end / 2) : changed.second(end / 2));
-            return new GraphCalls.ChangedEdges(ends, through);
+
+            return new GraphCalls.ChangedEdges(rows.build().toArray(), through);
         });
     }
 

@@ -12,10 +12,11 @@ import java.util.Map;
  *
  * @param neighbours ascending: all that were asked for, up to and including {@code through}
  * @param events pairs of a neighbour and an epoch in which it arrived, or the negative of one in which it departed
+ * @param dates pairs of a neighbour and the date of its edge, if they were asked for
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-record Row(long[] neighbours, long through, long[] events) {
-    static final Row NOTHING = new Row(new long[0], 0, new long[0]);
+record Row(long[] neighbours, long through, long[] events, long[] dates) {
+    static final Row NOTHING = new Row(new long[0], 0, new long[0], new long[0]);
 
     /** Joins the slices of a hub's row, as far as all of them reach. */
     static Row join(List<Row> slices) {
@@ -29,12 +30,15 @@ record Row(long[] neighbours, long through, long[] events) {
                 through,
                 slices.stream()
                         .flatMapToLong(slice -> Arrays.stream(slice.events))
+                        .toArray(),
+                slices.stream()
+                        .flatMapToLong(slice -> Arrays.stream(slice.dates))
                         .toArray());
     }
 
     Row after(long neighbour) {
         return new Row(
-                Arrays.stream(neighbours).filter(next -> next > neighbour).toArray(), through, events);
+                Arrays.stream(neighbours).filter(next -> next > neighbour).toArray(), through, events, dates);
     }
 
     boolean reachesEnd() {

@@ -14,8 +14,10 @@ import java.util.function.LongPredicate;
  * @param limit about how many neighbours of each are wanted; ignored if there are candidates
  * @param candidates no list, one for all subscribers, or one for each. Lists are ascending. If there are any, only these
  *     neighbours are wanted, and all of them
+ * @param withDates whether the first calls to the larger neighbours are wanted too
  */
-record RowQuestion(long since, long epoch, long[] numbers, long[] afters, int limit, List<long[]> candidates) {
+record RowQuestion(
+        long since, long epoch, long[] numbers, long[] afters, int limit, List<long[]> candidates, boolean withDates) {
     record Ask(Part part, RowQuestion question) {}
 
     /** @param sliced the indexes of the subscribers who were hubs at any time from {@code since} to the epoch */
@@ -31,7 +33,8 @@ record RowQuestion(long since, long epoch, long[] numbers, long[] afters, int li
                 indexes.stream().mapToLong(i -> numbers[i]).toArray(),
                 indexes.stream().mapToLong(i -> afters[i]).toArray(),
                 limit,
-                candidates.size() > 1 ? indexes.stream().map(candidates::get).toList() : candidates);
+                candidates.size() > 1 ? indexes.stream().map(candidates::get).toList() : candidates,
+                withDates);
     }
 
     long[] candidatesOf(int index) {
@@ -48,6 +51,7 @@ record RowQuestion(long since, long epoch, long[] numbers, long[] afters, int li
                 Math.ceilDiv(2 * limit, parts),
                 candidates.stream()
                         .map(list -> Arrays.stream(list).filter(isThere).toArray())
-                        .toList());
+                        .toList(),
+                withDates);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.reads;
 
+import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Shard;
@@ -31,7 +32,7 @@ final class RowReads {
     }
 
     /** Takes the rows of the next range of subscribers, and with the first of them the list of hubs. */
-    List<Visit> take(IntFunction<Shard> shards, int from, int to) {
+    List<Visit> take(IntFunction<Shard> shards, List<Changes> staged, int from, int to) {
         for (int i = from; i < to; i++) {
             Excerpt.Place after = placeOf(i);
             Excerpt.want(shards.apply(shardOf(i)), after.key(), after.neighbour());
@@ -42,6 +43,9 @@ final class RowReads {
                     ? Excerpt.ofRow(shard, placeOf(i), question.limit())
                     : Excerpt.among(shard, placeOf(i), question.candidatesOf(i));
             rows.add(new Visit(shardOf(i), excerpt, since, epoch, false));
+            if (question.withDates()) {
+                rows.getLast().takeValues(shard, staged);
+            }
         }
         List<Visit> taken = new ArrayList<>(rows.subList(from, to));
         if (hubs == null) {

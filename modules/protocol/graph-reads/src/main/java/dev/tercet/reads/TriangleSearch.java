@@ -56,14 +56,24 @@ final class TriangleSearch {
         for (int step = 0; step < MAX_STEPS; step++) {
             place = step(place, neighbours);
             if (found.size() >= ask.limit()) {
-                return new GraphCalls.Triangles(found, found.getLast());
+                return reply(found.getLast());
             }
             if (place.equals(Corners.END) || scheduler.monotonicMillis() - startMillis >= tuning.searchMillis) {
                 break;
             }
             neighbours = Math.min(tuning.neighboursPerStep, GROWTH * neighbours);
         }
-        return new GraphCalls.Triangles(found, place);
+        return reply(place);
+    }
+
+    private GraphCalls.Triangles reply(Corners through) {
+        int[] dates = rows.dates(found.stream()
+                .flatMapToLong(corners -> LongStream.of(
+                        ask.number(), corners.low(), ask.number(), corners.high(), corners.low(), corners.high()))
+                .toArray());
+        int[] latest = new int[found.size()];
+        Arrays.setAll(latest, i -> Arrays.stream(dates, 3 * i, 3 * i + 3).max().orElseThrow());
+        return new GraphCalls.Triangles(found, latest, through);
     }
 
     /** Finds all triangles from a place through a later one, which it returns. */

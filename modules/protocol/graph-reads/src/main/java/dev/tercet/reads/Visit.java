@@ -118,9 +118,14 @@ final class Visit {
 
     /** May be called once, at the end. */
     Row row() {
+        LongStream.Builder dates = LongStream.builder();
+        if (values != null) {
+            excerpt.forEach((key, neighbour) -> dates.add(neighbour).add(date(key, neighbour)));
+        }
         return new Row(
                 excerpt.neighbours(),
                 excerpt.through().neighbour(),
-                events.build().toArray());
+                events.build().toArray(),
+                dates.build().toArray());
     }
 }

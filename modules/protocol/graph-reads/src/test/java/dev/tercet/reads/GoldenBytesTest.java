@@ -23,16 +23,17 @@ class GoldenBytesTest {
         Corners corners = new Corners(5, 6);
         String messages = Stream.<Record>of(
                         new GraphCalls.ListTriangles(2, 7, 47, corners, 20),
-                        new GraphCalls.Triangles(List.of(corners), Corners.END),
+                        new GraphCalls.Triangles(List.of(corners), new int[] {9}, Corners.END),
                         new GraphCalls.ListEdges(2, 6, 7, numbers),
                         new GraphCalls.EdgeList(
                                 List.of(new GraphCalls.Edge(5, 6, true)), List.of(new GraphCalls.Flip(5, 6, 7, true))),
-                        new GraphCalls.ListContacts(2, 6, 7, numbers, 5, 20),
-                        new GraphCalls.ContactLists(List.of(numbers)),
+                        new GraphCalls.ListContacts(2, 6, 7, numbers, 5, 20, true),
+                        new GraphCalls.ContactLists(List.of(numbers), new int[] {9}),
                         new GraphCalls.ScanEdges(part, 7, 1, 4, 5, 20),
                         new GraphCalls.ScannedEdges(numbers, new long[] {1, 4, 5}),
-                        new RowQuestion.Ask(part, new RowQuestion(6, 7, numbers, new long[2], 20, List.of())),
-                        new RowQuestion.Reply(List.of(new Row(numbers, 50, new long[] {47, 7})), new int[] {0}))
+                        new RowQuestion.Ask(part, new RowQuestion(6, 7, numbers, new long[2], 20, List.of(), true)),
+                        new RowQuestion.Reply(
+                                List.of(new Row(numbers, 50, new long[] {47, 7}, new long[] {47, 9})), new int[] {0}))
                 .map(message -> message.getClass().getSimpleName() + " "
                         + HexFormat.of().formatHex(Wire.encode(message)) + "\n")
                 .collect(Collectors.joining());

@@ -121,7 +121,7 @@ class GraphReadsTest {
             rig.machine.run(() -> {
                 IntStream.range(0, 10).forEach(_ -> rig.nextEpoch());
                 long[] busy = Arrays.copyOf(rig.people, Rig.BUSY);
-                var ask = new GraphCalls.ListContacts(Rig.DUTY, Rig.ORIGIN, rig.logged(), busy, 0, 5);
+                var ask = new GraphCalls.ListContacts(Rig.DUTY, Rig.ORIGIN, rig.logged(), busy, 0, 5, false);
                 assertThat(rig.client.contacts(ask).contacts()).anyMatch(pairs -> pairs.length == 2 * 5);
                 assertThat(rig.mostEvents).isBetween(1, 20);
             });
@@ -163,7 +163,13 @@ class GraphReadsTest {
                 rig,
                 rowOf,
                 new GraphCalls.ListContacts(
-                        Rig.DUTY, since, epoch, some, random.nextBoolean() ? 0 : some[some.length / 2], 9 * limit));
+                        Rig.DUTY,
+                        since,
+                        epoch,
+                        some,
+                        random.nextBoolean() ? 0 : some[some.length / 2],
+                        9 * limit,
+                        true));
         checkEdgesAmong(rig, new GraphCalls.ListEdges(Rig.DUTY, since, epoch, some));
         checkScan(rig, epoch, 10 * limit);
     }
@@ -176,6 +182,15 @@ class GraphReadsTest {
             assertThat(page.triangles().size()).isLessThanOrEqualTo(limit);
             assertThat(page.through()).isGreaterThan(place);
             listed.addAll(page.triangles());
+            assertThat(page.dates())
+                    .isEqualTo(page.triangles().stream()
+                            .mapToInt(corners -> Rig.dateOf(LongStream.of(
+                                            rowOf.apply(number).get(corners.low()),
+                                            rowOf.apply(number).get(corners.high()),
+                                            rowOf.apply(corners.low()).get(corners.high()))
+                                    .max()
+                                    .orElseThrow()))
+                            .toArray());
             place = page.through();
         }
         Set<Long> own = rowOf.apply(number).keySet();
@@ -192,7 +207,14 @@ class GraphReadsTest {
 
     private static void checkContacts(
             Rig rig, LongFunction<NavigableMap<Long, Long>> rowOf, GraphCalls.ListContacts ask) {
-        List<long[]> found = rig.client.contacts(ask).contacts();
+        GraphCalls.ContactLists reply = rig.client.contacts(ask);
+        List<long[]> found = reply.contacts();
+        assertThat(reply.dates())
+                .isEqualTo(IntStream.range(0, found.size())
+                        .flatMap(i -> IntStream.range(0, found.get(i).length / 2)
+                                .map(place ->
+                                        Rig.dateOf(rowOf.apply(ask.numbers()[i]).get(found.get(i)[2 * place]))))
+                        .toArray());
         for (int i = 0; i < ask.numbers().length; i++) {
             int home = rig.homes.of(ask.numbers()[i]);
             assertThat(found.get(i))

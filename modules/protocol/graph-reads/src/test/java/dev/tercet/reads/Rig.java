@@ -17,6 +17,7 @@ import dev.tercet.graph.Message;
 import dev.tercet.graph.Pass;
 import dev.tercet.graph.Shard;
 import dev.tercet.graph.ShardGroup;
+import dev.tercet.graph.Valuation;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Layout;
@@ -131,6 +132,11 @@ final class Rig implements AutoCloseable {
         return graphs.get(Math.max(epoch, ORIGIN));
     }
 
+    /** Each epoch has a date of its own, which has yet to fade. */
+    static int dateOf(long epoch) {
+        return 40_000_000 + (int) (epoch % 1_000_000);
+    }
+
     /** Called by a task. In every tenth epoch, one of the busy subscribers loses nearly all of its edges. */
     void nextEpoch() {
         long epoch = graphs.lastKey() + 1;
@@ -223,7 +229,7 @@ final class Rig implements AutoCloseable {
         Edges edges = new Edges(records.size());
         records.forEach(edge -> edges.add(edge.low, edge.high));
         List<Edges> dealt = grouping.deal(edges);
-        List<Pass> passes = each((part, shards) -> group(part, shards).begin(half));
+        List<Pass> passes = each((part, shards) -> group(part, shards).begin(half, Valuation.of(dateOf(half.epoch()))));
         List<List<Message>> sent = each((part, _) -> passes.get(part).deduplicate(dealt.get(part)));
         while (!sent.getFirst().isEmpty()) {
             List<List<Message>> last = sent;

@@ -2,6 +2,7 @@ package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.log.LogRecord;
+import dev.tercet.model.Dates;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
@@ -40,7 +41,12 @@ record StoredBatch(@Nullable BatchId id, long sequence, long contentHash, int re
         BatchId id = batch.producer() == null ? null : BatchId.of(batch.producer(), batch.sequence());
         long contentHash = id == null ? 0 : hash(batch.records(), seed);
         long sequence = id == null ? BatchId.NO_SEQUENCE : batch.sequence();
-        return of(id, sequence, contentHash, batch.records().size(), codec.encode(batch.records()))
+        return of(
+                        id,
+                        sequence,
+                        contentHash,
+                        batch.records().size(),
+                        codec.encode(batch.records(), Dates.of(batch.calledAt())))
                 .from(BatchId.senderOf(batch.token()));
     }
 

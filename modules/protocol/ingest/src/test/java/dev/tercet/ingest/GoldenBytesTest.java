@@ -22,7 +22,8 @@ class GoldenBytesTest {
     @Test
     void aBatch() {
         EdgeCodec codec = new EdgeCodec(new Homes(Topologies.of(2, 1), 0));
-        StoredBatch batch = StoredBatch.encode(new Ingest.Batch("p", 7, Edges.wrap(11, 22, 13, 12)), codec, 5);
+        StoredBatch batch =
+                StoredBatch.encode(new Ingest.Batch("p", 7, Edges.wrap(11, 22, 13, 12)).withCalledAt(0), codec, 5);
         assertThat(StoredBatch.decode(golden(
                         batch.bytes(),
                         "0201b58f6c00ee71076ebedc2275f9f5c559c5d8a2b212cefca4000000020000000000000007"

@@ -2,6 +2,7 @@ package dev.tercet.query;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
@@ -32,11 +33,12 @@ final class ContactLister {
         Watermarks.Mark mark = watermarks.resolve(asked);
         watermarks.requireHistory(mark.stamp());
         // One extra contact is fetched, to find out whether a full page is the last.
-        Contacts.Contact[] found = contacts.of(new long[] {number}, mark.epoch(), mark.epoch(), after, limit + 1)
+        Contacts.Contact[] found = contacts.of(new long[] {number}, mark.epoch(), mark.epoch(), after, limit + 1, true)
                 .getFirst();
         List<Answers.Contact> page = Stream.of(found)
                 .limit(limit)
-                .map(contact -> new Answers.Contact(contact.number()))
+                .map(contact -> new Answers.Contact(
+                        contact.number(), Dates.shownAt(mark.stamp()).stampOfFaded(contact.date())))
                 .toList();
         return new Answers.ContactPage(
                 mark.stamp(),

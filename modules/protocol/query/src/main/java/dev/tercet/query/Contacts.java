@@ -2,6 +2,8 @@ package dev.tercet.query;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
+import dev.tercet.model.Dates;
+import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
@@ -13,14 +15,20 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Reads the contacts of many subscribers at one epoch. */
 public final class Contacts {
-    /** @param epoch when the edge between the two arrived, or 0 if that was not after the epoch asked about */
-    public record Contact(long number, long epoch) {}
+    /**
+     * @param epoch when the edge between the two arrived, or 0 if that was not after the epoch asked about
+     * @param date of their first call, if that was asked for. It has yet to fade
+     */
+    public record Contact(long number, long epoch, int date) {}
 
     private final ReadBudget budget;
     private final long timeoutMillis;
@@ -40,11 +48,41 @@ public final class Contacts {
 
     /** For each number, its first {@code limit} contacts above {@code after}, in ascending order. */
     public List<Contact[]> of(long[] numbers, long epoch, long sinceEpoch, long after, int limit) {
+        return of(numbers, epoch, sinceEpoch, after, limit, false);
+    }
+
+    /** The {@link Dates} of the edges with these ends, which have yet to fade. One that is not there has none. */
+    public int[] datesOf(Edges edges, long epoch) {
+        watermarks.requireAgreement();
+        Plan plan = state.planAt(epoch);
+        Homes homes = state.homes();
+        Map<Integer, List<Integer>> byDuty = IntStream.range(0, edges.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        i -> plan.edgeCounter(homes.of(edges.first(i)), homes.of(edges.second(i))),
+                        TreeMap::new,
+                        Collectors.toList()));
+        int[] dates = new int[edges.size()];
+        fanOut.each(byDuty.entrySet(), duty -> {
+            List<Integer> asked = duty.getValue();
+            long[] ends = asked.stream()
+                    .flatMapToLong(i -> LongStream.of(edges.first(i), edges.second(i)))
+                    .toArray();
+            int[] found = graphs.dates(new GraphCalls.DateEdges(duty.getKey(), epoch, ends))
+                    .dates();
+            IntStream.range(0, found.length).forEach(i -> dates[asked.get(i)] = found[i]);
+            return true;
+        });
+        return dates;
+    }
+
+    List<Contact[]> of(long[] numbers, long epoch, long sinceEpoch, long after, int limit, boolean withDates) {
         watermarks.requireAgreement();
         Map<Integer, List<Integer>> byDuty = indexesByDuty(numbers, epoch);
         List<GraphCalls.ContactLists> replies = fanOut.each(byDuty.entrySet(), duty -> {
             long[] asked = duty.getValue().stream().mapToLong(i -> numbers[i]).toArray();
-            return graphs.contacts(new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit));
+            return graphs.contacts(
+                    new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit, withDates));
         });
         return budget.begin(timeoutMillis).offload(() -> {
             List<List<Contact>> found = Stream.<List<Contact>>generate(ArrayList::new)
@@ -52,7 +90,10 @@ public final class Contacts {
                     .toList();
             Iterator<long[]> lists =
                     replies.stream().flatMap(reply -> reply.contacts().stream()).iterator();
-            byDuty.values().stream().flatMap(List::stream).forEachOrdered(i -> add(lists.next(), found.get(i)));
+            PrimitiveIterator.OfInt dates = replies.stream()
+                    .flatMapToInt(reply -> IntStream.of(reply.dates()))
+                    .iterator();
+            byDuty.values().stream().flatMap(List::stream).forEachOrdered(i -> add(lists.next(), dates, found.get(i)));
             return found.stream()
                     .map(contacts -> contacts.stream()
                             .sorted(Comparator.comparingLong(Contact::number))
@@ -79,9 +120,9 @@ public final class Contacts {
         return byDuty;
     }
 
-    private static void add(long[] pairs, List<Contact> contacts) {
+    private static void add(long[] pairs, PrimitiveIterator.OfInt dates, List<Contact> contacts) {
         for (int at = 0; at < pairs.length; at += 2) {
-            contacts.add(new Contact(pairs[at], pairs[at + 1]));
+            contacts.add(new Contact(pairs[at], pairs[at + 1], dates.hasNext() ? dates.nextInt() : Dates.NONE));
         }
     }
 }

@@ -109,7 +109,7 @@ final class Exporter {
 
     private Cursor movedTo(Moment moment, Cursor cursor) {
         Long at = moment.at();
-        if (cursor.table != ExportTable.EDGES || at == null || at <= cursor.stamp) {
+        if (cursor.table == ExportTable.SUBSCRIBERS || at == null || at <= cursor.stamp) {
             return cursor;
         }
         return source.moved(cursor.position, resolve(cursor, moment).epoch())

@@ -63,7 +63,7 @@ final class PartScan implements ExportSource {
     @Override
     public Page edges(long epoch, long[] after, int limit) {
         if (after.length > MOVE_AT) {
-            return changes(epoch, after, limit);
+            return changes(epoch, after, limit, false);
         }
         return page(after, EDGE_FIELDS, (part, from) -> {
             GraphCalls.ScannedEdges found = graphs.scan(scanFrom(part, epoch, from, limit));
@@ -73,13 +73,16 @@ final class PartScan implements ExportSource {
 
     @Override
     public Page ages(long epoch, long[] after, int limit) {
+        if (after.length > MOVE_AT) {
+            return changes(epoch, after, limit, true);
+        }
         return page(after, EDGE_FIELDS, (part, from) -> {
             GraphCalls.ScannedEdges found = graphs.ages(scanFrom(part, epoch, from, limit));
             return new Page(found.ends(), found.next());
         });
     }
 
-    private Page changes(long epoch, long[] position, int limit) {
+    private Page changes(long epoch, long[] position, int limit, boolean withValues) {
         requireValid(position, MOVE_AT + MOVE_FIELDS);
         long fromEpoch = position[MOVE_AT];
         long index = position[MOVE_AT + 1];
@@ -92,7 +95,7 @@ final class PartScan implements ExportSource {
                 ? scanFrom(part, epoch, Arrays.copyOfRange(position, HEAD, MOVE_AT), limit)
                 : new GraphCalls.ScanEdges(
                         part, epoch, state.record().settings().shardsPerPart(), 0, 0, limit);
-        GraphCalls.ChangedEdges found = graphs.changes(new GraphCalls.ScanChanges(upTo, since));
+        GraphCalls.ChangedEdges found = graphs.changes(new GraphCalls.ScanChanges(upTo, since, withValues));
         if (found.through() < epoch) {
             return new Page(found.ends(), withMove(position, fromEpoch, index, found.through()));
         }

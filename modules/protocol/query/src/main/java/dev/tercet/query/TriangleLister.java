@@ -5,6 +5,7 @@ import dev.tercet.api.Moment;
 import dev.tercet.api.TriangleCursor;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
+import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
@@ -15,7 +16,9 @@ import dev.tercet.reads.GraphCalls.Corners;
 import dev.tercet.reads.GraphClient;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,7 @@ final class TriangleLister {
         Corners place = cursor == null ? Corners.START : new Corners(cursor.low(), cursor.high());
         // One extra triangle is fetched, to find out whether a full page is the last.
         List<Corners> found = new ArrayList<>();
+        Map<Corners, Integer> dates = new HashMap<>();
         long beganMillis = scheduler.monotonicMillis();
         for (int round = 0; round < MAX_ROUNDS && found.size() <= limit && !place.equals(Corners.END); round++) {
             List<GraphCalls.Triangles> byDuty = ask(number, mark.epoch(), place, limit + 1 - found.size());
@@ -67,6 +71,8 @@ final class TriangleLister {
                     .filter(corners -> corners.compareTo(through) <= 0)
                     .sorted()
                     .forEach(found::add);
+            byDuty.forEach(duty -> IntStream.range(0, duty.dates().length)
+                    .forEach(i -> dates.put(duty.triangles().get(i), duty.dates()[i])));
             place = through;
             if (scheduler.monotonicMillis() - beganMillis > lateMillis) {
                 break;
@@ -79,9 +85,11 @@ final class TriangleLister {
                 mark.stamp(),
                 found.stream()
                         .limit(limit)
-                        .map(corners -> new Answers.Triangle(Stream.of(number, corners.low(), corners.high())
-                                .sorted()
-                                .toList()))
+                        .map(corners -> new Answers.Triangle(
+                                Stream.of(number, corners.low(), corners.high())
+                                        .sorted()
+                                        .toList(),
+                                Dates.shownAt(mark.stamp()).stampOfFaded(dates.getOrDefault(corners, Dates.NONE))))
                         .toList(),
                 place.equals(Corners.END) ? null : new TriangleCursor(mark.stamp(), place.low(), place.high()).text());
     }

@@ -5,6 +5,7 @@ import dev.tercet.cluster.HostedParts;
 import dev.tercet.graph.Calendar;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.ShardWriter;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.tuning.Tuning;
@@ -40,7 +41,12 @@ public final class FirstFiles {
         ShardWriter writer = new ShardWriter(
                 shape.identity(shard, record.firstEpoch()), page -> drafts.forEach(draft -> draft.append(page)));
         Calendar calendar = new Calendar(record.newestRules().retention(), record.settings(), shape.grouping());
-        return new Writer(record.layout().plan().counted(part.duty()), calendar, writer, drafts);
+        return new Writer(
+                record.layout().plan().counted(part.duty()),
+                calendar,
+                shape.datesKeptAt(record.firstEpoch()),
+                writer,
+                drafts);
     }
 
     private static String folder(Part part) {
@@ -51,10 +57,12 @@ public final class FirstFiles {
     public static final class Writer implements AutoCloseable {
         private final long classes;
         private final Calendar calendar;
+        private final Dates kept;
         private final ShardWriter writer;
         private final List<Draft> drafts;
 
-        private Writer(long classes, Calendar calendar, ShardWriter writer, List<Draft> drafts) {
+        private Writer(long classes, Calendar calendar, Dates kept, ShardWriter writer, List<Draft> drafts) {
+            this.kept = kept;
             this.calendar = calendar;
             this.classes = classes;
             this.writer = writer;
@@ -66,9 +74,9 @@ public final class FirstFiles {
          *
          * @param lastSeen an epoch
          */
-        public void add(long key, long neighbour, long ofClasses, long lastSeen) {
+        public void add(long key, long neighbour, long ofClasses, long lastSeen, int date) {
             if ((classes & ofClasses) != 0) {
-                writer.add(key, neighbour, calendar.firstAgeOf(key, neighbour, lastSeen));
+                writer.add(key, neighbour, calendar.firstValueOf(key, neighbour, lastSeen, kept.fade(date)));
             }
         }
 

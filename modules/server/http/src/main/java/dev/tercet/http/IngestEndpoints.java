@@ -24,6 +24,9 @@ final class IngestEndpoints {
     /** That of the binary format. Text takes more, and a compressed body less. */
     private static final long USUAL_RECORD_BYTES = 2 * Long.BYTES;
 
+    /** A false date could hide a ring, so an ordinary producer's calls may be only this much older than their stamp. */
+    private static final long ORDINARY_DELAY_MILLIS = 300_000;
+
     private final Ingest ingest;
     private final Alerts alerts;
     private final IngestQuota quota;
@@ -54,7 +57,7 @@ final class IngestEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST, Role.BACKFILL)
-                        .taking("producer", "sequence", "not_after", "backfill"),
+                        .taking("producer", "sequence", "not_after", "called_at", "backfill"),
                 Route.get(
                         "/v1/batches/{site}/{producer}/{sequence}",
                         this::lookUp,
@@ -73,6 +76,7 @@ final class IngestEndpoints {
             throw new TercetException(
                     ErrorCode.FORBIDDEN, "a backfill needs a token with the role backfill or operator");
         }
+        long calledAt = given.millis("called_at", isBackfill ? 0 : Ingest.ANY_TIME);
         Format format = format(exchange);
         long checkNanos = System.nanoTime();
         if (exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
@@ -85,7 +89,8 @@ final class IngestEndpoints {
                     sequence,
                     format.read(exchange.body(), share::take),
                     exchange.token().id(),
-                    notAfter);
+                    notAfter,
+                    calledAt);
             long readNanos = System.nanoTime();
             LongSupplier spentMillis = () -> (checkedInNanos + System.nanoTime() - readNanos) / 1_000_000;
             // After a pause, this node reads batches that their producers have given up and looked up since.
@@ -121,7 +126,7 @@ final class IngestEndpoints {
         int charged = charge(exchange.token(), batch, spentMillis);
         exchange.mayBeSaved(true);
         try {
-            Ingest.Receipt receipt = ingest.save(batch, spentMillis);
+            Ingest.Receipt receipt = saveAs(exchange.token().role(), batch, spentMillis);
             metrics.acknowledged(receipt.records());
             return receipt;
         } catch (TercetException e) {
@@ -134,6 +139,25 @@ final class IngestEndpoints {
             } else if (charged > 0) {
                 quota.giveBack(exchange.token(), charged);
             }
+        }
+    }
+
+    /**
+     * The lane judges how old the calls are, by the stamp that it would give. So this node's clock does not matter, and a
+     * batch that is already saved gets its stamp however late it is sent again.
+     */
+    private Ingest.Receipt saveAs(Role role, Ingest.Batch batch, LongSupplier spentMillis) {
+        if (role != Role.INGEST || batch.calledAt() >= batch.notAfter() - ORDINARY_DELAY_MILLIS) {
+            return ingest.save(batch, spentMillis);
+        }
+        try {
+            return ingest.save(batch.withNotAfter(batch.calledAt() + ORDINARY_DELAY_MILLIS), spentMillis);
+        } catch (TercetException e) {
+            throw e.code() != ErrorCode.TOO_LATE
+                    ? e
+                    : new TercetException(
+                            ErrorCode.FORBIDDEN,
+                            "called_at is in milliseconds since 1970. One that is over five minutes ago needs a token with the role backfill or operator");
         }
     }
 

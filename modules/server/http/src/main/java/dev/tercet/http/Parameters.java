@@ -135,7 +135,7 @@ final class Parameters {
         return parse(name, text, 1, Numbers.MAX);
     }
 
-    private long millis(String name, long fallback) {
+    long millis(String name, long fallback) {
         // The bound leaves room to add to a stamp without overflow.
         return has(name) ? integer(name, 0, Long.MAX_VALUE / 2) : fallback;
     }

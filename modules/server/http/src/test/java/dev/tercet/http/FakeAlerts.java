@@ -15,7 +15,7 @@ final class FakeAlerts implements Alerts {
             new Alert("7", List.of(71L, 72L, 73L), 1_000, 2_000, 12.5, 1, "Sudden.", State.NEW, null, List.of(71L));
     private static final Note NOTE = new Note("nils", 3_000, "Called them.");
     private static final Details DETAILS =
-            new Details(4_000, ALERT, List.of(new Edge(List.of(71L, 72L), 1_000)), List.of(NOTE), List.of(NOTE));
+            new Details(4_000, ALERT, List.of(new Edge(List.of(71L, 72L), 1_000, null)), List.of(NOTE), List.of(NOTE));
 
     final List<Object> asked = new CopyOnWriteArrayList<>();
     final AtomicInteger listings = new AtomicInteger();

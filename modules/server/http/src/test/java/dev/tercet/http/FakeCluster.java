@@ -85,6 +85,9 @@ final class FakeCluster implements Ingest, Answers, Operations {
     @Override
     public Receipt save(Batch batch) {
         onSave.run();
+        if (batch.notAfter() < START) {
+            throw new TercetException(ErrorCode.TOO_LATE, "too late");
+        }
         saved.add(batch);
         return new Receipt(START, batch.records().size());
     }
@@ -133,12 +136,14 @@ final class FakeCluster implements Ingest, Answers, Operations {
     @Override
     public TrianglePage triangles(long number, int limit, String cursor, Moment moment) {
         return new TrianglePage(
-                resolve(moment), List.of(new Triangle(List.of(1L, 2L, number))), cursor == null ? nextTriangles : null);
+                resolve(moment),
+                List.of(new Triangle(List.of(1L, 2L, number), 60_000L)),
+                cursor == null ? nextTriangles : null);
     }
 
     @Override
     public ContactPage contacts(long number, int limit, String cursor, Moment moment) {
-        return new ContactPage(resolve(moment), List.of(new Contact(number + 1)), cursor == null ? "more" : null);
+        return new ContactPage(resolve(moment), List.of(new Contact(number + 1, null)), cursor == null ? "more" : null);
     }
 
     @Override

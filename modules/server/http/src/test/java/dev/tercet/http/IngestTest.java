@@ -38,6 +38,42 @@ class IngestTest extends Served {
         assertThat(get("/v1/batches/oslo/p/3").field("through")).isEqualTo("999750");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "INGEST, '', 9223372036854775807",
+        "INGEST, called_at=700000, 700000",
+        "INGEST, called_at=9000000, 9000000",
+        "BACKFILL, called_at=5, 5",
+        "OPERATOR, called_at=5&backfill=true, 5",
+        "BACKFILL, backfill=true, 0"
+    })
+    void passesTheTimeOfTheCallsOn(Role role, String query, long calledAt) throws IOException {
+        try (Wiretap wire = connect()) {
+            assertThat(wire.post("/v1/edges?" + query, token(role), BINARY, binary(1))
+                            .status())
+                    .isEqualTo(200);
+        }
+        assertThat(cluster.saved).map(batch -> batch.calledAt()).containsExactly(calledAt);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "called_at=699999, 403 forbidden refused",
+        "called_at=0&not_after=2000000, 403 forbidden refused",
+        "called_at=900000&not_after=999999, 409 too_late refused",
+        "called_at=2027-01-08, 400 bad_request refused",
+        "called_at=-1, 400 bad_request refused"
+    })
+    void anOrdinaryProducerCannotDateItsCallsOverFiveMinutesBeforeTheirStamp(String query, String verdict)
+            throws IOException {
+        try (Wiretap wire = connect()) {
+            assertThat(wire.post("/v1/edges?" + query, token(Role.INGEST), BINARY, binary(1))
+                            .verdict())
+                    .isEqualTo(verdict);
+        }
+        assertThat(cluster.saved).isEmpty();
+    }
+
     /** The check for room holds the request up, as a pause of the node would, until its sender has closed its end. */
     @ParameterizedTest
     @CsvSource(

@@ -3,6 +3,7 @@ package dev.tercet.backup;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
+import dev.tercet.model.Dates;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -20,7 +21,7 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
     private static final int SLICED_FROM_HUB_ROWS = 4;
 
     private final Manifest manifest;
-    private final AgeCode ages;
+    private final EdgeCode code;
     private final Path scratch;
     private final Spool counts;
     private final @Nullable Spool[] byShard;
@@ -28,11 +29,11 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
     /**
      * Verifies all of the backup, so that a damaged one is refused before any data folder has been written to.
      *
-     * @param scratch a folder with room for about 25 bytes an edge
+     * @param scratch a folder with room for about 30 bytes an edge
      */
     BackedUpGraph(Backup backup, Grouping grouping, List<Integer> shards, Path scratch, Progress progress) {
         this.manifest = backup.manifest();
-        this.ages = manifest.ageCode();
+        this.code = manifest.edgeCode();
         this.scratch = scratch;
         this.counts = new Spool(scratch);
         this.byShard = new Spool[grouping.sharding().shards()];
@@ -41,14 +42,24 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
             shards.forEach(shard -> byShard[shard] = new Spool(scratch));
             backup.read(
                     progress,
-                    (smaller, packed) -> {
-                        long larger = ages.number(packed);
-                        deal(grouping, smaller, grouping.groupOf(hubs.contains(smaller) ? larger : smaller), packed);
+                    (first, second) -> {
+                        long smaller = code.smaller(first);
+                        long larger = code.larger(first, second);
+                        long lastSeen = code.lastSeen(second);
+                        deal(
+                                grouping,
+                                smaller,
+                                grouping.groupOf(hubs.contains(smaller) ? larger : smaller),
+                                larger,
+                                lastSeen,
+                                code.date(second));
                         deal(
                                 grouping,
                                 larger,
                                 grouping.groupOf(hubs.contains(larger) ? smaller : larger),
-                                ages.pack(smaller, ages.lastSeen(packed)));
+                                smaller,
+                                lastSeen,
+                                Dates.NONE);
                     },
                     (key, count) -> {
                         counts.add(key, count);
@@ -58,7 +69,7 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
                     });
             for (int group = 0; group < grouping.groups(); group++) {
                 for (long hub : hubs) {
-                    deal(grouping, Excerpt.HUBS, group, ages.pack(hub, manifest.watermark()));
+                    deal(grouping, Excerpt.HUBS, group, hub, manifest.watermark(), Dates.NONE);
                 }
             }
             counts.endRun();
@@ -95,7 +106,9 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
             try (Spool dealt = Objects.requireNonNull(byShard[shard], "the shard was not asked for")) {
                 dealt.runs().getFirst().forEach(sorter);
             }
-            sorter.sorted().forEach((key, packed) -> sink.add(key, ages.number(packed), ages.lastSeen(packed)));
+            sorter.sorted()
+                    .forEach((first, second) -> sink.add(
+                            code.smaller(first), code.larger(first, second), code.lastSeen(second), code.date(second)));
         }
     }
 
@@ -105,10 +118,10 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
         Arrays.stream(byShard).filter(Objects::nonNull).forEach(Spool::close);
     }
 
-    private void deal(Grouping grouping, long subscriber, int group, long neighbour) {
+    private void deal(Grouping grouping, long subscriber, int group, long neighbour, long lastSeen, int date) {
         Spool spool = byShard[grouping.shardOf(subscriber, group)];
         if (spool != null) {
-            spool.add(grouping.sharding().key(subscriber), neighbour);
+            code.add(grouping.sharding().key(subscriber), neighbour, lastSeen, date, spool);
         }
     }
 }

@@ -188,9 +188,11 @@ public final class Backup {
     Checksummed pairs(Function<Manifest, Manifest.Table> table, Progress progress) {
         List<Pairs> layers = new ArrayList<>();
         for (Manifest manifest : chain) {
-            layers.add(PairCodec.read(table.apply(manifest).files().stream()
-                    .map(file -> fetch(manifest.watermark() + "/" + file.name(), file, progress))
-                    .iterator()));
+            layers.add(PairCodec.read(
+                    table.apply(manifest).files().stream()
+                            .map(file -> fetch(manifest.watermark() + "/" + file.name(), file, progress))
+                            .iterator(),
+                    table.apply(manifest).lowBits()));
         }
         return new Checksummed(Difference.of(layers));
     }

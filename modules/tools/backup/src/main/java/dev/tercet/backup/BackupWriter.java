@@ -1,7 +1,9 @@
 package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Operations;
+import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Numbers;
@@ -36,7 +38,7 @@ public final class BackupWriter implements AutoCloseable {
     /** False if the alerts were left out, which is not the same as there being none. */
     private boolean hasAlerts;
 
-    private AgeCode ageCode = new AgeCode(0, 0);
+    private EdgeCode edgeCode = new EdgeCode(0, 0, EdgeCode.DATE_BITS);
     private long subscribers;
     private long corners;
     private long ends;
@@ -60,18 +62,14 @@ public final class BackupWriter implements AutoCloseable {
         this.counts = new Sorter(scratch);
     }
 
-    /** Adds the edge, or removes it if it has been added. */
-    void toggleEdge(long smaller, long larger) {
-        edges.add(smaller, larger);
+    /** Must come before any edge. With retention off, the backup may end at a later watermark. */
+    void begin(long watermark, long retentionS) {
+        edgeCode = new EdgeCode(watermark, retentionS, EdgeCode.DATE_BITS);
     }
 
-    /** Must come before any edge. They then all come through {@link #addEdge}. */
-    void keepAges(long watermark, long retentionS) {
-        ageCode = new AgeCode(watermark, retentionS);
-    }
-
-    void addEdge(long smaller, long larger, long lastSeen) {
-        edges.add(smaller, ageCode.pack(larger, lastSeen));
+    /** Adds the edge, or removes it if it has been added. The stamps are those of {@link ExportTable#AGES}. */
+    void toggleEdge(long smaller, long larger, long lastSeen, long firstSeen) {
+        edgeCode.add(smaller, larger, lastSeen, Dates.of(firstSeen), edges);
     }
 
     void addSubscriber(long number, long triangles, long contacts) {
@@ -100,6 +98,10 @@ public final class BackupWriter implements AutoCloseable {
      * @param warnings is told if an earlier backup is damaged, so that this one has to be full
      */
     public Manifest finish(long watermark, boolean full, Consumer<String> warnings) {
+        require(
+                watermark - edgeCode.watermark() <= EdgeCode.LASTS_MILLIS,
+                "T has moved on by over three days meanwhile");
+        edgeCode = edgeCode.at(watermark);
         requireEdgesToMatchContacts();
         long countChecksum = countChecksum();
         while (true) {
@@ -123,8 +125,8 @@ public final class BackupWriter implements AutoCloseable {
     private void requireEdgesToMatchContacts() {
         progress.begin("checking the edges", ends / 2);
         long sum = 0;
-        for (Pairs sorted = counting(edges.sorted()); sorted.next(); ) {
-            sum += hash(sorted.first) + hash(ageCode.number(sorted.second));
+        for (Pairs sorted = counting(edgeCode.settled(edges.sorted())); sorted.next(); ) {
+            sum += hash(edgeCode.smaller(sorted.first)) + hash(edgeCode.larger(sorted.first, sorted.second));
         }
         require(sum == endHashes, "the edges do not match the subscribers' contacts");
     }
@@ -152,7 +154,7 @@ public final class BackupWriter implements AutoCloseable {
         try {
             return replaced.isPresent()
                     ? storeAgain(Backup.open(location, watermark), full)
-                    : store(watermark, full ? Optional.empty() : catalogue.base(watermark, ageCode.retentionS()));
+                    : store(watermark, full ? Optional.empty() : catalogue.base(edgeCode));
         } catch (TercetException e) {
             if (e.code() != ErrorCode.CORRUPT) {
                 throw e;
@@ -191,7 +193,13 @@ public final class BackupWriter implements AutoCloseable {
 
     private Manifest.Table storeWhole(Backup stored, String name, Function<Manifest, Manifest.Table> table) {
         Checksummed pairs = stored.pairs(table, new Progress());
-        Manifest.Table whole = store(stored.manifest().watermark(), name, pairs, table, Optional.empty());
+        Manifest.Table whole = store(
+                stored.manifest().watermark(),
+                name,
+                pairs,
+                table.apply(stored.manifest()).lowBits(),
+                table,
+                Optional.empty());
         stored.requireAll(table, pairs);
         return whole;
     }
@@ -201,9 +209,15 @@ public final class BackupWriter implements AutoCloseable {
         return manifest(
                 watermark,
                 base.map(earlier -> earlier.manifest().watermark()).orElse(null),
-                ageCode.retentionS(),
-                store(watermark, "edges", edges.sorted(), Manifest::edgeTable, base),
-                store(watermark, "counts", counts.sorted(), Manifest::countTable, base),
+                edgeCode.retentionS(),
+                store(
+                        watermark,
+                        "edges",
+                        edgeCode.settled(edges.sorted()),
+                        edgeCode.dateBits(),
+                        Manifest::edgeTable,
+                        base),
+                store(watermark, "counts", counts.sorted(), 0, Manifest::countTable, base),
                 storeAlerts(watermark));
     }
 
@@ -230,9 +244,15 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     private Manifest.Table store(
-            long watermark, String name, Pairs pairs, Function<Manifest, Manifest.Table> table, Optional<Backup> base) {
+            long watermark,
+            String name,
+            Pairs pairs,
+            int lowBits,
+            Function<Manifest, Manifest.Table> table,
+            Optional<Backup> base) {
         List<Manifest.File> files = new ArrayList<>();
-        PairCodec.Writer writer = new PairCodec.Writer(FILE_BYTES, bytes -> storeFile(watermark, name, bytes, files));
+        PairCodec.Writer writer =
+                new PairCodec.Writer(FILE_BYTES, lowBits, bytes -> storeFile(watermark, name, bytes, files));
         Checksummed now = new Checksummed(counting(pairs));
         if (base.isPresent()) {
             Checksummed then = base.get().pairs(table, new Progress());
@@ -242,7 +262,7 @@ public final class BackupWriter implements AutoCloseable {
             now.forEach(writer);
         }
         writer.flush();
-        return new Manifest.Table(now.checksum(), files);
+        return new Manifest.Table(now.checksum(), files, lowBits);
     }
 
     private List<Manifest.File> storeAlerts(long watermark) {

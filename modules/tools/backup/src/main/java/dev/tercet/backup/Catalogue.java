@@ -85,13 +85,13 @@ record Catalogue(Location location, Operations.Identity cluster) {
         return found;
     }
 
-    /** This cluster's newest backup before the watermark, unless its differences have outgrown the full backup below them. */
-    Optional<Backup> base(long watermark, long retentionS) {
+    /** This cluster's newest backup before the code's watermark, unless it has another code, or its differences have outgrown the full backup below them. */
+    Optional<Backup> base(EdgeCode code) {
         return finished()
-                .filter(earlier -> earlier.watermark() < watermark && isOwn(earlier))
+                .filter(earlier -> earlier.watermark() < code.watermark() && isOwn(earlier))
                 .findFirst()
                 .map(earlier -> Backup.open(location, earlier.watermark()))
-                .filter(base -> base.manifest().retentionS() == retentionS
+                .filter(base -> base.manifest().edgeCode().at(code.watermark()).equals(code)
                         && base.chain().size() < MAX_CHAIN
                         && base.tableBytes() <= 2 * base.chain().getFirst().tableBytes());
     }

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * round moves the export to the newest T: the cluster then first sends those of the edges so far that have changed.
  * The subscribers are far fewer, and are read after that.
  *
- * <p>With retention on, the edges come with their ages, and all are read at the first T. Most records change an age, so
+ * <p>With retention on, all edges are read at the first T. Most records change an age, so
  * a round would have about as much to send again as the cluster has counted.
  */
 public final class ClusterReader {
@@ -56,8 +56,10 @@ public final class ClusterReader {
     public long into(BackupWriter writer, Moment start, Privacy.Retention retention) {
         Answers.Count whole = clients.getFirst().count(start);
         long retentionS = windowAt(whole.watermark(), retention);
+        writer.begin(whole.watermark(), retentionS);
+        Consumer<long[]> toggle = row -> writer.toggleEdge(row[0], row[1], row[2], row[3]);
         if (retentionS == 0) {
-            whole = readEdges(whole, start.at() != null, writer::toggleEdge);
+            whole = readEdges(ExportTable.AGES, whole, start.at() != null, toggle);
         }
         progress.begin("reading subscribers", 2 * whole.edges());
         readAt(whole.watermark(), ExportTable.SUBSCRIBERS, row -> {
@@ -66,12 +68,7 @@ public final class ClusterReader {
         });
         writer.requireTotals(whole.triangles(), whole.edges());
         if (retentionS > 0) {
-            writer.keepAges(whole.watermark(), retentionS);
-            progress.begin("reading edges", whole.edges());
-            readAt(whole.watermark(), ExportTable.AGES, row -> {
-                writer.addEdge(row[0], row[1], row[2]);
-                progress.advance(1);
-            });
+            readEdges(ExportTable.AGES, whole, true, toggle);
         }
         return whole.watermark();
     }
@@ -95,7 +92,7 @@ public final class ClusterReader {
      */
     public Answers.Count edgesInto(PairSink sink, Answers.Count start, Path scratch) {
         try (Sorter sorter = new Sorter(scratch)) {
-            Answers.Count whole = readEdges(start, false, sorter);
+            Answers.Count whole = readEdges(ExportTable.EDGES, start, false, row -> sorter.add(row[0], row[1]));
             progress.begin("writing edges", whole.edges());
             long edges = 0;
             for (Pairs sorted = sorter.sorted(); sorted.next(); edges++) {
@@ -110,11 +107,12 @@ public final class ClusterReader {
     }
 
     /** @param toggle is given an edge again whenever it has arrived or left since it was last given */
-    private Answers.Count readEdges(Answers.Count start, boolean staysThere, PairSink toggle) {
+    private Answers.Count readEdges(
+            ExportTable table, Answers.Count start, boolean staysThere, Consumer<long[]> toggle) {
         Answers.Count whole = start;
         progress.begin("reading edges", whole.edges());
-        List<Share> edges = shares(ExportTable.EDGES, row -> {
-            toggle.add(row[0], row[1]);
+        List<Share> edges = shares(table, row -> {
+            toggle.accept(row);
             progress.advance(1);
         });
         while (!round(edges, whole.watermark(), staysThere ? Integer.MAX_VALUE : PAGES_A_ROUND)) {

@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.graph.Sharding;
+import dev.tercet.model.Dates;
 
 /** The graph with which a cluster is founded. Several threads may read it at once. */
 public interface FirstGraph {
@@ -9,8 +10,15 @@ public interface FirstGraph {
     }
 
     interface EntrySink {
-        /** @param lastSeen a stamp, which may be any later one if it is not known */
-        void add(long key, long neighbour, long lastSeen);
+        /**
+         * @param lastSeen a stamp, which may be any later one if it is not known
+         * @param date of the edge's first call. Only the smaller end's counts
+         */
+        void add(long key, long neighbour, long lastSeen, int date);
+
+        default void add(long key, long neighbour, long lastSeen) {
+            add(key, neighbour, lastSeen, Dates.NONE);
+        }
     }
 
     long triangles();

@@ -114,12 +114,12 @@ public final class Founder {
         try {
             partsWith(shard).forEach(part -> writers.add(files.open(part, shard, disksOf(part))));
             Sharding sharding = sharding();
-            graph.entries(sharding, shard, (key, neighbour, lastSeen) -> {
+            graph.entries(sharding, shard, (key, neighbour, lastSeen, date) -> {
                 long epoch = Math.ceilDiv(lastSeen, record.settings().epochMs());
                 long number = sharding.number(key);
                 long classes = number == Excerpt.HUBS ? Sections.ALL : 1L << homes.edgeClass(number, neighbour);
                 for (FirstFiles.Writer writer : writers) {
-                    writer.add(key, neighbour, classes, epoch);
+                    writer.add(key, neighbour, classes, epoch, date);
                 }
             });
             writers.forEach(FirstFiles.Writer::finish);

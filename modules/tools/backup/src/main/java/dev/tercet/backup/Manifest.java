@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Lists one backup's files. It is written last, as {@code WATERMARK/manifest.json}, so a backup without it is partial.
  *
  * @param previous the backup from which these files hold the difference; null if they hold everything
- * @param retentionS the cluster's setting. Unless it is 0, the edges have an {@link AgeCode}.
- * @param edgeTable pairs of the smaller and the larger number
+ * @param retentionS the cluster's setting. Unless it is 0, the edges have ages.
+ * @param edgeTable pairs in the {@link EdgeCode}
  * @param countTable for each subscriber n, the pairs (2n, contacts) and (2n + 1, triangles)
  * @param alertFiles each an {@link AlertArchive} as JSON. They are whole in every backup.
  * @param cluster the name of the cluster that it was taken of; null before format 3
@@ -41,16 +41,22 @@ public record Manifest(
         @Nullable String cluster,
         @Nullable Long taken,
         @Nullable Long firstStamp) {
-    /** Format 2 added ages and alerts, format 3 the cluster's name, and format 4 the files' suffixes. All are read. */
-    static final int FORMAT = 4;
+    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, and 5 dates. All are read. */
+    static final int FORMAT = 5;
 
     private static final String FULL_COPY = "/full.json";
 
     /** Clocks that are right differ by less than this. */
     private static final long CLOCK_ERROR_MILLIS = 300_000;
 
-    /** @param checksum of all the pairs at this watermark, not only of those in these files */
-    public record Table(long checksum, List<File> files) {}
+    /**
+     * @param checksum of all the pairs at this watermark, not only of those in these files
+     * @param lowBits those that the {@link PairCodec} sets apart, which are the edges' dates
+     */
+    public record Table(
+            long checksum,
+            List<File> files,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int lowBits) {}
 
     public record File(String name, int bytes, String sha256) {
         private static final String NAME = "(edges|counts|alerts)-\\d{1,9}(\\.[0-9a-f]{16})?";
@@ -92,8 +98,8 @@ public record Manifest(
         return Stream.of(edgeTable.files, countTable.files, alertFiles).flatMap(List::stream);
     }
 
-    AgeCode ageCode() {
-        return new AgeCode(watermark, retentionS);
+    EdgeCode edgeCode() {
+        return new EdgeCode(watermark, retentionS, edgeTable.lowBits);
     }
 
     static String name(long watermark) {

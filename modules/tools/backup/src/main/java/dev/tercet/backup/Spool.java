@@ -21,7 +21,7 @@ final class Spool implements PairSink, AutoCloseable {
     private record Block(long offset, int length, int crc) {}
 
     private final FileChannel file;
-    private final PairCodec.Writer writer = new PairCodec.Writer(BLOCK_BYTES, this::write);
+    private final PairCodec.Writer writer = new PairCodec.Writer(BLOCK_BYTES, 0, this::write);
     private final List<List<Block>> runs = new ArrayList<>();
     private List<Block> run = new ArrayList<>();
     private long size;
@@ -52,7 +52,7 @@ final class Spool implements PairSink, AutoCloseable {
     /** A new cursor for each run that has ended. */
     List<Pairs> runs() {
         return runs.stream()
-                .map(blocks -> PairCodec.read(blocks.stream().map(this::read).iterator()))
+                .map(blocks -> PairCodec.read(blocks.stream().map(this::read).iterator(), 0))
                 .toList();
     }
 

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Operations;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Json;
+import dev.tercet.model.Numbers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -171,18 +173,21 @@ class BackupTest {
         try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
             for (long i = 0; i < count; i++) {
                 long smaller = 1 + i * 1_000_003 % count;
-                writer.toggleEdge(smaller, farFrom(smaller));
+                writer.toggleEdge(smaller, farFrom(smaller), 0, 0);
                 writer.addSubscriber(smaller, 0, 1);
                 writer.addSubscriber(farFrom(smaller), 0, 1);
             }
             assertThat(writer.finish(100, false, _ -> {}).edgeTable().files()).hasSizeGreaterThan(1);
         }
         long[] expected = {1};
+        EdgeCode code = Backup.open(location, null).manifest().edgeCode();
         Backup.open(location, null)
                 .read(
                         new Progress(),
-                        (smaller, larger) ->
-                                expected[0] += smaller == expected[0] && larger == farFrom(smaller) ? 1 : 0,
+                        (first, second) -> expected[0] +=
+                                code.smaller(first) == expected[0] && code.larger(first, second) == farFrom(expected[0])
+                                        ? 1
+                                        : 0,
                         (_, _) -> {});
         assertThat(expected[0]).isEqualTo(count + 1);
     }
@@ -190,7 +195,7 @@ class BackupTest {
     @Test
     void edgesThatDoNotMatchTheTalliesAreNotStored() {
         try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
-            writer.toggleEdge(5, 301);
+            writer.toggleEdge(5, 301, 0, 0);
             writer.addSubscriber(5, 0, 1);
             writer.addSubscriber(300, 0, 1);
             assertThatThrownBy(() -> writer.finish(100, false, _ -> {})).hasMessageContaining("do not match");
@@ -202,26 +207,76 @@ class BackupTest {
     @Test
     void goldenBytes() throws IOException {
         try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
-            writer.toggleEdge(5, 300);
+            writer.toggleEdge(5, 300, 0, 0);
             writer.addSubscriber(5, 0, 1);
             writer.addSubscriber(300, 0, 1);
             writer.finish(100, false, _ -> {});
         }
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("100/edges-0"))))
-                .isEqualTo("0ad804");
+                .isEqualTo("8014d80400");
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("100/counts-0"))))
                 .isEqualTo("140202019a09020201");
         Manifest stored = Manifest.read(location, 100);
         assertThat(new String(stored.encode(), UTF_8))
                 .endsWith(",\"cluster\":\"first\",\"taken\":" + stored.taken() + ",\"first_stamp\":0}}");
 
-        byte[] firstFormat = new Manifest(
-                        1, 100, 0, 1, null, 0, stored.edgeTable(), stored.countTable(), List.of(), null, null, null)
-                .encode();
+        byte[] undated = HexFormat.of().parseHex("0ad804");
+        location.write("100/edges-0", undated);
+        Manifest.Table edges = new Manifest.Table(
+                Numbers.hash(300, Numbers.hash(5, 1)),
+                List.of(new Manifest.File("edges-0", undated.length, Manifest.sha256(undated))),
+                0);
+        byte[] firstFormat =
+                new Manifest(1, 100, 0, 1, null, 0, edges, stored.countTable(), List.of(), null, null, null).encode();
         assertThat(Manifest.sha256(firstFormat))
                 .isEqualTo("f06b9bca1b407aeab5c98b7c6ecb9e2e8974e54e7b6f36ca91435758830f0145");
         location.write(Manifest.name(100), firstFormat);
         assertThat(Model.edgesOf(Backup.open(location, null))).containsExactly(List.of(5L, 300L));
+
+        graph.link(5, 300);
+        assertThat(graph.backUp(location, 100, scratch).edgeTable()).isEqualTo(edges);
+        assertThat(graph.backUp(location, 200, scratch).previous())
+                .as("it has another code")
+                .isNull();
+    }
+
+    /** Edges are listed before a midnight, and again after it as they leave or come back. */
+    @Test
+    void anExportThatMovesOnWhileDatesFadeLeavesEachEdgeOnceWithItsDate() {
+        long day = 86_400_000;
+        long midnight = 21_000 * day;
+        long yesterday = midnight - day - 420_000;
+        long longAgo = midnight - 91 * day;
+        try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
+            writer.begin(midnight - 1_000, 0);
+            for (long other = 2; other <= 4; other++) {
+                writer.toggleEdge(1, other, 0, yesterday);
+                writer.toggleEdge(1, Numbers.MAX - other, 0, longAgo);
+            }
+            for (long other = 3; other <= 4; other++) {
+                writer.toggleEdge(1, other, 0, midnight - 2 * day);
+                writer.toggleEdge(1, Numbers.MAX - other, 0, 0);
+            }
+            writer.toggleEdge(1, 4, 0, midnight + 60_000);
+            writer.toggleEdge(1, Numbers.MAX - 4, 0, midnight - 90 * day);
+            writer.addSubscriber(1, 0, 4);
+            Stream.of(2L, 4L, Numbers.MAX - 4, Numbers.MAX - 2).forEach(other -> writer.addSubscriber(other, 0, 1));
+            writer.finish(midnight + 90_000, false, _ -> {});
+        }
+        Backup backup = Backup.open(location, null);
+        EdgeCode code = backup.manifest().edgeCode();
+        List<List<Long>> dates = new ArrayList<>();
+        backup.read(
+                new Progress(),
+                (first, second) -> dates.add(List.of(code.larger(first, second), Dates.stampOf(code.date(second)))),
+                (_, _) -> {});
+
+        assertThat(dates)
+                .containsExactly(
+                        List.of(2L, midnight - 2 * day),
+                        List.of(4L, midnight + 60_000),
+                        List.of(Numbers.MAX - 4, midnight - 90 * day),
+                        List.of(Numbers.MAX - 2, 0L));
     }
 
     @Test

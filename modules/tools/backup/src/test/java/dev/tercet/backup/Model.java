@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** A small graph with naive counts. Some of its numbers have no site's prefix. */
@@ -25,6 +26,7 @@ final class Model {
     Operations.Identity cluster = new Operations.Identity("first", 0);
     long retentionS;
     long lastSeen = Long.MAX_VALUE;
+    ToLongFunction<List<Long>> firstSeen = _ -> 0;
     private final Random random = new Random(1);
 
     Edges grow(int records) {
@@ -78,9 +80,13 @@ final class Model {
 
     Manifest backUp(Location location, long watermark, Path scratch, boolean full) {
         try (BackupWriter writer = new BackupWriter(location, cluster, scratch, new Progress())) {
-            writer.keepAges(watermark, retentionS);
+            writer.begin(watermark, retentionS);
             edges().reversed()
-                    .forEach(edge -> writer.addEdge(edge.getFirst(), edge.getLast(), Math.min(lastSeen, watermark)));
+                    .forEach(edge -> writer.toggleEdge(
+                            edge.getFirst(),
+                            edge.getLast(),
+                            Math.min(lastSeen, watermark),
+                            firstSeen.applyAsLong(edge)));
             rows.forEach((number, row) -> writer.addSubscriber(number, triangles(number), row.size()));
             writer.addAlerts(alerts::forEach);
             return writer.finish(watermark, full, warnings::add);
@@ -89,9 +95,11 @@ final class Model {
 
     static List<List<Long>> edgesOf(Backup backup) {
         List<List<Long>> edges = new ArrayList<>();
-        AgeCode ages = backup.manifest().ageCode();
+        EdgeCode code = backup.manifest().edgeCode();
         backup.read(
-                new Progress(), (smaller, packed) -> edges.add(List.of(smaller, ages.number(packed))), (_, _) -> {});
+                new Progress(),
+                (first, second) -> edges.add(List.of(code.smaller(first), code.larger(first, second))),
+                (_, _) -> {});
         return edges;
     }
 

@@ -18,6 +18,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.jvm.FileDisk;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
@@ -32,6 +33,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -107,6 +109,49 @@ class RestoreTest {
         assertExact();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 86_400})
+    void datesSurviveARestoreAnEmptyDiskAndTheNextBackup(long retentionS) {
+        long day = 86_400_000;
+        long today = watermark / day * day;
+        long[] stamps = {0, today - 90 * day, today - 2 * day, today - day + 60_000, watermark / 60_000 * 60_000};
+        Map<List<Long>, Long> dates = new HashMap<>();
+        graph.edges().forEach(edge -> dates.put(edge, stamps[dates.size() % stamps.length]));
+        graph.firstSeen = dates::get;
+        graph.retentionS = retentionS;
+        graph.backUp(location, watermark + 100, folder);
+        topology = topology.with(topology.settings().withForgetting((int) retentionS, 86_400));
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        Ingest.Batch late = new Ingest.Batch(null, 0, graph.grow(2_000)).withCalledAt(today - 7 * day + 5_000_000);
+        moment = Moment.atLeast(world.machine("a-1")
+                .call(() -> engines.get("a-1").ingest().save(late))
+                .stamp());
+        graph.edges().forEach(edge -> dates.putIfAbsent(edge, today - 7 * day));
+        world.machine("a-2").wipe();
+        start(world.machine("a-2"));
+        awaitWhole();
+
+        long number = Model.number(150);
+        assertThat(ask(answers -> answers.contacts(number, 1_000, null, moment)).contacts())
+                .isEqualTo(graph.rows.get(number).stream()
+                        .map(other -> new Answers.Contact(
+                                other,
+                                Dates.UNFADED.stampOfFaded(Dates.of(
+                                        dates.get(List.of(Math.min(number, other), Math.max(number, other)))))))
+                        .toList());
+        EdgeCode code = backUpWithAges(_ -> {}).edgeCode();
+        Map<List<Long>, Long> stored = new HashMap<>();
+        Backup.open(location, null)
+                .read(
+                        new Progress(),
+                        (first, second) -> stored.put(
+                                List.of(code.smaller(first), code.larger(first, second)),
+                                Dates.stampOf(code.date(second))),
+                        (_, _) -> {});
+        assertThat(stored).isEqualTo(dates);
+    }
+
     /** A node would have to hold the whole row on its heap to slice it. */
     @Test
     void aLargeHubIsRestoredInSlices() {
@@ -158,6 +203,15 @@ class RestoreTest {
             assertThat(taken - beganMillis).isGreaterThan(1_000L * HISTORY_S);
             assertThat(Model.edgesOf(Backup.open(location, taken)))
                     .isEqualTo(edgesByStamp.floorEntry(taken).getValue());
+            EdgeCode code = Backup.open(location, taken).manifest().edgeCode();
+            Map<List<Long>, Integer> dates = new HashMap<>();
+            edgesByStamp.forEach((stamp, edges) -> edges.forEach(edge -> dates.putIfAbsent(edge, Dates.of(stamp))));
+            Backup.open(location, taken)
+                    .read(
+                            new Progress(),
+                            (first, second) -> assertThat(code.date(second))
+                                    .isEqualTo(dates.get(List.of(code.smaller(first), code.larger(first, second)))),
+                            (_, _) -> {});
         }
     }
 
@@ -296,7 +350,7 @@ class RestoreTest {
         moment = Moment.asOf(ask(answers -> answers.count(Moment.LATEST)).watermark());
         List<List<Long>> first = export(ExportTable.AGES);
         assertThat(first.stream().map(row -> row.subList(0, 2))).isEqualTo(export(ExportTable.EDGES));
-        assertThat(first.stream().map(List::getLast).distinct()).hasSizeGreaterThan(10);
+        assertThat(first.stream().map(row -> row.get(2)).distinct()).hasSizeGreaterThan(10);
 
         for (long end = world.nowMillis() + 2_000L * HISTORY_S; world.nowMillis() < end; ) {
             world.runFor(random.nextInt(400));
@@ -334,7 +388,7 @@ class RestoreTest {
                 world.runFor(Math.max(0, watermark + 225_000 - world.nowMillis()));
             }
         });
-        AgeCode code = taken.ageCode();
+        EdgeCode code = taken.edgeCode();
         List<Long> lastSeen = new ArrayList<>();
         Backup.toRestore(location, null)
                 .read(new Progress(), (_, packed) -> lastSeen.add(code.lastSeen(packed)), (_, _) -> {});
@@ -426,12 +480,12 @@ class RestoreTest {
 
     private static Alerts.Details alert(long id) {
         List<Long> members = List.of(1_000 + id, 2_000 + id);
-        Alerts.Edge later = new Alerts.Edge(List.of(1_000 + id, 3_000 + id), 2);
+        Alerts.Edge later = new Alerts.Edge(List.of(1_000 + id, 3_000 + id), 2, null);
         return new Alerts.Details(
                 0,
                 new Alerts.Alert(
                         Long.toString(id), members, 1, 2, 3.5, 4, "why", Alerts.State.FRAUD, "kari", List.of()),
-                List.of(new Alerts.Edge(members, 1), later),
+                List.of(new Alerts.Edge(members, 1, null), later),
                 List.of(new Alerts.Note("kari", 2, "a note")),
                 List.of(new Alerts.Note("kari", 2, "Marked as fraud")),
                 id % 2 == 0

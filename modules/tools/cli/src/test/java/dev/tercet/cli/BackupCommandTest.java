@@ -93,7 +93,7 @@ class BackupCommandTest {
                 "{'watermark': 1000000, 'now': 1060000, 'state': 'frozen', 'held_back_by': [], 'sites': []}";
             case "/v1/count" -> "{'watermark': 1000000, 'triangles': 0, 'edges': 1}";
             case "/v1/export/edges" -> "{'watermark': 1000000, 'rows': [[1, 2]]}";
-            case "/v1/export/ages" -> "{'watermark': 1000000, 'rows': [[1, 2, 810000]]}";
+            case "/v1/export/ages" -> "{'watermark': 1000000, 'rows': [[1, 2, 810000, 780000]]}";
             case "/v1/export/subscribers" -> "{'watermark': 1000000, 'rows': [[1, 0, 1], [2, 0, 1]]}";
             default -> "{'watermark': 1000000, 'rows': []}";
         };

@@ -1,6 +1,8 @@
 package dev.tercet.simulation;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.model.Erasure;
+import dev.tercet.model.Numbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +40,8 @@ final class Batch {
     /** It reuses the producer and sequence of a batch that was already acknowledged. */
     final boolean reusesSequence;
 
+    private final long madeMillis;
+
     /** When each attempt that is still without an outcome was sent. */
     final List<Long> awaited = new ArrayList<>();
 
@@ -54,13 +58,25 @@ final class Batch {
     /** The longest wait for a reply from a node that was running all the while. */
     long longestWaitMillis;
 
-    Batch(int site, @Nullable String producer, long sequence, long[] ends, boolean reusesSequence) {
+    Batch(int site, @Nullable String producer, long sequence, long[] ends, boolean reusesSequence, long madeMillis) {
+        this.madeMillis = madeMillis;
         this.site = site;
         this.producer = producer;
         this.sequence = sequence;
         this.ends = ends;
         this.marker = ends[0];
         this.reusesSequence = reusesSequence;
+    }
+
+    /** Most batches are of calls that are made now. The others are from tomorrow, unknown, or up to half a year old. */
+    long calledAt() {
+        long hash = Numbers.hash(marker, 1) >>> 1;
+        return switch ((int) (hash % 16)) {
+            case 0 -> 0;
+            case 1 -> madeMillis + 86_400_000;
+            case 2, 3, 4, 5 -> madeMillis - (hash >>> 12) % (1L << 16 + (hash >>> 4 & 0xff) % 19);
+            default -> Ingest.ANY_TIME;
+        };
     }
 
     Optional<Attempt> acknowledgement() {

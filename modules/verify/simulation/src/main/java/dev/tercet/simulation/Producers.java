@@ -48,7 +48,7 @@ final class Producers {
     }
 
     private void sendUntilSaved(String producer, long[] ends) {
-        Batch batch = new Batch(0, producer, 0, ends, false);
+        Batch batch = new Batch(0, producer, 0, ends, false, cluster.now());
         history.batches.add(batch);
         cluster.retryUntilAnswered(Recovery.PROMISE, "the " + producer, () -> {
             send(batch);
@@ -70,7 +70,7 @@ final class Producers {
             boolean anonymous =
                     cluster.oneIn(10) && !Shapes.hasShortHistory(cluster.topology()) && !cluster.scenario.forgets();
             String producer = anonymous ? null : "p" + cluster.random.nextInt(3);
-            Batch batch = new Batch(site, producer, sequence, traffic.nextBatch(), false);
+            Batch batch = new Batch(site, producer, sequence, traffic.nextBatch(), false, cluster.now());
             if (cluster.scenario.forgets() && cluster.oneIn(ERASURE_ONE_IN)) {
                 batch.erasures = traffic.nextErasures();
             }
@@ -128,7 +128,8 @@ final class Producers {
             case 1 -> lookUp(old);
             default -> {
                 if (old.acknowledgement().isPresent()) {
-                    Batch conflicting = new Batch(old.site, old.producer, old.sequence, traffic.nextBatch(), true);
+                    Batch conflicting =
+                            new Batch(old.site, old.producer, old.sequence, traffic.nextBatch(), true, cluster.now());
                     history.batches.add(conflicting);
                     send(conflicting);
                 }
@@ -140,6 +141,7 @@ final class Producers {
         long sentMillis = cluster.now();
         batch.awaited.add(sentMillis);
         Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()))
+                .withCalledAt(batch.calledAt())
                 .withNotAfter(batch.notAfter);
         Machine machine = cluster.pick(cluster.machines(batch.site));
         BooleanSupplier keptRunning = machine.watchRunning();

@@ -33,6 +33,11 @@ sealed interface Question {
         return expected.equals(actual) ? Optional.empty() : Optional.of("the recount gives " + expected);
     }
 
+    private static List<Long> withDate(List<Long> numbers, @Nullable Long stamp) {
+        return Stream.concat(numbers.stream(), Stream.of(stamp == null ? 0 : stamp))
+                .toList();
+    }
+
     private static Map<Long, Long> timesNamed(Stream<List<Long>> groups) {
         return groups.flatMap(List::stream).collect(Collectors.groupingBy(number -> number, Collectors.counting()));
     }
@@ -109,13 +114,17 @@ sealed interface Question {
             Answers.TrianglePage page = answers.triangles(number, limit, cursor, moment);
             return new Pages.Page(
                     page.watermark(),
-                    page.triangles().stream().map(Answers.Triangle::members).toList(),
+                    page.triangles().stream()
+                            .map(triangle -> withDate(triangle.members(), triangle.closedAt()))
+                            .toList(),
                     page.next());
         }
 
         @Override
         public Stream<List<Long>> rows(Recount truth, long at) {
-            return truth.existing(at).filter(members -> members.contains(number));
+            return truth.existing(at)
+                    .filter(members -> members.contains(number))
+                    .map(members -> withDate(members, truth.closedAt(members, at)));
         }
     }
 
@@ -126,7 +135,7 @@ sealed interface Question {
             return new Pages.Page(
                     page.watermark(),
                     page.contacts().stream()
-                            .map(contact -> List.of(contact.subscriber()))
+                            .map(contact -> withDate(List.of(contact.subscriber()), contact.firstSeen()))
                             .toList(),
                     page.next());
         }
@@ -135,7 +144,8 @@ sealed interface Question {
         public Stream<List<Long>> rows(Recount truth, long at) {
             return truth.existingEdges(at)
                     .filter(ends -> ends.contains(number))
-                    .map(ends -> List.of(ends.getFirst() == number ? ends.getLast() : ends.getFirst()));
+                    .map(ends -> ends.getFirst() == number ? ends.getLast() : ends.getFirst())
+                    .map(contact -> List.of(contact, truth.firstSeen(number, contact, at)));
         }
     }
 

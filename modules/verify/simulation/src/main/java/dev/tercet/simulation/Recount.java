@@ -1,6 +1,8 @@
 package dev.tercet.simulation;
 
 import dev.tercet.simulation.Lifetimes.Life;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The truth, found the slow and obvious way. It shares nothing with the kernel. */
@@ -26,6 +29,9 @@ final class Recount {
     private final List<Triangle> triangles = new ArrayList<>();
     private final Lifetimes lifetimes;
 
+    /** The earliest call among the records of an edge with one stamp, by the edge's two ends and that stamp. */
+    private final Map<List<Long>, Long> firstCalls = new HashMap<>();
+
     /**
      * An acknowledged batch counts from the stamp that its producer was told; one in doubt, from whenever it turned up.
      */
@@ -41,6 +47,7 @@ final class Recount {
                 long low = Math.min(batch.ends[i], batch.ends[i + 1]);
                 long high = Math.max(batch.ends[i], batch.ends[i + 1]);
                 if (low != high) {
+                    firstCalls.merge(List.of(low, high, stamp), Math.min(stamp, batch.calledAt()), Math::min);
                     stamps.computeIfAbsent(low, _ -> new TreeMap<>())
                             .computeIfAbsent(high, _ -> new TreeSet<>())
                             .add(stamp);
@@ -79,6 +86,29 @@ final class Recount {
                 .flatMap(low -> low.getValue().entrySet().stream()
                         .filter(high -> high.getValue().stream().anyMatch(life -> life.covers(at)))
                         .map(high -> List.of(low.getKey(), high.getKey())));
+    }
+
+    /** Of an edge that exists, as docs/api.md gives it, or 0 for null. */
+    long firstSeen(long one, long other, long at) {
+        long low = Math.min(one, other);
+        long high = Math.max(one, other);
+        Life life = higher.getOrDefault(low, Map.of()).getOrDefault(high, List.of()).stream()
+                .filter(some -> some.covers(at))
+                .findFirst()
+                .orElseThrow();
+        Instant call = Instant.ofEpochMilli(firstCalls.getOrDefault(List.of(low, high, life.from()), 0L));
+        long days = ChronoUnit.DAYS.between(call.truncatedTo(ChronoUnit.DAYS), Instant.ofEpochMilli(at));
+        return days > 90
+                ? 0
+                : call.truncatedTo(days > 1 ? ChronoUnit.DAYS : ChronoUnit.MINUTES)
+                        .toEpochMilli();
+    }
+
+    long closedAt(List<Long> members, long at) {
+        return IntStream.range(0, 3)
+                .mapToLong(i -> firstSeen(members.get(i), members.get((i + 1) % 3), at))
+                .max()
+                .orElseThrow();
     }
 
     Stream<List<Long>> existing(long at) {

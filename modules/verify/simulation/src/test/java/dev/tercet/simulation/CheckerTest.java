@@ -34,7 +34,7 @@ class CheckerTest {
     }
 
     private Batch batch(long... ends) {
-        history.batches.add(new Batch(0, "p", history.batches.size(), ends, false));
+        history.batches.add(new Batch(0, "p", history.batches.size(), ends, false, 0));
         return history.batches.getLast();
     }
 
@@ -151,10 +151,20 @@ class CheckerTest {
 
     @Test
     void aCursorLeadsInACircle() {
-        list(new Question.Contacts(1, 2), List.of(List.of(2L), List.of(3L)), null);
+        list(new Question.Contacts(1, 2), List.of(List.of(2L, firstSeen()), List.of(3L, firstSeen())), null);
         assertThat(Checker.judge(history)).isEmpty();
         list(new Question.Contacts(9, 2), List.of(), "again");
         assertBreaksOnly(Checker.EXACT_AT_T);
+    }
+
+    @Test
+    void aContactHasTheWrongDate() {
+        list(new Question.Contacts(1, 2), List.of(List.of(2L, firstSeen()), List.of(3L, firstSeen() - 60_000)), null);
+        assertBreaksOnly(Checker.EXACT_AT_T);
+    }
+
+    private long firstSeen() {
+        return new Recount(history).firstSeen(1, 2, START + 2_000);
     }
 
     private void list(Question question, List<List<Long>> rows, String next) {

@@ -1,0 +1,141 @@
+package dev.tercet.backup;
+
+import dev.tercet.model.Dates;
+import java.util.TreeSet;
+
+/**
+ * How a backup writes an edge as a pair. The pairs ascend as the edges do, and an edge's pair stays the same from one
+ * backup to the next unless the edge is seen again, or its date fades.
+ *
+ * <pre>
+ * first  = smaller number | the larger one's top 8 bits
+ * second = its other 42 bits | age (8, only with retention) | date (13)
+ * age    = when the edge was last seen, in grains, rounded up, modulo 256
+ * date   = 0 for none; 1 + its day modulo 120, once it has no minute; or 121 + its minute modulo 8,071
+ * </pre>
+ *
+ * Before format 5 of backups there were no dates, and the whole of the larger number was in the second.
+ *
+ * @param retentionS 0 for a backup without ages
+ * @param dateBits {@link #DATE_BITS}, or 0 for a backup without dates
+ */
+record EdgeCode(long watermark, long retentionS, int dateBits) {
+    static final int DATE_BITS = 13;
+
+    /** A pair can be read at a watermark that is this much later than the one at which it was written. */
+    static final long LASTS_MILLIS = 3 * 86_400_000L;
+
+    private static final int GRAINS = 1 << Byte.SIZE;
+    private static final long LEAST_GRAIN_MS = 1_000;
+    private static final int LARGER_BITS = 50;
+    private static final int DAYS = 120;
+    private static final int MINUTES = (1 << DATE_BITS) - 1 - DAYS;
+
+    EdgeCode at(long otherWatermark) {
+        return new EdgeCode(otherWatermark, retentionS, dateBits);
+    }
+
+    /** @param smaller or any other number of 50 bits by which the pairs are to be sorted */
+    void add(long smaller, long larger, long lastSeen, int date, PairSink sink) {
+        long second = larger & (1L << lowBits()) - 1;
+        if (retentionS > 0) {
+            long grain = Math.clamp(Math.ceilDiv(lastSeen, grainMs()), newest() - GRAINS + 1, newest());
+            second = second << Byte.SIZE | Math.floorMod(grain, GRAINS);
+        }
+        sink.add(smaller << topBits() | larger >>> lowBits(), second << dateBits | codeOf(date));
+    }
+
+    long smaller(long first) {
+        return first >>> topBits();
+    }
+
+    long larger(long first, long second) {
+        return (first & (1L << topBits()) - 1) << lowBits() | second >>> dateBits + (retentionS > 0 ? Byte.SIZE : 0);
+    }
+
+    long lastSeen(long second) {
+        return retentionS == 0
+                ? watermark
+                : Math.min(watermark, grainMs() * (newest() - Math.floorMod(newest() - (second >>> dateBits), GRAINS)));
+    }
+
+    int date(long second) {
+        int code = (int) second & (1 << dateBits) - 1;
+        int now = Dates.of(watermark);
+        int today = now / Dates.MINUTES_A_DAY;
+        return code == 0
+                ? Dates.NONE
+                : code <= DAYS
+                        ? (today - Math.floorMod(today - (code - 1), DAYS)) * Dates.MINUTES_A_DAY
+                        : now - Math.floorMod(now - (code - 1 - DAYS), MINUTES);
+    }
+
+    /**
+     * Lets the dates fade to this watermark. An export that has moved on lists an edge again whenever it has come or gone,
+     * and those pairs cancel each other only once they have faded alike.
+     */
+    Pairs settled(Pairs sorted) {
+        return new Pairs() {
+            private final TreeSet<Long> uncancelled = new TreeSet<>();
+            private boolean hasMore = sorted.next();
+
+            @Override
+            boolean next() {
+                boolean isThere = false;
+                while (hasMore && !isThere) {
+                    first = sorted.first;
+                    second = faded(sorted.second);
+                    isThere = true;
+                    for (hasMore = sorted.next(); hasMore && isOfThisEdge(); hasMore = sorted.next()) {
+                        toggle(faded(sorted.second));
+                        isThere = !isThere;
+                    }
+                    if (!uncancelled.isEmpty() || !isThere) {
+                        toggle(second);
+                        second = uncancelled.isEmpty() ? second : uncancelled.last();
+                        uncancelled.clear();
+                    }
+                }
+                return isThere;
+            }
+
+            private boolean isOfThisEdge() {
+                return sorted.first == first && larger(first, sorted.second) == larger(first, second);
+            }
+
+            private void toggle(long value) {
+                if (!uncancelled.remove(value)) {
+                    uncancelled.add(value);
+                }
+            }
+        };
+    }
+
+    private long faded(long second) {
+        return second >>> dateBits << dateBits | codeOf(date(second));
+    }
+
+    private int codeOf(int unfaded) {
+        int date = dateBits == 0 ? Dates.NONE : Dates.shownAt(watermark).fade(unfaded);
+        return date == Dates.NONE
+                ? 0
+                : date == Dates.dayOf(date) ? 1 + date / Dates.MINUTES_A_DAY % DAYS : 1 + DAYS + date % MINUTES;
+    }
+
+    private int topBits() {
+        return dateBits == 0 ? 0 : Byte.SIZE;
+    }
+
+    private int lowBits() {
+        return LARGER_BITS - topBits();
+    }
+
+    /** The byte spans two windows. */
+    private long grainMs() {
+        return Math.max(LEAST_GRAIN_MS, 2_000 * retentionS / GRAINS);
+    }
+
+    private long newest() {
+        return Math.ceilDiv(watermark, grainMs());
+    }
+}
