@@ -10,6 +10,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [admission](admission.md): refusing by work in flight, and only when refusing helps.
 - [files-as-they-come](files-as-they-come.md): reading real call-record files without misreading a number.
 - [kafka-topics-as-they-come](kafka-topics-as-they-come.md): finding a message's schema, and telling a bad message from a misread topic.
+- [kafka-quiet-partitions](kafka-quiet-partitions.md): one batch for many partitions, which any consumer can replay in part.
 - [exports](exports.md): a whole table at one T, and what happens when that takes too long.
 - [upgrades](upgrades.md): versions, formats, testing an upgrade, and what a node's class path holds.
 - [encoding](encoding.md): packing edges to fit the budget of the long links.

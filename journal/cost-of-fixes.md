@@ -69,7 +69,7 @@ We later repeated both commands with `789b7753` and `f7a6685a`, which has furthe
 - That now holds [after a restart](bugs/expiry-after-a-restart.md) too, even on faster machines. Replicas' questions about it add about 6 kB/s between sites for each part.
 - While T is late after its node's start or stall, a lane [can refuse batches from 1,000 records on](bugs/fresh-and-stale-again-after-a-stop.md) until T is under 10 s old. After an overload that made T older than that, it may [hold a burst back sooner](bugs/least-backlog-on-slow-machines.md).
 - While counting is far behind, the erasure of an ordinary number [may finish later](bugs/hub-grew-behind-a-frozen-t.md).
-- The Kafka source [waits for a commit before each batch](bugs/kafka-replay-undoes-an-erasure.md), so it sends nothing while its group's coordinator is down, and with 100 quiet partitions a message may wait for 2 s.
+- The Kafka source [waits for a commit before each batch](bugs/kafka-replay-undoes-an-erasure.md), so it sends nothing while its group's coordinator is down. With 100 quiet partitions a message could wait for 2 s, until they came to [share a batch](kafka-quiet-partitions.md).
 - The Kafka source [asks for its topics' ids](bugs/kafka-skipped-a-recreated-topic.md) before each commit.
 - A backup can [begin up to 15 s later](bugs/backup-at-a-late-t.md), because it waits for T.
 - If no node answers, a command can [outlast its time limit](bugs/later-urls-were-never-tried.md) by about 5 s for each URL or site.

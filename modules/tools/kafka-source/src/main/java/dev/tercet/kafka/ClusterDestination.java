@@ -8,14 +8,21 @@ import dev.tercet.client.TercetClient.Splitting;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /**
  * Saves batches in a cluster. One that is too costly, or too large for the links, goes in halves, each once T has passed the one before.
@@ -29,24 +36,32 @@ final class ClusterDestination implements Destination {
     /** A site recognises a resend for at least this long. */
     private static final long REMEMBERED_MILLIS = 3_600_000;
 
+    /** How many of a bundle's slices are sent at once, if they have to go one by one. */
+    private static final int SLICES_AT_ONCE = 32;
+
+    private record Name(String producer, long sequence) {}
+
     /** @param first how many of the slice's records come before it */
-    private record Piece(String producer, Slice slice, long first, Edges records) {
+    private record Piece(Name name, Slice slice, long first, Edges records) {
         static Piece of(Slice slice, long first, Edges records) {
-            return new Piece(slice.producer() + "-" + first + "-" + records.size(), slice, first, records);
+            return named(slice.producer() + "-" + first + "-" + records.size(), slice, first, records);
+        }
+
+        static Piece named(String producer, Slice slice, long first, Edges records) {
+            return new Piece(new Name(producer, slice.sequence()), slice, first, records);
         }
 
         Piece part(int from, int to) {
-            Edges part = new Edges(to - from);
-            for (int i = from; i < to; i++) {
-                part.add(records.first(i), records.second(i));
-            }
-            return of(slice, first + from, part);
+            return of(slice, first + from, range(records, from, to));
         }
     }
 
     private final TercetClient client;
     private final Consumer<String> report;
     private final HeldBatches held;
+
+    /** One for each replayed part of a bundle, since each keeps only one batch under a name. */
+    private final Set<HeldBatches> heldParts = ConcurrentHashMap.newKeySet();
 
     /** @param report is told, on any thread, of acknowledged records that the site had lost */
     ClusterDestination(TercetClient client, Consumer<String> report) {
@@ -57,17 +72,26 @@ final class ClusterDestination implements Destination {
 
     @Override
     public Saved save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
-        Piece whole = first == 0 ? new Piece(slice.producer(), slice, 0, batch) : Piece.of(slice, first, batch);
-        if (System.currentTimeMillis() - slice.cutMillis() > REMEMBERED_MILLIS && isForgotten(whole)) {
-            if (slice.wasAcknowledged()) {
-                return Saved.nothing();
-            }
-            throw inDoubt(slice);
+        Saved saved = saveBatch(slice, first, batch, onRetry);
+        held.awaitRoom();
+        return saved;
+    }
+
+    @Override
+    public Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry) {
+        Slice any = shares.getFirst().slice();
+        Name name = new Name(any.producer(), any.bundle());
+        if (isForgotten(name, shares.stream().map(Share::slice).toList())) {
+            return Saved.nothing();
         }
-        Saved saved = saveInPieces(whole, onRetry);
-        if (slice.wasAcknowledged() && saved.stamp() > slice.savedBy()) {
-            report.accept("the site lacked a batch of " + batch.size() + " records whose messages were acknowledged by "
-                    + slice.savedBy() + "; they are saved again, with the stamp " + saved.stamp());
+        Saved saved;
+        if (isWhole) {
+            saved = saveWhole(name, shares, onRetry);
+        } else {
+            HeldBatches holder = new HeldBatches(client, report);
+            Saved part = savePart(name, shares, holder, onRetry);
+            heldParts.add(holder);
+            saved = new Saved(part.stamp(), part.confirmed().whenComplete((_, _) -> heldParts.remove(holder)));
         }
         held.awaitRoom();
         return saved;
@@ -76,38 +100,89 @@ final class ClusterDestination implements Destination {
     @Override
     public void confirmNow() {
         // Each batch's own future tells of a failure.
-        Thread.startVirtualThread(new FutureTask<>(held::confirmAll, null));
+        Thread.startVirtualThread(new FutureTask<>(
+                () -> {
+                    // What these send again is held with the rest.
+                    heldParts.forEach(HeldBatches::confirmAll);
+                    held.confirmAll();
+                },
+                null));
+    }
+
+    private Saved saveWhole(Name name, List<Share> shares, Consumer<String> onRetry) {
+        Edges all = new Edges(0);
+        shares.forEach(share -> all.addAll(share.records()));
+        return sendWhole(name, all, onRetry)
+                .map(receipt -> hold(held, name, receipt, () -> saveWhole(name, shares, _ -> {})))
+                .orElseGet(() -> saveEach(shares, onRetry));
+    }
+
+    /** If an empty batch cannot take the bundle's name, then the bundle has it, and these records are saved. */
+    private Saved savePart(Name name, List<Share> shares, HeldBatches holder, Consumer<String> onRetry) {
+        // One refusal is the usual answer here, and no reason to pause.
+        AtomicInteger refusals = new AtomicInteger();
+        Consumer<String> afterTheFirst = why -> {
+            if (refusals.getAndIncrement() > 0) {
+                onRetry.accept(why);
+            }
+        };
+        while (sendUnlessTaken(name, new Edges(0), afterTheFirst).isEmpty()) {
+            OptionalLong stamp = client.stampOf(client.homeSite(), name.producer, name.sequence);
+            if (stamp.isPresent()) {
+                int records = shares.stream()
+                        .mapToInt(share -> share.records().size())
+                        .sum();
+                return hold(
+                        holder,
+                        name,
+                        new Receipt(stamp.getAsLong(), records),
+                        () -> savePart(name, shares, holder, _ -> {}));
+            }
+        }
+        return saveEach(shares, onRetry);
+    }
+
+    private Saved saveEach(List<Share> shares, Consumer<String> onRetry) {
+        return Saved.all(shares.stream()
+                .gather(Gatherers.mapConcurrent(
+                        SLICES_AT_ONCE, share -> saveBatch(share.slice(), 0, share.records(), onRetry)))
+                .toList());
+    }
+
+    private Saved saveBatch(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
+        Piece whole = first == 0 ? Piece.named(slice.producer(), slice, 0, batch) : Piece.of(slice, first, batch);
+        if (isForgotten(whole.name, List.of(slice))) {
+            return Saved.nothing();
+        }
+        Saved saved = saveInPieces(whole, onRetry);
+        if (slice.wasAcknowledged() && saved.stamp() > slice.savedBy()) {
+            report.accept("the site lacked a batch of " + batch.size() + " records whose messages were acknowledged by "
+                    + slice.savedBy() + "; they are saved again, with the stamp " + saved.stamp());
+        }
+        return saved;
     }
 
     private Saved saveInPieces(Piece piece, Consumer<String> onRetry) {
         int size = piece.records.size();
-        try {
-            return hold(piece, send(piece, piece.records, onRetry, Splitting.ALWAYS));
-        } catch (TercetException e) {
-            if (e.code() == ErrorCode.TOO_LARGE && size > 1) {
-                Optional<Receipt> whole = ruleOutWhole(piece, onRetry);
-                if (whole.isPresent()) {
-                    return hold(piece, whole.get());
-                }
-            } else if (e.code() != ErrorCode.CONFLICT) {
-                throw e;
-            } else if (size == 1) {
-                // The messages were read differently before, as they are after a compaction or with other options.
-                return saveInPieces(
-                        new Piece("kafka-" + UUID.randomUUID(), piece.slice, piece.first, piece.records), onRetry);
-            }
+        Optional<Receipt> whole = sendWhole(piece.name, piece.records, onRetry);
+        if (whole.isPresent()) {
+            return hold(held, piece.name, whole.get(), () -> saveInPieces(piece, _ -> {}));
+        } else if (size == 1) {
+            // The messages were read differently before, as they are after a compaction or with other options.
+            return saveInPieces(
+                    Piece.named("kafka-" + UUID.randomUUID(), piece.slice, piece.first, piece.records), onRetry);
         }
         onRetry.accept("a batch is being sent in pieces");
         Saved firstHalf = saveInPieces(piece.part(0, size / 2), onRetry);
         awaitCounted(firstHalf.stamp());
-        return firstHalf.and(saveInPieces(piece.part(size / 2, size), onRetry));
+        return Saved.all(List.of(firstHalf, saveInPieces(piece.part(size / 2, size), onRetry)));
     }
 
-    /** A piece that has to be sent again is confirmed only once that copy is. */
-    private Saved hold(Piece piece, Receipt receipt) {
+    /** What has to be sent again is confirmed only once that copy is. */
+    private static Saved hold(HeldBatches holder, Name name, Receipt receipt, Supplier<Saved> saveAgain) {
         AtomicReference<Saved> again = new AtomicReference<>(Saved.nothing());
-        CompletionStage<Void> released = held.hold(piece.producer, piece.slice.sequence(), receipt, () -> {
-            Saved copy = saveInPieces(piece, _ -> {});
+        CompletionStage<Void> released = holder.hold(name.producer, name.sequence, receipt, () -> {
+            Saved copy = saveAgain.get();
             again.set(copy);
             return copy.stamp();
         });
@@ -117,16 +192,28 @@ final class ClusterDestination implements Destination {
                         .toCompletableFuture());
     }
 
-    /** Returns a receipt if that comes too late, because the partition's last consumer has just saved the piece whole. */
-    private Optional<Receipt> ruleOutWhole(Piece piece, Consumer<String> onRetry) {
-        return sendUnlessTaken(piece, new Edges(0), onRetry).isPresent()
+    /** Returns nothing if these records can never be saved under this name. */
+    private Optional<Receipt> sendWhole(Name name, Edges records, Consumer<String> onRetry) {
+        try {
+            return sendUnlessTaken(name, records, onRetry, Splitting.ALWAYS);
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.TOO_LARGE || records.size() == 1) {
+                throw e;
+            }
+        }
+        // The empty batch comes too late if the partition's last consumer has just saved the records whole.
+        return sendUnlessTaken(name, new Edges(0), onRetry).isPresent()
                 ? Optional.empty()
-                : sendUnlessTaken(piece, piece.records, onRetry);
+                : sendUnlessTaken(name, records, onRetry);
     }
 
-    private Optional<Receipt> sendUnlessTaken(Piece piece, Edges records, Consumer<String> onRetry) {
+    private Optional<Receipt> sendUnlessTaken(Name name, Edges records, Consumer<String> onRetry) {
+        return sendUnlessTaken(name, records, onRetry, Splitting.NEVER);
+    }
+
+    private Optional<Receipt> sendUnlessTaken(Name name, Edges records, Consumer<String> onRetry, Splitting splitting) {
         try {
-            return Optional.of(send(piece, records, onRetry, Splitting.NEVER));
+            return Optional.of(client.save(name.producer, name.sequence, records, onRetry, splitting));
         } catch (TercetException e) {
             if (e.code() != ErrorCode.CONFLICT) {
                 throw e;
@@ -135,20 +222,30 @@ final class ClusterDestination implements Destination {
         }
     }
 
-    private Receipt send(Piece piece, Edges records, Consumer<String> onRetry, Splitting splitting) {
-        return client.save(piece.producer, piece.slice.sequence(), records, onRetry, splitting);
-    }
-
-    private boolean isForgotten(Piece piece) {
+    /** Whether the site no longer knows a batch that it has acknowledged. Fails if that one may never have been saved. */
+    private boolean isForgotten(Name name, List<Slice> slices) {
+        if (slices.stream().allMatch(slice -> System.currentTimeMillis() - slice.cutMillis() <= REMEMBERED_MILLIS)) {
+            return false;
+        }
         try {
-            client.stampOf(client.homeSite(), piece.producer, piece.slice.sequence());
+            client.stampOf(client.homeSite(), name.producer, name.sequence);
             return false;
         } catch (TercetException e) {
             if (e.code() != ErrorCode.HISTORY_GONE) {
                 throw e;
+            } else if (!slices.stream().allMatch(Slice::wasAcknowledged)) {
+                throw inDoubt(slices.getFirst());
             }
             return true;
         }
+    }
+
+    static Edges range(Edges records, int from, int to) {
+        Edges range = new Edges(to - from);
+        for (int i = from; i < to; i++) {
+            range.add(records.first(i), records.second(i));
+        }
+        return range;
     }
 
     private static TercetException inDoubt(Slice slice) {

@@ -10,27 +10,46 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The messages of one slice, on their way to Tercet and the dead-letter topic in a thread of their own. */
+/** The messages of one slice or one bundle, on their way to Tercet and the dead-letter topic in a thread of their own. */
 final class Delivery {
     private static final int BATCH_RECORDS = 100_000;
 
     /** @param reasons how many dead letters had each */
     record Totals(long records, Map<String, Long> reasons, Destination.Saved saved) {}
 
-    final Partition.Cut cut;
+    private final Destination destination;
     private final FutureTask<Totals> task;
     private volatile @Nullable String retryReason;
 
+    // These do not change once it is started.
+    private List<Partition.Cut> cuts;
+    private boolean isWhole;
     private boolean isStarted;
 
-    Delivery(Partition.Cut cut, Destination destination, DeadLetters deadLetters) {
-        this.cut = cut;
-        task = new FutureTask<>(() -> deliver(destination, deadLetters));
+    /** @param isWhole whether these are all the slices of a new bundle, if they are in one */
+    Delivery(List<Partition.Cut> cuts, boolean isWhole, Destination destination, DeadLetters deadLetters) {
+        this.cuts = List.copyOf(cuts);
+        this.isWhole = isWhole;
+        this.destination = destination;
+        task = new FutureTask<>(() -> deliver(deadLetters));
     }
 
-    /** Only once its slice is committed. */
+    List<Partition.Cut> cuts() {
+        return cuts;
+    }
+
+    /** Unless it is started. The next consumer of a partition that is left out must not find the bundle saved. */
+    void keepOnly(Predicate<Partition> isOurs) {
+        if (!isStarted && !cuts.stream().map(Partition.Cut::partition).allMatch(isOurs)) {
+            cuts = cuts.stream().filter(cut -> isOurs.test(cut.partition())).toList();
+            isWhole = false;
+        }
+    }
+
+    /** Only once its slices are committed. */
     void start() {
         isStarted = true;
         Thread.startVirtualThread(task);
@@ -40,42 +59,60 @@ final class Delivery {
         return isStarted;
     }
 
-    private Totals deliver(Destination destination, DeadLetters deadLetters) throws InterruptedException {
+    private Totals deliver(DeadLetters deadLetters) throws InterruptedException {
         List<DeadLetters.Sent> rejected = new ArrayList<>();
         Map<String, Long> reasons = new HashMap<>();
-        Edges batch = new Edges(cut.messages().size());
-        Destination.Saved saved = Destination.Saved.nothing();
+        List<Destination.Share> shares = new ArrayList<>();
         long records = 0;
-        for (Message message : cut.messages()) {
-            if (message instanceof Message.Bad(var original, var problem)) {
-                if (!cut.slice().wasAcknowledged()) {
+        for (Partition.Cut cut : cuts) {
+            boolean isNew = !cut.slice().wasAcknowledged();
+            Edges good = new Edges(cut.messages().size());
+            for (Message message : cut.messages()) {
+                if (message instanceof Message.Good(var _, var parsed)) {
+                    good.addAll(parsed);
+                } else if (isNew && message instanceof Message.Bad(var original, var problem)) {
                     rejected.add(deadLetters.send(original, problem.getMessage()));
                     reasons.merge(problem.reason(), 1L, Long::sum);
                 }
-                continue;
             }
-            Edges parsed = ((Message.Good) message).records();
-            for (int i = 0; i < parsed.size(); i++, records++) {
-                batch.add(parsed.first(i), parsed.second(i));
-                if (batch.size() == BATCH_RECORDS) {
-                    saved = saved.and(save(destination, records + 1 - BATCH_RECORDS, batch));
-                    batch = new Edges(BATCH_RECORDS);
-                }
+            if (good.size() > 0) {
+                shares.add(new Destination.Share(cut.slice(), good));
             }
+            records += isNew ? good.size() : 0;
         }
-        if (batch.size() > 0) {
-            saved = saved.and(save(destination, records - batch.size(), batch));
+        Destination.Saved saved;
+        if (shares.isEmpty()) {
+            saved = Destination.Saved.nothing();
+        } else if (shares.getFirst().slice().place() == 0) {
+            saved = saveInBatches(shares.getFirst());
+        } else {
+            // Whoever finds the bundle saved will send no more of its messages, even if other options make them good.
+            awaitAll(rejected);
+            saved = destination.saveBundle(shares, isWhole, why -> retryReason = why);
+            retryReason = null;
         }
-        for (DeadLetters.Sent sent : rejected) {
-            sent.await();
-        }
-        return new Totals(cut.slice().wasAcknowledged() ? 0 : records, reasons, saved);
+        awaitAll(rejected);
+        return new Totals(records, reasons, saved);
     }
 
-    private Destination.Saved save(Destination destination, long first, Edges batch) {
-        Destination.Saved saved = destination.save(cut.slice(), first, batch, why -> retryReason = why);
-        retryReason = null;
-        return saved;
+    private static void awaitAll(List<DeadLetters.Sent> letters) throws InterruptedException {
+        for (DeadLetters.Sent sent : letters) {
+            sent.await();
+        }
+        letters.clear();
+    }
+
+    private Destination.Saved saveInBatches(Destination.Share share) {
+        List<Destination.Saved> saved = new ArrayList<>();
+        for (int first = 0; first < share.records().size(); first += BATCH_RECORDS) {
+            Edges batch = ClusterDestination.range(
+                    share.records(),
+                    first,
+                    Math.min(first + BATCH_RECORDS, share.records().size()));
+            saved.add(destination.save(share.slice(), first, batch, why -> retryReason = why));
+            retryReason = null;
+        }
+        return Destination.Saved.all(saved);
     }
 
     /** Whether every message is safe in Tercet or in the dead-letter topic. Throws if that can no longer happen. */

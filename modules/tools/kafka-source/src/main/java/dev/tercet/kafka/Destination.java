@@ -1,6 +1,7 @@
 package dev.tercet.kafka;
 
 import dev.tercet.model.Edges;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -12,13 +13,18 @@ interface Destination {
      */
     record Saved(long stamp, CompletableFuture<Void> confirmed) {
         static Saved nothing() {
-            return new Saved(0, CompletableFuture.completedFuture(null));
+            return all(List.of());
         }
 
-        Saved and(Saved other) {
-            return new Saved(Math.max(stamp, other.stamp), CompletableFuture.allOf(confirmed, other.confirmed));
+        static Saved all(List<Saved> each) {
+            return new Saved(
+                    each.stream().mapToLong(Saved::stamp).max().orElse(0),
+                    CompletableFuture.allOf(each.stream().map(Saved::confirmed).toArray(CompletableFuture<?>[]::new)));
         }
     }
+
+    /** All the records of one slice in a bundle. There is at least one. */
+    record Share(Slice slice, Edges records) {}
 
     /**
      * Returns once the batch is acknowledged, and fails only if retrying cannot help.
@@ -27,6 +33,13 @@ interface Destination {
      * @param onRetry is told why, whenever an attempt is not acknowledged
      */
     Saved save(Slice slice, long first, Edges batch, Consumer<String> onRetry);
+
+    /**
+     * The same, for the slices of one bundle.
+     *
+     * @param isWhole false if the bundle may have other slices, or may have been read differently
+     */
+    Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry);
 
     /** Has all that is saved confirmed without the usual wait. It returns at once. */
     void confirmNow();

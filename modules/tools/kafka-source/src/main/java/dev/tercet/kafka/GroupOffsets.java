@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
@@ -88,19 +87,25 @@ final class GroupOffsets {
         return true;
     }
 
-    /** What the partition's last consumer may have sent. It is empty while the brokers cannot say. */
-    Optional<List<Slice>> slicesOf(TopicPartition partition) {
-        OffsetAndMetadata offset;
+    /** What each partition's last consumer may have sent. It is empty while the brokers cannot say. */
+    Map<TopicPartition, List<Slice>> slicesOf(Set<TopicPartition> partitions) {
+        Map<TopicPartition, OffsetAndMetadata> offsets;
         try {
-            offset = consumer.committed(Set.of(partition), TIMEOUT).get(partition);
+            offsets = consumer.committed(partitions, TIMEOUT);
         } catch (KafkaException e) {
             throwUnlessPassing(e);
-            return Optional.empty();
+            return Map.of();
         }
-        requireOurs(partition, offset);
-        Matcher metadata = METADATA.matcher(offset == null ? "" : offset.metadata());
-        return Optional.of(
-                metadata.matches() && metadata.group(1) != null ? Slice.decode(metadata.group(1)) : List.of());
+        Map<TopicPartition, List<Slice>> slices = new HashMap<>();
+        for (TopicPartition partition : partitions) {
+            OffsetAndMetadata offset = offsets.get(partition);
+            requireOurs(partition, offset);
+            Matcher metadata = METADATA.matcher(offset == null ? "" : offset.metadata());
+            slices.put(
+                    partition,
+                    metadata.matches() && metadata.group(1) != null ? Slice.decode(metadata.group(1)) : List.of());
+        }
+        return slices;
     }
 
     /** Kafka forgets the offsets of a group that is idle for a week, so a group without any may not be new. */

@@ -17,7 +17,7 @@ final class Partition {
     /** About what a message takes on the heap beside its value. */
     private static final long MESSAGE_BYTES = 100;
 
-    private static final int LARGE_BYTES = 1 << 20;
+    static final int LARGE_BYTES = 1 << 20;
 
     /** Kafka allows 4 kB beside an offset. This leaves room for one more slice, and for the cluster's name. */
     private static final int MOST_CHARACTERS = 3_500;
@@ -38,6 +38,7 @@ final class Partition {
     private OffsetAndMetadata confirmed;
     private OffsetAndMetadata read;
     private long cutThrough;
+    private long namedThrough = -1;
     private long waitingBytes;
 
     Partition(TopicPartition name, long firstOffset) {
@@ -54,6 +55,15 @@ final class Partition {
         read = next;
     }
 
+    /** Whether the group's offset names this slice, so that it may be sent. */
+    boolean hasNamed(Slice slice) {
+        return slice.end() <= namedThrough;
+    }
+
+    void committed(GroupOffsets.Position position) {
+        position.slices().forEach(slice -> namedThrough = Math.max(namedThrough, slice.end()));
+    }
+
     boolean knowsItsPast() {
         return inherited != null;
     }
@@ -63,11 +73,18 @@ final class Partition {
         inherited.removeIf(slice -> slice.end() <= confirmed.offset());
     }
 
-    boolean canBeCut() {
-        return inherited != null
-                && (inherited.isEmpty()
-                        ? read.offset() > cutThrough && !isFull()
-                        : read.offset() >= inherited.getFirst().end());
+    /** The next slice of an earlier consumer, once all its messages have been read. */
+    Optional<Slice> nextReplay() {
+        return Optional.ofNullable(inherited == null ? null : inherited.peekFirst())
+                .filter(slice -> read.offset() >= slice.end());
+    }
+
+    boolean hasNewSlice() {
+        return inherited != null && inherited.isEmpty() && read.offset() > cutThrough && !isFull();
+    }
+
+    long waitingBytes() {
+        return waitingBytes;
     }
 
     /** Whether it has as many slices as can be committed, so that no new one can be cut until some are confirmed. */
@@ -81,10 +98,17 @@ final class Partition {
         return waitingBytes >= LARGE_BYTES;
     }
 
-    /** @param newSlice makes a slice with the given end, unless an inherited one comes first */
-    Cut cut(LongFunction<Slice> newSlice) {
-        Deque<Slice> earlier = Objects.requireNonNull(inherited);
-        Slice slice = earlier.isEmpty() ? newSlice.apply(read.offset()) : earlier.removeFirst();
+    /** Only if it has a {@link #nextReplay}. */
+    Cut cutReplay() {
+        return cut(Objects.requireNonNull(inherited).removeFirst());
+    }
+
+    /** @param newSlice makes a slice with the given end */
+    Cut cutNew(LongFunction<Slice> newSlice) {
+        return cut(newSlice.apply(read.offset()));
+    }
+
+    private Cut cut(Slice slice) {
         List<Message> messages = new ArrayList<>();
         while (!waiting.isEmpty() && waiting.getFirst().original().offset() < slice.end()) {
             messages.add(waiting.removeFirst());

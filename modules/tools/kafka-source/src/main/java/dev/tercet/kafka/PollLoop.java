@@ -4,15 +4,20 @@ import dev.tercet.model.TercetException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -30,10 +35,16 @@ import org.slf4j.LoggerFactory;
  */
 final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PollLoop.class);
-    private static final int SLICES_IN_FLIGHT = 32;
+    private static final int DELIVERIES_IN_FLIGHT = 32;
 
-    /** Each slice costs the cluster a receipt, so small ones take turns. */
-    private static final Duration BETWEEN_SMALL_SLICES = Duration.ofMillis(20);
+    /**
+     * Each batch costs the cluster a receipt, so small slices wait for a turn, and then go in bundles. The wait grows with
+     * the square root of their number, which keeps the bytes that are committed each second the same.
+     */
+    private static final Duration BETWEEN_TURNS = Duration.ofMillis(20);
+
+    /** With 4 kB for each, this stays within the 1 MB that Kafka allows. */
+    private static final int PARTITIONS_IN_A_COMMIT = 250;
 
     private static final Duration FINISH_WITHIN = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(20);
@@ -50,12 +61,12 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private final Map<TopicPartition, Partition> partitions = new LinkedHashMap<>();
 
     /** The partitions whose position is not known to be committed, each with the number of its last change. */
-    private final Map<Partition, Long> uncommitted = new HashMap<>();
+    private final Map<Partition, Long> uncommitted = new LinkedHashMap<>();
 
     private final String producer = "kafka-" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     private long nextSequence;
     private long changes;
-    private long nextSmallSliceNanos = System.nanoTime();
+    private long nextTurnNanos = System.nanoTime();
     private boolean isFinishing;
     private long acknowledgedRecords;
     private boolean paused;
@@ -134,7 +145,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
         partitions.keySet().removeAll(revoked);
         uncommitted.keySet().removeIf(partition -> !isOurs(partition));
-        deliveries.removeIf(delivery -> !delivery.isStarted() && !isOurs(delivery.cut.partition()));
+        deliveries.forEach(delivery -> delivery.keepOnly(this::isOurs));
+        deliveries.removeIf(delivery -> delivery.cuts().isEmpty());
+        startNamed();
     }
 
     /** What is still in flight is not committed, and is read again at the next start. */
@@ -180,8 +193,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         while (!deliveries.isEmpty() && deliveries.getFirst().isAcknowledged()) {
             Delivery delivery = deliveries.removeFirst();
             Delivery.Totals totals = delivery.totals();
-            delivery.cut.partition().acknowledge(delivery.cut, totals.saved());
-            noteChange(delivery.cut.partition());
+            for (Partition.Cut cut : delivery.cuts()) {
+                cut.partition().acknowledge(cut, totals.saved());
+                noteChange(cut.partition());
+            }
             acknowledgedRecords += totals.records();
             totals.reasons().forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
         }
@@ -193,34 +208,92 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     }
 
     private void cutSlices() {
-        for (Partition partition : List.copyOf(partitions.values())) {
-            if (!partition.knowsItsPast()) {
-                group.slicesOf(partition.name).ifPresent(partition::inherit);
-                if (!partition.knowsItsPast()) {
-                    waitsForBrokers = true;
-                    return;
-                }
+        Set<TopicPartition> unknown = partitions.values().stream()
+                .filter(partition -> !partition.knowsItsPast())
+                .map(partition -> partition.name)
+                .collect(Collectors.toSet());
+        Map<TopicPartition, List<Slice>> past = unknown.isEmpty() ? Map.of() : group.slicesOf(unknown);
+        if (past.size() < unknown.size()) {
+            waitsForBrokers = true;
+            return;
+        }
+        past.forEach(
+                (name, slices) -> Objects.requireNonNull(partitions.get(name)).inherit(slices));
+        List<Partition> trusted = partitions.values().stream()
+                .filter(partition -> reader.trusts(partition.name.topic()))
+                .toList();
+        cutReplays(trusted);
+        cutNewSlices(trusted);
+    }
+
+    /** The oldest goes first, together with the others of its bundle. They cost no new receipt, so they take no turns. */
+    private void cutReplays(List<Partition> candidates) {
+        while (hasRoom()) {
+            Slice oldest = candidates.stream()
+                    .flatMap(partition -> partition.nextReplay().stream())
+                    .min(Comparator.comparingLong(Slice::bundle))
+                    .orElse(null);
+            if (oldest == null) {
+                return;
             }
-            while (deliveries.size() < SLICES_IN_FLIGHT
-                    && partition.canBeCut()
-                    && reader.trusts(partition.name.topic())
-                    && (partition.isLarge() || takeTurn())) {
-                Partition.Cut cut =
-                        partition.cut(end -> new Slice(producer, nextSequence++, end, System.currentTimeMillis()));
-                deliveries.add(new Delivery(cut, destination, deadLetters));
-                noteChange(partition);
-                partitions.remove(partition.name);
-                partitions.put(partition.name, partition);
-            }
+            List<Partition.Cut> cuts = candidates.stream()
+                    .filter(partition ->
+                            partition.nextReplay().filter(oldest::goesWith).isPresent())
+                    .map(Partition::cutReplay)
+                    .toList();
+            deliver(cuts, false);
         }
     }
 
-    private boolean takeTurn() {
-        if (System.nanoTime() - nextSmallSliceNanos < 0) {
-            return false;
+    private void cutNewSlices(List<Partition> candidates) {
+        boolean isTurn = System.nanoTime() - nextTurnNanos >= 0;
+        List<Partition> bundle = new ArrayList<>();
+        long bundleBytes = 0;
+        int small = 0;
+        for (Partition partition : candidates) {
+            if (!hasRoom() || !(isTurn || partition.isLarge()) || !partition.hasNewSlice()) {
+                continue;
+            } else if (partition.isLarge()) {
+                cutTogether(List.of(partition));
+                continue;
+            }
+            small++;
+            bundle.add(partition);
+            bundleBytes += partition.waitingBytes();
+            if (bundleBytes >= Partition.LARGE_BYTES) {
+                cutTogether(bundle);
+                bundle.clear();
+                bundleBytes = 0;
+            }
         }
-        nextSmallSliceNanos = System.nanoTime() + BETWEEN_SMALL_SLICES.toNanos();
-        return true;
+        if (!bundle.isEmpty()) {
+            cutTogether(bundle);
+        }
+        if (small > 0) {
+            nextTurnNanos = System.nanoTime() + (long) (BETWEEN_TURNS.toNanos() * Math.sqrt(small));
+        }
+    }
+
+    private void cutTogether(List<Partition> together) {
+        long now = System.currentTimeMillis();
+        List<Partition.Cut> cuts = new ArrayList<>();
+        for (Partition partition : together) {
+            int place = together.size() == 1 ? 0 : cuts.size() + 1;
+            cuts.add(partition.cutNew(end -> new Slice(producer, nextSequence + place, end, now, place, 0)));
+            partitions.remove(partition.name);
+            partitions.put(partition.name, partition);
+        }
+        nextSequence = cuts.getLast().slice().sequence() + 1;
+        deliver(cuts, true);
+    }
+
+    private void deliver(List<Partition.Cut> cuts, boolean isWhole) {
+        deliveries.add(new Delivery(cuts, isWhole, destination, deadLetters));
+        cuts.forEach(cut -> noteChange(cut.partition()));
+    }
+
+    private boolean hasRoom() {
+        return deliveries.size() < DELIVERIES_IN_FLIGHT;
     }
 
     /** Also starts the deliveries, once their slices are committed. */
@@ -229,14 +302,31 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             return;
         }
         long through = changes;
-        List<Delivery> named =
-                deliveries.stream().filter(delivery -> !delivery.isStarted()).toList();
-        Map<TopicPartition, GroupOffsets.Position> positions = new HashMap<>();
-        uncommitted.keySet().forEach(partition -> positions.put(partition.name, partition.position()));
-        group.commit(positions, () -> {
-            uncommitted.values().removeIf(change -> change <= through);
-            named.stream().filter(deliveries::contains).forEach(Delivery::start);
+        Map<Partition, GroupOffsets.Position> positions = uncommitted.keySet().stream()
+                .limit(PARTITIONS_IN_A_COMMIT)
+                .collect(Collectors.toMap(partition -> partition, Partition::position));
+        Map<TopicPartition, GroupOffsets.Position> byName = new HashMap<>();
+        positions.forEach((partition, position) -> byName.put(partition.name, position));
+        group.commit(byName, () -> {
+            positions.forEach((partition, position) -> {
+                partition.committed(position);
+                // One that has changed again goes to the back.
+                Long change = uncommitted.remove(partition);
+                if (change != null && change > through) {
+                    uncommitted.put(partition, change);
+                }
+            });
+            startNamed();
         });
+    }
+
+    private void startNamed() {
+        for (Delivery delivery : deliveries) {
+            if (!delivery.isStarted()
+                    && delivery.cuts().stream().allMatch(cut -> cut.partition().hasNamed(cut.slice()))) {
+                delivery.start();
+            }
+        }
     }
 
     private void noteChange(Partition partition) {
@@ -258,7 +348,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             paused = retryReason.isPresent();
             LOG.info(retryReason.map(why -> "Pausing: " + why).orElse("Resuming"));
         }
-        if (paused || waitsForBrokers || deliveries.size() >= SLICES_IN_FLIGHT) {
+        if (paused || waitsForBrokers || !hasRoom()) {
             consumer.pause(consumer.assignment());
         } else {
             consumer.resume(consumer.paused());

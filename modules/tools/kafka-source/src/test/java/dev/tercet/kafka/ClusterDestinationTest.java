@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,56 @@ class ClusterDestinationTest {
         newSource().save(slice.acknowledged(stamp), 0, Edges.wrap(1, 2), _ -> {});
         assertThat(saved).hasSize(1);
         assertThat(reports).first().asString().contains("saved again");
+    }
+
+    @Test
+    void aBundleIsOneBatchAndAReplayOfPartOfItSavesNothing() {
+        mostRecords = 3;
+        long stamp = newSource().saveBundle(shares(1, 2, 3), true, _ -> {}).stamp();
+        assertThat(newSource().saveBundle(shares(2), false, _ -> {}).stamp()).isEqualTo(stamp);
+        assertThat(receipts).hasSize(1);
+    }
+
+    @Test
+    void aBundleThatAReplayHasOvertakenGoesSliceBySliceAndEachOnce() {
+        mostRecords = 3;
+        newSource().saveBundle(shares(2), false, _ -> {});
+        newSource().saveBundle(shares(1, 2, 3), true, _ -> {});
+        assertThat(firstRecords()).containsExactlyInAnyOrder("1,9", "2,9", "3,9");
+    }
+
+    @Test
+    void soDoesOneThatIsTooCostly() {
+        newSource().saveBundle(shares(1, 2, 3), true, _ -> {});
+        mostRecords = 3;
+        newSource().saveBundle(shares(1, 2, 3), true, _ -> {});
+        newSource().saveBundle(shares(3), false, _ -> {});
+        assertThat(firstRecords()).containsExactlyInAnyOrder("1,9", "2,9", "3,9");
+    }
+
+    @Test
+    @Timeout(60)
+    void eachReplayedPartOfABundleThatIsThenLostIsSavedAgain() {
+        mostRecords = 3;
+        newSource().saveBundle(shares(1, 2, 3), true, _ -> {});
+        Destination next = newSource();
+        Destination.Saved parts = Destination.Saved.all(
+                List.of(next.saveBundle(shares(1), false, _ -> {}), next.saveBundle(shares(2, 3), false, _ -> {})));
+        putDisksBack();
+        next.confirmNow();
+        parts.confirmed().join();
+        assertThat(firstRecords()).containsExactlyInAnyOrder("1,9", "2,9", "3,9");
+    }
+
+    private List<Destination.Share> shares(int... places) {
+        return IntStream.of(places)
+                .mapToObj(place -> new Destination.Share(
+                        new Slice("kafka-1", 7 + place, 1, slice.cutMillis(), place, 0), Edges.wrap(place, 9)))
+                .toList();
+    }
+
+    private List<String> firstRecords() {
+        return saved.stream().map(batch -> batch.substring(0, 3)).toList();
     }
 
     private void putDisksBack() {

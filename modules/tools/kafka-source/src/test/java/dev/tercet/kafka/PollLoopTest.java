@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -98,6 +99,7 @@ class PollLoopTest {
 
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final List<String> saved = new CopyOnWriteArrayList<>();
+    private final List<String> bundles = new CopyOnWriteArrayList<>();
     private final List<Slice> sent = new CopyOnWriteArrayList<>();
     private volatile CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
     private final Set<String> receipts = new HashSet<>();
@@ -582,15 +584,77 @@ class PollLoopTest {
     @Test
     void slicesAreReadBackAsTheyWereWrittenAndAsFormat8WroteThem() {
         List<Slice> slices = List.of(
-                new Slice("kafka-a", 7, 100, 5, STAMP),
-                new Slice("kafka-a", 9, 130, 5, STAMP),
+                new Slice("kafka-a", 7, 100, 5, 0, STAMP),
+                new Slice("kafka-a", 9, 130, 5, 1, STAMP),
                 new Slice("kafka-a", 10, 131, 3_600_000),
-                new Slice("kafka-b", 0, 140, 3_600_000));
-        String text = "kafka-a:7:100:5,2:30,=" + STAMP + ",kafka-a:10:131:3600000,kafka-b:0:140:3600000";
+                new Slice("kafka-b", 2, 140, 3_600_000, 2, 0));
+        String text = "kafka-a:7:100:5,2:30:1,=" + STAMP + ",kafka-a:10:131:3600000,kafka-b:2:140:3600000:2";
         assertThat(Slice.encode(slices)).isEqualTo(text);
         assertThat(Slice.decode(text)).isEqualTo(slices);
         assertThat(Slice.decode("kafka-a:7:100:5,kafka-a:9:130:6"))
                 .containsExactly(new Slice("kafka-a", 7, 100, 5), new Slice("kafka-a", 9, 130, 6));
+    }
+
+    @Test
+    void aThousandQuietPartitionsShareOneBatchWhichAnotherConsumerReplaysInPart() throws InterruptedException {
+        confirmed = new CompletableFuture<>();
+        List<TopicPartition> all = oneMessageInEachOf(1_000);
+        loop.step();
+        assertThat(bundles).as("before the last of its slices is committed").isEmpty();
+        stepUntil(progress -> progress.records() == 1_000);
+        assertThat(bundles).containsExactly("1000 whole");
+        stepUntil(_ -> consumer.committed(Set.copyOf(all)).values().stream()
+                .allMatch(offset -> offset.metadata().contains("=")));
+
+        loop = loop("production");
+        for (TopicPartition partition : all.subList(0, 10)) {
+            consumer.seek(partition, 0);
+            addMessage(partition);
+        }
+        confirmed.complete(null);
+        stepUntil(_ -> committed() == 1);
+        assertThat(bundles).containsExactly("1000 whole", "10 in part");
+        assertThat(saved).hasSize(1_000);
+    }
+
+    @Test
+    void aBundleThatLosesAPartitionBeforeItIsSentIsNeverSavedWhole() throws InterruptedException {
+        commitsFail = true;
+        List<TopicPartition> all = oneMessageInEachOf(3);
+        loop.step();
+        loop.onPartitionsRevoked(all.subList(0, 1));
+        commitsFail = false;
+        loop.onPartitionsAssigned(List.of());
+        stepUntil(progress -> progress.records() == 2);
+        assertThat(bundles).containsExactly("2 in part");
+    }
+
+    @Test
+    void aBundleWaitsForItsDeadLetters() throws InterruptedException {
+        oneMessageInEachOf(2);
+        nextOffset = 1;
+        poll("x");
+        stepUntil(_ -> !dead.history().isEmpty());
+        dead.errorNext(new KafkaException("no such topic"));
+        assertThatThrownBy(() -> stepUntil(_ -> false)).hasMessageContaining("dead-letter topic");
+        assertThat(bundles).isEmpty();
+    }
+
+    private List<TopicPartition> oneMessageInEachOf(int count) {
+        List<TopicPartition> all = IntStream.range(0, count)
+                .mapToObj(i -> new TopicPartition("calls", i))
+                .toList();
+        consumer.assign(all);
+        for (TopicPartition partition : all) {
+            consumer.seek(partition, 0);
+            addMessage(partition);
+        }
+        return all;
+    }
+
+    private void addMessage(TopicPartition partition) {
+        byte[] value = ("1," + (2 + partition.partition())).getBytes(StandardCharsets.UTF_8);
+        consumer.addRecord(new ConsumerRecord<>("calls", partition.partition(), 0, null, value));
     }
 
     private static String[] copies(int count, String message) {
@@ -606,6 +670,14 @@ class PollLoopTest {
                     @Override
                     public Saved save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
                         return PollLoopTest.this.save(slice, first, batch, onRetry);
+                    }
+
+                    @Override
+                    public Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry) {
+                        bundles.add(shares.size() + (isWhole ? " whole" : " in part"));
+                        return Saved.all(shares.stream()
+                                .map(share -> save(share.slice(), 0, share.records(), onRetry))
+                                .toList());
                     }
 
                     @Override
