@@ -57,6 +57,7 @@ Now `Heading` finds the header and the delimiter, `TextRows` splits the rows, an
 
 - **Commons CSV no longer splits the rows.** It has no runs of blanks as a delimiter, and does not give a row's own lines, which the check for stray quotes and the file of rejects need. `Fields` does it in about a hundred lines.
 - **`ingest` guesses less than `count`.** We first let both take `from` and `to` from any header. But in `number,from,to` those are times, which look like telephone numbers, and an ingest cannot be undone.
+- **A comment is a header only if it has usual names.** At first `# Time of export` was read as a time and two ends, which gave a wrong count. Such a doubt is now a refusal.
 - **Positions need `--no-header`.** Reading `--columns 1,2` as names where the first row has them would have taken the edge `1 2` for a header.
 - **A row of totals is known by its sums.** Among small ids that alone is wrong: `1 2`, `1 3`, `2 5` is an ordinary start. So small sums need five rows, and must exceed every id before them.
 - **Other formats of integers are told by their shape,** in `EdgeListDoubts`. Such a rule can be wrong, so it only ever refuses, and the message says how to overrule it.

@@ -43,7 +43,12 @@ final class EdgeListDoubts {
             mayBeVertices = 0;
         }
         mayBeMatrix = mayBeMatrix && rows <= row.size() && number(row, (int) rows - 1) == 0;
-        if (rows <= SAMPLE_ROWS && row.size() >= sample.size()) {
+        if (rows <= SAMPLE_ROWS
+                && row.size() >= 4
+                && hasOnlyIntegers(row)
+                && row.stream().skip(1).anyMatch(field -> field.matches("0[0-9]{1,3}"))) {
+            throw file.badLine(line, "this may be two numbers whose digits are in groups" + OVERRULE);
+        } else if (rows <= SAMPLE_ROWS && row.size() >= sample.size()) {
             for (int column = 0; column < sample.size(); column++) {
                 sample.get(column).add(row.get(column));
             }

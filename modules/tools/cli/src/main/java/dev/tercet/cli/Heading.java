@@ -24,7 +24,7 @@ record Heading(
     private static final Pattern NUMBER = Pattern.compile("[-+(]*[0-9][0-9 ().-]*([eE][+-]?[0-9]+)?");
     private static final Pattern BEGINS_WITH_NUMBER = Pattern.compile("[\\s\"'=+(-]*[0-9]");
     private static final Pattern NOT_TEXT = Pattern.compile("[\\x00-\\x08\\x0e-\\x1a]");
-    private static final Pattern TWO_MODES = Pattern.compile("%\\s*bip\\b.*");
+    private static final Pattern TWO_MODES = Pattern.compile("(?i)[%#]\\s*(bip|bipartite|two-mode)\\b.*");
 
     static Heading read(InputFile file, Layout layout, Lines lines) throws IOException {
         return new Search(file, layout, lines).run();
@@ -114,11 +114,12 @@ record Heading(
                 List<String> names = fields(line, delimiter);
                 Optional<Columns> columns =
                         isNamed ? Columns.named(layout.columns(), names) : Columns.usual(names, layout);
-                // Below other words, a pair such as a,b may be one more row of names.
+                // Below other words, or as single letters such as a,b, the pair may itself be a row of names.
                 if (columns.isPresent()
                         && !(delimiter == Fields.BLANKS && TextRows.isComment(line, layout))
                         && (isNamed
                                 || titles.isEmpty()
+                                        && names.get(columns.get().first()).length() > 1
                                 || isRow(Optional.ofNullable(lines.peek()).orElse("")))) {
                     return Optional.of(new Heading(names, columns.get(), delimiter, null));
                 }
@@ -154,23 +155,32 @@ record Heading(
                     List.of(), layout.columns().isEmpty() ? null : Columns.of(file, layout, fields), delimiter, row);
         }
 
-        /** Whether a comment is a header, and one that the first two columns would not do for. */
+        /** Whether a comment is a header that the first two columns would not do for. Fails if it may as well be prose. */
         private boolean namesOtherColumns(List<String> names) {
             if (!layout.columns().isEmpty()) {
                 return Columns.named(layout.columns(), names).isPresent();
+            } else if (!layout.isEdgeList() || names.size() <= 2) {
+                return false;
             }
-            return layout.isEdgeList()
-                    && names.size() > 2
-                    && Columns.usual(names, layout)
-                            .map(columns -> columns.reach() > 2)
-                            .orElse(Columns.isAttribute(names.get(0)) || Columns.isAttribute(names.get(1)));
+            Optional<Columns> usual = Columns.usual(names, layout);
+            boolean beginsWithAttribute = Columns.isAttribute(names.getFirst());
+            if (usual.isPresent() && (usual.get().reach() == 2 || beginsWithAttribute)) {
+                return usual.get().reach() > 2;
+            } else if (usual.isPresent()
+                    || beginsWithAttribute
+                    || Columns.isAttribute(names.get(1))
+                    || names.getFirst().equalsIgnoreCase("id")) {
+                throw file.badRequest("has a comment that may name its columns, and the first two may not be an edge's"
+                        + " ends. Give their positions, as in --no-header --columns 1,2");
+            }
+            return false;
         }
 
         private void addComment(String comment) {
             if (TWO_MODES.matcher(comment).matches()) {
                 throw file.badLine(
                         lines.rowLine(),
-                        "\"bip\" says that the two columns are numbered separately. Such a graph has no triangles");
+                        "this says that the graph has two modes, whose columns may be numbered separately. Such a graph has no triangles");
             } else if (comments.size() == MAX_TITLE_LINES) {
                 comments.remove(1);
             }

@@ -31,6 +31,16 @@ class CountFormatsTest {
     }
 
     @Test
+    void whatMayOrMayNotBeAHeaderIsRefused() throws IOException {
+        for (String comment : List.of("# Time of export", "# edges from to", "# id u1 u2")) {
+            assertRefused("comment", comment + "\n" + rows("%d %d %d"));
+            assertRight(comment + "\n" + rows("%d %d %d"), "--no-header", "--columns=1,2");
+        }
+        assertRefused("--no-header", "a b\nb c\na c\n");
+        assertRight("a b\n" + rows("%d %d"));
+    }
+
+    @Test
     void anyIdWillDo() throws IOException {
         for (String row : List.of(
                 "\"%d\",\"%d\"",
@@ -50,7 +60,7 @@ class CountFormatsTest {
 
     @Test
     void idsComeOutAsTheyWentIn() throws IOException {
-        assertThat(count("a,b\n\"x, y\",z\n", "--top=1")
+        assertThat(count("src,dst\n\"x, y\",z\n", "--top=1")
                         .json()
                         .at("/top/0/vertex")
                         .asText())
@@ -71,7 +81,7 @@ class CountFormatsTest {
         }
         assertRefused("totals", rows("%d,%d") + "17,30");
         assertRefused("header's 2 fields", "a,b\n1,2\n1,234,5");
-        assertRefused("line 3", "a,b\nid,id\n1,2");
+        assertRefused("line 3", "src,dst\nid,id\n1,2");
     }
 
     @Test
@@ -85,6 +95,9 @@ class CountFormatsTest {
     void otherFormatsOfIntegersAreRefused() throws IOException {
         assertRefused("numbered separately", "% bip unweighted\n" + rows("%d %d"));
         assertRefused("--columns", "userId,movieId,rating\n" + rows("%d,%d,5"));
+        assertRefused("numbered separately", "# bipartite\n" + rows("%d %d"));
+        assertRefused("in groups", rows("912 30 00%d 912 30 00%d"));
+        assertRefused("in groups", rows("1,00%d,1,00%d"));
         assertRefused("neighbours", "5 8\n2 3 4\n1 3 4\n1 2 4 5\n1 2 3 5\n3 4\n");
         assertRefused("adjacency matrix", "0 1 1\n1 0 1\n1 1 0\n");
         assertRefused("numbers of vertices and edges", "5 8\n" + rows("%d %d"));
