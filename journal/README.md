@@ -1,7 +1,7 @@
 # Journal
 
 Why Tercet is as it is: each problem, the options, what was measured, and what went wrong. For how it works today, read
-[the architecture](../docs/architecture.md) first. For why it is not Kafka with Flink, read [alternatives](../docs/alternatives.md).
+[the architecture](../docs/dev/architecture.md) first. For why it is not Kafka with Flink, read [alternatives](alternatives.md).
 
 ## Decisions, along the data's path
 

@@ -175,7 +175,7 @@ T was moving again 35 s after the last start, but counting barely kept up, and T
 | The four promises, as the checks in [guarantees](../docs/guarantees.md) | As above |
 | A batch is answered within 5 s | Not judged. The longest wait for a reply, with the upload, was 8.0 s under overload, and 6.2 s otherwise |
 | Damage is repaired from other replicas | Status said `redundant` again after every set of flipped bits in the first four runs; this was not looked at in the repeats. No run damaged two sites at once |
-| Edges expire and are erased at [the documented moment](../docs/forgetting.md) | Held in every answer, also across crashes. Retention was not changed during a run |
+| Edges expire and are erased at [the documented moment](../docs/privacy.md) | Held in every answer, also across crashes. Retention was not changed during a run |
 | An erased number leaves the disks, the alerts and the lists | Not tested here. It takes hours at the default settings |
 | A [backup](../docs/backup.md) is the graph at one watermark | One of 3.5M edges was taken under load, while a node lost power. Restored on one machine, it had the recounted totals, and the right counts for the 11 subscribers that had been asked about at that watermark |
 | Incremental backups, S3, refusing a damaged backup, erasing again after a restore | Not tested here |

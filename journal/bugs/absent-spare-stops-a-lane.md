@@ -1,7 +1,7 @@
 # After a loss of power, a lane waits for a machine that held only its spare
 
 Power is lost everywhere, and one machine stays away. Each lane that had [its third copy](death-beside-a-restart.md) there takes no batches, and T waits for it, although the lane's leader and its partner are back.
-At a site of two nodes that is the one lane that used to go on, so the site acknowledges nothing. This breaks [promises 29 and 41](../../docs/promises.md). Nothing is lost, and both the refusals and status name the machine.
+At a site of two nodes that is the one lane that used to go on, so the site acknowledges nothing. This breaks [promises 29 and 41](../promise-checks.md). Nothing is lost, and both the refusals and status name the machine.
 
 **Found by** an existing test, when the takeover was made to wait for the spare, and then by a review of that test's change. It was not seen on real processes.
 
@@ -10,6 +10,6 @@ At a site of two nodes that is the one lane that used to go on, so the site ackn
 **Still open.** The lane used to go on without the spare after 3 s, and two old disks then lost acknowledged batches unnoticed. The running machines hold the same bytes in both cases, so a takeover must wait in both or in neither.
 We kept the wait, since it loses nothing. The two cases would differ if every acknowledgement first noted the log's end in the registry. That would add a round trip to a quorum to each batch, and stop every lane during an election, so it was not built.
 
-Start the machine, or an empty one under its name, or [remove it](../../docs/operations.md#power-is-lost).
+Start the machine, or an empty one under its name, or [remove it](../../docs/emergencies.md#power-is-lost).
 
 **Test.** `DeadlineTest.theOtherLaneGoesOnBesideAnAbsentMachine` is the earlier test, unchanged, and is expected to fail.

@@ -15,4 +15,4 @@ The latter is a copy from before the node was added, or from before format 6. It
 **Test.** `RolledBackRegistryTest.soDoesOneThatWasDownWhenTheCopyWasTaken` and `soDoesOneOfWhichTheCopyKnowsNoStart`.
 
 **Cost.** One false alarm is possible, and only after a real rollback: a node was down from the copy until the rollback, ran on the older registry, and is started once the newest disks are back.
-The cluster then stops until that node is [started on an empty folder](../../docs/operations.md#the-registry-has-been-rolled-back).
+The cluster then stops until that node is [started on an empty folder](../../docs/emergencies.md#the-registry-has-been-rolled-back).

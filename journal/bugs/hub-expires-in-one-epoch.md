@@ -5,7 +5,7 @@
 **Cause.** `Sweep` made the timetable of departures from the window alone. A window under an hour has one lap, so all the edges of a hub that were due left in one epoch, whose changes stay on the heap until it is logged.
 
 **Fix.** An era of retention can have a *pace*, which gives it more steps and laps. `Pacer` samples the ages of the edges, and of each large hub by itself, and looks one period beyond the horizon.
-If too many are due, it publishes a paced era, and it returns to the usual timetable afterwards. A command that sets a window is checked in the same way, and after a long stop or a restore the horizon waits for a survey. [The rule](../../docs/forgetting.md#when-many-edges-are-due) is published, and the three recounts follow it.
+If too many are due, it publishes a paced era, and it returns to the usual timetable afterwards. A command that sets a window is checked in the same way, and after a long stop or a restore the horizon waits for a survey. [The rule](../../docs/dev/recounting.md#when-many-edges-are-due) is published, and the three recounts follow it.
 
 | Option | Why not, or why |
 |---|---|

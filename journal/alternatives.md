@@ -20,7 +20,7 @@ Tercet does not use BookKeeper's own ledger recovery. With two copies, that reco
 entry". A bookie whose disk had been rolled back by 8 s made it **drop 319 of 548 acknowledged entries, with no error**.
 BookKeeper's integrity check, which puts suspect ledgers "in limbo", did not help (320 of 560 were lost), because an old
 disk still has a valid cookie and so is never suspected. Forcing the check at every start made recovery fail when both bookies
-had restarted. [The replicated log](../journal/log.md) describes the rule that Tercet uses instead.
+had restarted. [The replicated log](log.md) describes the rule that Tercet uses instead.
 
 The price of embedding is that Tercet subclasses a few internal classes of both systems. That is the main risk in upgrading them.
 
@@ -37,7 +37,7 @@ five sites, with entries of 80 kB. Each pair of figures is for a writer in Oslo,
 | Failover after the writer loses power | 5.1 and 8.0 s | **3.9 and 7.7 s** |
 
 Kafka needs a third replica to keep writing when one site is lost, and sends every byte to it. A BookKeeper writer sends one
-copy, and chooses another partner only when it must. Kafka is still a good way to [bring records to a site](clients.md).
+copy, and chooses another partner only when it must. Kafka is still a good way to [bring records to a site](../docs/clients.md).
 
 ## Why the counting is not Flink
 
@@ -46,13 +46,13 @@ copy, and chooses another partner only when it must. Kafka is still a good way t
 | Flink SQL: a three-way self-join | 23,000, and it did not finish a million records | It stores every path of two edges |
 | A hand-written Flink job, state in RocksDB | 100,000 | One layout was tried, so this is a floor |
 | A hand-written Flink job, state on the heap | 1,600,000 | About 400 lines, and exact |
-| The same job tuned, against Tercet's core ([repeatable](../journal/flink-peer.md)) | 2.5 to 4.2 million against 4.3 to 4.9 million | Tercet uses half the memory |
+| The same job tuned, against Tercet's core ([repeatable](flink-peer.md)) | 2.5 to 4.2 million against 4.3 to 4.9 million | Tercet uses half the memory |
 
-In [the latest comparison](performance.md), Tercet's core ran at 1.6 to 2.6 times the tuned job's rate on that workload. On the two others that were tried it is slower, at 0.8 to 0.9 and 0.6 to 0.75 times.
+In [the latest comparison](../docs/performance.md), Tercet's core ran at 1.6 to 2.6 times the tuned job's rate on that workload. On the two others that were tried it is slower, at 0.8 to 0.9 and 0.6 to 0.75 times.
 So speed is not the reason. Flink has no hot standby: after a failure it reloads the
 state from a checkpoint, which for a large graph takes far longer than the 15 s that Tercet promises. It also gives no control
 over which bytes cross which link. Tercet's plan sends 10.2 bytes a record between sites, where sending everything everywhere
-took 25 in an earlier version ([routing](../journal/routing.md)).
+took 25 in an earlier version ([routing](routing.md)).
 
 ## Why placement is not Helix
 
@@ -67,7 +67,7 @@ copied 0.9 to 1.0 times the least possible, where Helix's default strategy copie
 
 ## Why the graph is not in RocksDB
 
-The graph is on SSD, in [immutable files of our own](../journal/shard-files.md). Before choosing, we compared RocksDB with a prototype of
+The graph is on SSD, in [immutable files of our own](shard-files.md). Before choosing, we compared RocksDB with a prototype of
 those files, on 148 million edges of mean degree 200. Times are CPU time for one record, read from disk.
 
 | | Bytes an edge | A repeated edge | A new edge |
