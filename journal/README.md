@@ -62,6 +62,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 - [evidence](evidence.md): what has been checked, how, and with what result.
 - [workloads](workloads.md): reference traffic, and knowing that a run too large to store was right.
+- [settled](settled.md): a graph after months, at any size, and how its counts are checked while edges depart.
+- [past-runs](past-runs.md): every measured run up to `7af7dd32`, on one machine and on many.
 - [flink-peer](flink-peer.md): the counting core against a hand-written Flink job.
 - [one-machine](one-machine.md): where a local cluster's cores went, and how most of the loss was won back.
 - [kernel-speed](kernel-speed.md): what made the kernel faster, and what did not.

@@ -48,7 +48,7 @@ copy, and chooses another partner only when it must. Kafka is still a good way t
 | A hand-written Flink job, state on the heap | 1,600,000 | About 400 lines, and exact |
 | The same job tuned, against Tercet's core ([repeatable](flink-peer.md)) | 2.5 to 4.2 million against 4.3 to 4.9 million | Tercet uses half the memory |
 
-In [the latest comparison](../docs/performance.md), Tercet's core ran at 1.6 to 2.6 times the tuned job's rate on that workload. On the two others that were tried it is slower, at 0.8 to 0.9 and 0.6 to 0.75 times.
+In [the latest comparison](past-runs.md), Tercet's core ran at 1.6 to 2.6 times the tuned job's rate on that workload. On the two others that were tried it is slower, at 0.8 to 0.9 and 0.6 to 0.75 times.
 So speed is not the reason. Flink has no hot standby: after a failure it reloads the
 state from a checkpoint, which for a large graph takes far longer than the 15 s that Tercet promises. It also gives no control
 over which bytes cross which link. Tercet's plan sends 10.2 bytes a record between sites, where sending everything everywhere

@@ -3,7 +3,7 @@
 ## The problem
 
 On ten billion `aged` edges the cluster took 0.8M records/s at 2.4 reads a record, and `carrier` fell to 0.95M/s in a small budget. The target for both is 2M/s, with a p99 of 3 s.
-It is [nearer now, and still missed](../docs/performance.md#beyond-memory). Every figure here is one run on twenty machines of four cores, whose speeds differ up to twofold, so **differences under a quarter may be noise**.
+It is [nearer now, and still missed](past-runs.md#beyond-memory). Every figure here is one run on twenty machines of four cores, whose speeds differ up to twofold, so **differences under a quarter may be noise**.
 
 The first thing that we measured was the disks. Most of them gave about 100,000 random reads of 4 KB a second, and 21,000 of 128 KB. So a request costs as much as seven more pages do.
 

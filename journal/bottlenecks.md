@@ -2,7 +2,7 @@
 
 *This page is about the version that kept its graph in memory, which has been removed. [Large sites](large-sites.md) has the later limits.*
 
-In the order that we met them. The figures are in [docs/performance.md](../docs/performance.md), with their commands.
+In the order that we met them. The figures are in [past runs](past-runs.md), with their commands.
 
 **Not the rate.** We expected a fight to reach 2M records/s. The first run on separate machines took it with 12 of 60 cores
 busy, and the first on 320 cores took 20M/s with about 40% busy. Three choices made before any code did that: epochs are

@@ -2,7 +2,7 @@
 
 Unless a row says otherwise, figures are of `carrier` at 2M records/s on [twenty machines of four cores](../experiments/machines/README.md), and each is one run. Every node's metrics were read every 2 s.
 The hosts were shared, and so were the caps on the links, with up to two other clusters. One machine often needed three times as long as its neighbour for the same work.
-[Performance](../docs/performance.md#faults-and-overload) has the final figures.
+[Performance](past-runs.md#faults-and-overload) has the final figures.
 
 ## A site's return flooded its links
 
@@ -58,7 +58,7 @@ In the simulated cluster of `AdmissionTest`, it gives every epoch 20 to 29 batch
 ## An outage during an overload
 
 A lane that was overloaded when T stopped now admits no more than its measured rate, where it took twice that. It is not enough: T says nothing about capacity while it is frozen, and a duty that has lost one of its sites may be slower than before.
-So a retirement [still took 74 s](../docs/performance.md#faults-and-overload). Lanes could measure against the graphs' progress instead, which goes on during an outage. That was not built.
+So a retirement [still took 74 s](past-runs.md#faults-and-overload). Lanes could measure against the graphs' progress instead, which goes on during an outage. That was not built.
 
 ## A machine's death is no faster
 

@@ -162,4 +162,4 @@ We later repeated both commands with `789b7753` and `f7a6685a`, which has furthe
 
 ## Targets that were not reached
 
-The project did not reach four of its targets, and these fixes did not try to. It misses several of its [targets for speed](../docs/performance.md). The graph and the tallies still have a replica store each, where there was to be one. [Rings that form slowly](../docs/alerts.md) are missed on a busy network. There is [no single sign-on](console.md).
+The project did not reach four of its targets, and these fixes did not try to. It misses several of its [targets for speed](past-runs.md). The graph and the tallies still have a replica store each, where there was to be one. [Rings that form slowly](../docs/alerts.md) are missed on a busy network. There is [no single sign-on](console.md).

@@ -1,7 +1,7 @@
 # Evidence
 
 What has been checked, how, and with what result. [Guarantees](../docs/guarantees.md) lists the promises, and
-[performance](../docs/performance.md) has the figures for speed.
+[performance](past-runs.md) has the figures for speed.
 
 ## Faults at the full rate
 
@@ -179,7 +179,7 @@ T was moving again 35 s after the last start, but counting barely kept up, and T
 | An erased number leaves the disks, the alerts and the lists | Not tested here. It takes hours at the default settings |
 | A [backup](../docs/backup.md) is the graph at one watermark | One of 3.5M edges was taken under load, while a node lost power. Restored on one machine, it had the recounted totals, and the right counts for the 11 subscribers that had been asked about at that watermark |
 | Incremental backups, S3, refusing a damaged backup, erasing again after a restore | Not tested here |
-| The README's figures for speed | Not tested here; see [performance](../docs/performance.md) |
+| The README's figures for speed | Not tested here; see [performance](past-runs.md) |
 
 These runs did not try paused nodes, narrow links, full disks, a lack of file descriptors, outages of over a minute, or graphs of more than 0.4 billion edges.
 

@@ -1,7 +1,7 @@
 # What a machine's death costs
 
 **Problem.** When a machine dies at 2M records/s, T should be at most 5 s old, and no acknowledgement should take longer than 5 s. On 20 machines T reached 5.2 to 6.9 s,
-and the slowest acknowledgement took 4.4 to 6.6 s ([performance](../docs/performance.md), row 5).
+and the slowest acknowledgement took 4.4 to 6.6 s ([performance](past-runs.md), row 5).
 
 ## Where the time goes
 

@@ -34,7 +34,7 @@ A trial build kept the first three nodes of a large site free of replicas, and h
 
 ## One hundred billion edges
 
-[That run](../docs/performance.md#a-graph-larger-than-memory) met the targets for disk and memory, and missed the rate. It found four things.
+[That run](past-runs.md#a-graph-larger-than-memory) met the targets for disk and memory, and missed the rate. It found four things.
 
 1. **The preload dated its files 1970.** A shard is rewritten at least every six hours, so all 2.4 TB were due at once. The earlier run on 10 billion edges was founded in the same way. A restore from an old backup should do the same, but we have not tried one.
 2. **Cold nodes of two cores recover slowly.** With no warm-up, feeds fell silent, links were taken for slow, and an epoch took 3 to 4 s. Ingest resumed a minute before T did, and so piled up 68M records.

@@ -56,7 +56,7 @@ Only fewer sweeps would help much: epochs of several seconds, which stamps canno
 
 At 5M/s, seven tenths of the processor time is work on records, and it is spread thinly: 24% in the pass, 20% in three tallies, 12% in three deltas, and 5% in summing credits. A team goes at the pace of its slowest machine.
 An overloaded cluster takes only 3 to 4M/s, less than it can take steadily, and we have not found the whole reason. Refusals cost 5% of the time, and tallies that turn to the other site double the traffic between sites.
-On one machine the peak is now [0.76 times](../docs/performance.md#with-epochs-of-250-ms) that of the version in memory. Late in such a run, credits take 16% of the time, and 4% is the emptying of their table, which [the bound on the heap](bounded-heap.md) added.
+On one machine the peak is now [0.76 times](past-runs.md#with-epochs-of-250-ms) that of the version in memory. Late in such a run, credits take 16% of the time, and 4% is the emptying of their table, which [the bound on the heap](bounded-heap.md) added.
 
 When a node returned at 2M/s, it kept three of its four cores busy for a minute, and fetched changes from other sites. Round trips from its site doubled, and T waited for the tallies at the node's neighbours.
 We suspect that catching up crowds out the live credits on the links, but have not tested that. The producers' backlog then kept the cluster overloaded.

@@ -44,7 +44,7 @@ Beyond memory that constant [was too much](bugs/copy-beyond-memory-held-t-back.m
 
 Three sites of two nodes on one busy machine, with `history_s` 30 and 30,000 records a second. After 40 s, `--give` named a new owner for the triples, and one node was killed and started again as the first copy began.
 The change took about 70 s, against a first estimate of 55 s. Over the run, T was at most 4.3 s old, and 118 batches were refused and sent again, all in the 10 s after that node was started again. A full recount agreed with all 58,570 counts that were checked.
-That graph had under 3 million edges, so it says nothing about the pace. At 2M records/s [a change took 127 s](../docs/performance.md#changing-shape), on a graph of under 0.2 billion edges. **It has not been measured on a graph that fills the disks.**
+That graph had under 3 million edges, so it says nothing about the pace. At 2M records/s [a change took 127 s](past-runs.md#changing-shape), on a graph of under 0.2 billion edges. **It has not been measured on a graph that fills the disks.**
 
 ## What is left
 

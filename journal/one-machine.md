@@ -1,6 +1,6 @@
 # Winning back the speed of one machine
 
-**Problem.** With the graph in files, `bin/benchmark --rate 2M --seconds 30` took 23 cores where `80fd9a5` takes 16, and its p99 had doubled. [performance.md](../docs/performance.md#on-one-machine) has the results.
+**Problem.** With the graph in files, `bin/benchmark --rate 2M --seconds 30` took 23 cores where `80fd9a5` takes 16, and its p99 had doubled. [performance.md](past-runs.md#on-one-machine) has the results.
 
 The times below are from a virtual machine of 32 cores that ran nothing else, but whose host was often busy. Profiles are from async-profiler on another, overloaded machine, at 300,000 records/s in epochs of 500 ms.
 They showed no one culprit in the counting: apart from the tally's look-ups, no method had more than 2.2% of the time. But 9 of the 23 cores did no counting at all.

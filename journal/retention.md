@@ -25,7 +25,7 @@ A carrier renews each active edge at most once in three days. So the price of lo
 
 ## At full rate
 
-A window of 60 s under `carrier` at 2M records/s [could not be kept up](../docs/performance.md#hubs-retention-and-alerts), on 20 machines or on 40. That workload repeats edges from its whole past, so as the run goes on, more and more of its repeats find their edge gone.
+A window of 60 s under `carrier` at 2M records/s [could not be kept up](past-runs.md#hubs-retention-and-alerts), on 20 machines or on 40. That workload repeats edges from its whole past, so as the run goes on, more and more of its repeats find their edge gone.
 Without retention, 1M edges arrive in a second. With it, up to 2M arrive and as many leave, and the sweep reads the whole graph every 20 s.
 
 On 40 machines, an epoch of the busiest duty took 40 ms before the first departures, and then 56, 91, 114 and 158 ms, where 100 is the limit. The machines were half idle, since a part computes on one thread and waits for the others.

@@ -46,7 +46,7 @@ A credit is now one word, and the sort that the tallies need anyway adds them up
 
 ## Where the limit is now
 
-[The figures](../docs/performance.md#with-several-threads-in-a-part) on separate machines are better for uneven traffic: `hubs` had a p99 of 4.9 s just before the caches were split, and has 2.0 s now, though on other machines.
+[The figures](past-runs.md#with-several-threads-in-a-part) on separate machines are better for uneven traffic: `hubs` had a p99 of 4.9 s just before the caches were split, and has 2.0 s now, though on other machines.
 Strands let a node use all its cores for one duty, but they cannot move work from a slow machine to a fast one. When one virtual machine needed three times as long as its neighbours, they waited for it for half of their time.
 Its site then fell 7.5 s behind and copied the other site's changes, which more than doubled the traffic between sites. Shares that follow a machine's speed have not been tried.
 

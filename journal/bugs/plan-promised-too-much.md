@@ -3,7 +3,7 @@
 It said that 19 machines would take 10 million records a second half idle, although no run has taken more than 5 million. For the reference sites it advised 12 parts,
 and said that the disks would last to 703 billion edges. For that many edges it wanted 26 machines at a site, and the parts cannot be changed.
 
-**Found by** a review of its output against [the measurements](../../docs/performance.md).
+**Found by** a review of its output against [the measurements](../past-runs.md).
 
 **Cause.** It adds up the costs of single threads, with no waiting between parts. The parts were four times the machines of the first day.
 
