@@ -1,7 +1,17 @@
 # Journal
 
 Why Tercet is as it is: each problem, the options, what was measured, and what went wrong. For how it works today, read
-[the architecture](../docs/dev/architecture.md) first. For why it is not Kafka with Flink, read [alternatives](alternatives.md).
+[the architecture](../docs/dev/architecture.md) first.
+## Eight pages to read first
+
+1. [alternatives](alternatives.md): what Tercet takes from ZooKeeper and BookKeeper, and why it is not Kafka with Flink.
+2. [placement](placement.md): which site counts which triangles, which is the idea that saves the long links.
+3. [order](order.md): why each triangle counts exactly once.
+4. [log](log.md): what an acknowledgement rests on.
+5. [shard-files](shard-files.md): how a graph larger than memory is stored and counted.
+6. [admission](admission.md): how refusing batches keeps T fresh.
+7. [simulation](simulation.md): how faults are tested, and what that cannot see.
+8. [cost-of-fixes](cost-of-fixes.md): what robustness has cost in speed and disk.
 
 ## Decisions, along the data's path
 
@@ -61,6 +71,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 ## Evidence
 
 - [evidence](evidence.md): what has been checked, how, and with what result.
+- [promise-checks](promise-checks.md): each check of the promises under load, and how it judges.
 - [workloads](workloads.md): reference traffic, and knowing that a run too large to store was right.
 - [settled](settled.md): a graph after months, at any size, and how its counts are checked while edges depart.
 - [past-runs](past-runs.md): every measured run up to `7af7dd32`, on one machine and on many.

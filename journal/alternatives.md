@@ -1,5 +1,7 @@
 # What Tercet builds on, and why it is not Kafka with Flink
 
+This page was written when lanes had two copies, and its comparisons are of that design. A lane now has a third copy at its own site, which adds nothing to the long links.
+
 Tercet has one idea of its own: send each edge only to the sites that need it, and count each triangle once, where its
 last edge is processed. This page says which of the remaining work is done by existing systems, and why some obvious
 candidates lost.
@@ -13,7 +15,7 @@ Both run inside the node's process, so an operator deploys one program.
 
 | | Tercet takes | Tercet adds |
 |---|---|---|
-| **ZooKeeper**, one voter at each site | Consensus on a few small documents: the watermark T, the plan, and which node leads each lane | A voter with an old, empty, damaged or foreign disk catches up before it votes. Failures are detected by gossip, since waiting for a session to expire took 3 to 7 s |
+| **ZooKeeper**, one voter at each site | Consensus on a few small documents: the watermark T, the plan, and which node leads each lane | A voter with an old, empty, damaged or foreign disk catches up before it votes. Retired sites' voters are left out of the quorum, which replaces ZooKeeper's own test for one. Failures are detected by gossip, since waiting for a session to expire took 3 to 7 s |
 | **BookKeeper**, one bookie on each node | The journal on disk, checksums, the wire protocol, and fencing of an old writer | The choice of the bookies, finding the end of a ledger after a failover, and repair |
 
 Tercet does not use BookKeeper's own ledger recovery. With two copies, that recovery believes a single reply of "no such
@@ -22,7 +24,8 @@ BookKeeper's integrity check, which puts suspect ledgers "in limbo", did not hel
 disk still has a valid cookie and so is never suspected. Forcing the check at every start made recovery fail when both bookies
 had restarted. [The replicated log](log.md) describes the rule that Tercet uses instead.
 
-The price of embedding is that Tercet subclasses a few internal classes of both systems. That is the main risk in upgrading them.
+The price of embedding is high. Tercet subclasses four of ZooKeeper's internal classes and four of BookKeeper's. With its own rules for starting and for a quorum, it maintains a part of a consensus protocol, which the simulation mostly does not run.
+That is the main risk in upgrading either system, and [many bugs](bugs/README.md) lay there.
 
 ## Why the log is not Kafka
 
@@ -37,7 +40,7 @@ five sites, with entries of 80 kB. Each pair of figures is for a writer in Oslo,
 | Failover after the writer loses power | 5.1 and 8.0 s | **3.9 and 7.7 s** |
 
 Kafka needs a third replica to keep writing when one site is lost, and sends every byte to it. A BookKeeper writer sends one
-copy, and chooses another partner only when it must. Kafka is still a good way to [bring records to a site](../docs/clients.md).
+copy, and chooses another partner only when it must. Kafka is still a good way to [bring records to a site](../docs/kafka.md).
 
 ## Why the counting is not Flink
 
