@@ -2,7 +2,7 @@
 
 *This bug was in the earlier storage, which has been removed.*
 
-**Found by** writing down, for [each deletion](../../docs/deletions.md), what makes it safe. This one had only "the record does not list the part".
+**Found by** writing down, for [each deletion](../../docs/dev/deletions.md), what makes it safe. This one had only "the record does not list the part".
 
 **Cause.** That is true of a replaced generation, and also of two cases in which the folder may be the last copy:
 

@@ -71,7 +71,7 @@ final class Vouching {
 
     String advice() {
         return word.isEmpty()
-                ? "If the missing voters are gone for good, see " + PROPERTY + " in docs/operations.md"
+                ? "If the missing voters are gone for good, see " + PROPERTY + " in docs/emergencies.md"
                 : "Each value of " + PROPERTY + " works once, and only beside enough voters for a quorum";
     }
 }

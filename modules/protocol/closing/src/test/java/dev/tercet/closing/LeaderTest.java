@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The stages that docs/architecture.md lists, as a team of eight shows them. The rig checks every epoch's credits. */
+/** The stages that docs/dev/architecture.md lists, as a team of eight shows them. The rig checks every epoch's credits. */
 class LeaderTest {
     private static final List<String> ALL_BUT_THE_FIRST = LEADERS.subList(1, LEADERS.size());
 

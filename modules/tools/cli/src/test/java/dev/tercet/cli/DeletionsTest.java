@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Holds docs/deletions.md against the compiled code, so that nothing can destroy stored data without a written reason.
+ * Holds docs/dev/deletions.md against the compiled code, so that nothing can destroy stored data without a written reason.
  * It is in this module because the command line has the whole product on its class path.
  */
 class DeletionsTest {
@@ -55,13 +55,13 @@ class DeletionsTest {
             }
         }
         assertThat(differences)
-                .as("docs/deletions.md must say what makes each of these calls safe")
+                .as("docs/dev/deletions.md must say what makes each of these calls safe")
                 .isEmpty();
     }
 
     private static Map<String, Integer> listedCalls() throws IOException {
         Path page = Stream.iterate(Path.of("").toAbsolutePath(), Path::getParent)
-                .map(folder -> folder.resolve("docs/deletions.md"))
+                .map(folder -> folder.resolve("docs/dev/deletions.md"))
                 .filter(Files::exists)
                 .findFirst()
                 .orElseThrow();

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 
-/** When edges leave, worked out from docs/forgetting.md and from what the cluster has published, with none of its code. */
+/** When edges leave, worked out from docs/dev/recounting.md and from what the cluster has published, with none of its code. */
 final class Departures {
     static final long NEVER = Long.MAX_VALUE;
 

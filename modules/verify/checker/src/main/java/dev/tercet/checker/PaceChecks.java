@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * The recount follows the pace of expiry that the cluster publishes, so the load must explain that pace. The limits
- * are those of docs/forgetting.md, with the whole graph in place of the edges that are due.
+ * are those of docs/dev/recounting.md, with the whole graph in place of the edges that are due.
  */
 final class PaceChecks {
     private static final long UNPACED_EDGES = 1_000_000;

@@ -6,7 +6,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * When edges leave, worked out from docs/forgetting.md and from what {@code /v1/retention} says. It knows only a
+ * When edges leave, worked out from docs/dev/recounting.md and from what {@code /v1/retention} says. It knows only a
  * window that has not changed since the cluster was founded, though its pace may have.
  *
  * @param eras the visits of each, by its first epoch

@@ -14,7 +14,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** When each edge is in the graph, by the rules in docs/forgetting.md. It shares only the hash of keys with the cluster. */
+/** When each edge is in the graph, by the rules in docs/dev/recounting.md. It shares only the hash of keys with the cluster. */
 final class Lifetimes {
     static final long NEVER = Long.MAX_VALUE;
 

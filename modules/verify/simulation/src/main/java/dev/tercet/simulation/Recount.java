@@ -88,7 +88,7 @@ final class Recount {
                         .map(high -> List.of(low.getKey(), high.getKey())));
     }
 
-    /** Of an edge that exists, as docs/api.md gives it, or 0 for null. */
+    /** Of an edge that exists, as docs/clients.md gives it, or 0 for null. */
     long firstSeen(long one, long other, long at) {
         long low = Math.min(one, other);
         long high = Math.max(one, other);
