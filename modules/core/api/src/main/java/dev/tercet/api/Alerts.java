@@ -108,8 +108,19 @@ public interface Alerts {
         }
     }
 
-    /** @param states empty for all */
-    record Filter(long since, Set<State> states, @Nullable String owner) {}
+    /**
+     * @param states empty for all
+     * @param member a number that the alerts must have
+     */
+    record Filter(
+            long since,
+            Set<State> states,
+            @Nullable String owner,
+            @Nullable Long member) {
+        public Filter(long since, Set<State> states, @Nullable String owner) {
+            this(since, states, owner, null);
+        }
+    }
 
     /** @param counts of all alerts by state, whatever the filter */
     record Page(
@@ -151,7 +162,25 @@ public interface Alerts {
         }
     }
 
-    record Listed(long subscriber, String author, long stamp, String note) {}
+    /** @param threshold on the watch-list, how many of its triangles within an hour raise an alert; null for the default */
+    record Listed(
+            long subscriber,
+            String author,
+            long stamp,
+            String note,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer threshold) {
+        public static final int DEFAULT_THRESHOLD = 10;
+
+        public Listed(long subscriber, String author, long stamp, String note) {
+            this(subscriber, author, stamp, note, null);
+        }
+
+        public Listed withNote(String other) {
+            return new Listed(subscriber, author, stamp, other, threshold);
+        }
+    }
 
     record Numbers(List<Listed> numbers) {}
 
@@ -176,8 +205,16 @@ public interface Alerts {
 
     Numbers numbers(ListName list);
 
-    /** A number that is listed already keeps what others wrote about it, and this note is added to theirs. */
-    Numbers add(ListName list, long number, String note, String author);
+    /**
+     * A number that is listed already keeps what others wrote about it, and this note is added to theirs.
+     *
+     * @param threshold see {@link Listed}; null leaves it as it is
+     */
+    Numbers add(ListName list, long number, String note, @Nullable Integer threshold, String author);
+
+    default Numbers add(ListName list, long number, String note, String author) {
+        return add(list, number, note, null, author);
+    }
 
     Numbers remove(ListName list, long number);
 

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -99,7 +100,7 @@ final class Detector {
             unread = graph.isLongAgo(stamp) ? graph.latestCounts(more) : graph.counts(stamp, more);
         }
         List<Group> found = groups;
-        List<Ring> rings = offload.run(() -> judge(found, neighbourhood, watched, stamp));
+        List<Ring> rings = offload.run(() -> judge(found, neighbourhood, lists.thresholds(), stamp));
         earlyStages = offload.run(() -> unraised(found, rings));
         return rings;
     }
@@ -224,7 +225,7 @@ final class Detector {
                 .toList();
     }
 
-    private List<Ring> judge(List<Group> groups, Neighbourhood neighbourhood, Set<Long> watched, long stamp) {
+    private List<Ring> judge(List<Group> groups, Neighbourhood neighbourhood, Map<Long, Integer> watched, long stamp) {
         memory.age(stamp);
         groups.forEach(group -> memory.remember(group.surprise().sudden()));
         double chance = StrictMath.log10(
@@ -238,7 +239,7 @@ final class Detector {
         List<Ring> rings = new ArrayList<>();
         for (Group group : sudden) {
             double score = group.surprise().digits() / (1 + memory.lookAlikes(group) / HALVING_LOOK_ALIKES) - chance;
-            boolean isWatched = !Collections.disjoint(group.members(), watched);
+            boolean isWatched = !Collections.disjoint(group.members(), watched.keySet());
             if (score >= MIN_SCORE || isWatched) {
                 rings.add(new Ring(
                         group.members(),
@@ -251,10 +252,11 @@ final class Detector {
             }
         }
         for (long number : neighbourhood.read()) {
-            if (watched.contains(number)) {
+            Integer threshold = watched.get(number);
+            if (threshold != null) {
                 WatchedTriangles closed = WatchedTriangles.of(number, neighbourhood, stamp);
                 memory.remember(closed.closings());
-                if (closed.isDue(stamp - windowS * 1000L)
+                if (closed.isDue(threshold, stamp - windowS * 1000L)
                         && rings.stream().noneMatch(ring -> ring.members().contains(number))) {
                     rings.add(closed.ring(neighbourhood, MIN_SCORE));
                 }

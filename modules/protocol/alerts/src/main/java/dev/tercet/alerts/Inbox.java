@@ -128,15 +128,16 @@ final class Inbox implements Alerts {
     }
 
     @Override
-    public Numbers add(ListName list, long number, String note, String author) {
+    public Numbers add(ListName list, long number, String note, @Nullable Integer threshold, String author) {
         requireShort("a note", note, MAX_LABEL_LENGTH);
-        Listed given = new Listed(number, author, membership.clock().nowMillis(), note);
+        Listed given = new Listed(number, author, membership.clock().nowMillis(), note, threshold);
         long takenUpMillis = scheduler.monotonicMillis();
         return store.change(draft -> {
             Listed entry = draft.lists().entries(list).stream()
                     .filter(listed -> listed.subscriber() == number)
                     .findAny()
-                    .map(listed -> merged(listed, given))
+                    .map(listed ->
+                            withThreshold(merged(listed, given), threshold == null ? listed.threshold() : threshold))
                     .orElse(given);
             if (!draft.lists().entries(list).contains(entry)) {
                 requireNoErasureMissed(draft, takenUpMillis);
@@ -267,7 +268,11 @@ final class Inbox implements Alerts {
                     listed.author() + " has listed this number already, and its notes hold at most " + MAX_LABEL_LENGTH
                             + " characters together");
         }
-        return new Listed(listed.subscriber(), listed.author(), listed.stamp(), listed.note() + line);
+        return listed.withNote(listed.note() + line);
+    }
+
+    private static Listed withThreshold(Listed entry, @Nullable Integer threshold) {
+        return new Listed(entry.subscriber(), entry.author(), entry.stamp(), entry.note(), threshold);
     }
 
     /** @param change is given the entries of all other numbers */
@@ -322,6 +327,7 @@ final class Inbox implements Alerts {
 
     private static boolean matches(Filter filter, Summary alert) {
         return alert.isListed()
+                && (filter.member() == null || alert.members().contains(filter.member()))
                 && alert.formed() >= filter.since()
                 && (filter.states().isEmpty() || filter.states().contains(alert.state()))
                 && (filter.owner() == null || filter.owner().equals(alert.owner()));

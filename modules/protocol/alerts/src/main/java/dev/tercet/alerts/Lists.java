@@ -3,6 +3,8 @@ package dev.tercet.alerts;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Alerts.ListName;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +23,14 @@ record Lists(List<Alerts.Listed> allow, List<Alerts.Listed> watch, List<Erasure>
 
     Set<Long> numbers(ListName list) {
         return entries(list).stream().map(Alerts.Listed::subscriber).collect(Collectors.toSet());
+    }
+
+    /** By watched number. */
+    Map<Long, Integer> thresholds() {
+        return watch.stream()
+                .collect(Collectors.toMap(
+                        Alerts.Listed::subscriber,
+                        entry -> Objects.requireNonNullElse(entry.threshold(), Alerts.Listed.DEFAULT_THRESHOLD)));
     }
 
     Lists with(ListName list, List<Alerts.Listed> entries) {
@@ -43,8 +53,7 @@ record Lists(List<Alerts.Listed> allow, List<Alerts.Listed> watch, List<Erasure>
     private static List<Alerts.Listed> without(List<Alerts.Listed> entries, Erasures erased) {
         return entries.stream()
                 .filter(entry -> !erased.cover(entry))
-                .map(entry -> new Alerts.Listed(
-                        entry.subscriber(), entry.author(), entry.stamp(), erased.redact(entry.note(), entry.stamp())))
+                .map(entry -> entry.withNote(erased.redact(entry.note(), entry.stamp())))
                 .toList();
     }
 }

@@ -5,7 +5,9 @@ import dev.tercet.platform.tuning.AlertTuning;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Ranks those who surged against their own past. A hub closes many triangles in every window, and so is no suspect. Nor
@@ -21,7 +23,7 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
     List<Answers.Subscriber> at(long stamp, Pace pace, Set<Long> leftOut, Set<Long> watched) {
         long windowStart = stamp - windowS * 1000L;
         // Most who surge close one triangle, which says too little to be worth a look-up.
-        List<Answers.Surge> surges = graph.surges(stamp, windowS, tuning.surgers).stream()
+        List<Answers.Surge> surges = withWatched(graph.surges(stamp, windowS, tuning.surgers), watched, stamp).stream()
                 .filter(surge -> surge.closed() > 1 || watched.contains(surge.subscriber()))
                 .filter(surge -> !leftOut.contains(surge.subscriber()))
                 .toList();
@@ -41,6 +43,26 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
                 .limit(tuning.suspects)
                 .map(Suspect::counts)
                 .toList());
+    }
+
+    /** On a busy network, a watched number that closes a few triangles is not among those who closed the most. */
+    private List<Answers.Surge> withWatched(List<Answers.Surge> top, Set<Long> watched, long stamp) {
+        if (top.size() < tuning.surgers || watched.isEmpty() || graph.isLongAgo(stamp)) {
+            return top;
+        }
+        Set<Long> others = new TreeSet<>(watched);
+        top.forEach(surge -> others.remove(surge.subscriber()));
+        List<Long> numbers = List.copyOf(others);
+        List<Answers.Subscriber> now = graph.counts(stamp, numbers);
+        List<Answers.Subscriber> before = graph.counts(stamp - windowS * 1000L, numbers);
+        return Stream.concat(
+                        top.stream(),
+                        IntStream.range(0, numbers.size())
+                                .mapToObj(i -> new Answers.Surge(
+                                        numbers.get(i),
+                                        now.get(i).triangles() - before.get(i).triangles()))
+                                .filter(surge -> surge.closed() > 0))
+                .toList();
     }
 
     /** Past counts serve only to rank the suspects. A late scan that read them would fall ever further behind. */

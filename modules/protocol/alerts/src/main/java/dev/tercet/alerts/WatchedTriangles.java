@@ -13,9 +13,6 @@ import java.util.TreeSet;
  * @param triangles the latest first
  */
 record WatchedTriangles(long number, List<Triangle> triangles) {
-    /** This many triangles raise an alert. */
-    static final int THRESHOLD = 10;
-
     private static final long HOUR_MILLIS = 3_600_000;
 
     record Triangle(long one, long other, Link closing) {}
@@ -46,8 +43,8 @@ record WatchedTriangles(long number, List<Triangle> triangles) {
     }
 
     /** Whether the threshold has been reached, and a triangle has closed since the stamp. */
-    boolean isDue(long after) {
-        return triangles.size() >= THRESHOLD && triangles.getFirst().closing.stamp() > after;
+    boolean isDue(int threshold, long after) {
+        return triangles.size() >= threshold && triangles.getFirst().closing.stamp() > after;
     }
 
     /** The number and the corners of its latest triangles, as many as an alert holds. The reason names no number. */

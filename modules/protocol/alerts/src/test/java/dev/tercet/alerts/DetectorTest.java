@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -166,6 +167,24 @@ class DetectorTest {
             assertThat(ring.members()).hasSize(21).startsWith(1L);
             assertThat(ring.reason()).startsWith("A number on the watch-list closed 10 triangles");
         });
+    }
+
+    @Test
+    void aWatchedNumberRaisesAnAlertAtItsOwnThresholdThoughThousandsHaveClosedMore() {
+        Traffic traffic = new Traffic(5);
+        for (long first = 1_000; first < 1_000 + 2L * TUNING.surgers; first += 4) {
+            connect(traffic, numbers(first, first + 3), START + 1_000, 1);
+        }
+        for (long one : List.of(100L, 200L)) {
+            traffic.call(one, one + 1, START - 7_200_000);
+            traffic.call(1, one, START + 1_000);
+            traffic.call(1, one + 1, START + 1_000);
+        }
+        IntFunction<List<Ring>> raisedAt = threshold -> scan(
+                traffic,
+                Lists.EMPTY.with(Alerts.ListName.WATCH, List.of(new Alerts.Listed(1, "nils", 0, "", threshold))));
+        assertThat(raisedAt.apply(2)).map(Ring::members).containsExactly(List.of(1L, 100L, 101L, 200L, 201L));
+        assertThat(raisedAt.apply(3)).isEmpty();
     }
 
     @Test

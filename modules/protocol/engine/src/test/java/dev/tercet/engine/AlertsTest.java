@@ -170,6 +170,25 @@ class AlertsTest {
         assertThat(list("a-1")).hasSize(2);
     }
 
+    @Test
+    void aNumberLeadsToItsAlertsAndAThresholdOutlivesLaterNotes() {
+        start(29);
+        raise(0);
+        raise(1);
+        ask("b-1", alerts -> alerts.edit(2, new Alerts.Edit(State.FRAUD, null, null, null), "nils"));
+        long member = ring(1, 8).getLast();
+        assertThat(ask("c-1", alerts -> alerts.list(new Alerts.Filter(0, Set.of(), null, member), 10, null))
+                        .alerts())
+                .map(Alerts.Alert::id)
+                .containsExactly("2");
+
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, member, "", 3, "nils"));
+        assertThat(ask("c-1", alerts -> alerts.add(ListName.WATCH, member, "Confirmed.", "kari"))
+                        .numbers())
+                .map(Alerts.Listed::threshold)
+                .containsExactly(3);
+    }
+
     /** The first stage is too small for an alert, and the second would be mostly old links without it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -32,8 +32,9 @@ final class AlertEndpoints {
     private static final String ALERT = "/v1/alerts/{id}";
     private static final String WEBHOOK = "/v1/alert-webhook";
 
-    /** The only field of a body that may be a number. */
     private static final String IF_EDGES = "if_edges";
+    private static final String THRESHOLD = "threshold";
+    private static final Set<String> NUMERIC_FIELDS = Set.of(IF_EDGES, THRESHOLD);
 
     /** An edit as the audit log has it. A note's text is left out, since no erasure would reach it there. */
     private record Edited(
@@ -62,7 +63,7 @@ final class AlertEndpoints {
     List<Route> routes() {
         List<Route> routes = new ArrayList<>(List.of(
                 route("GET", "/v1/alerts", this::list, Role.ANALYST)
-                        .taking("since", "state", "owner", "limit", "cursor"),
+                        .taking("since", "state", "owner", "number", "limit", "cursor"),
                 route("GET", "/v1/alert-feed", this::feed, Role.ANALYST).taking("after", "limit"),
                 route("GET", ALERT, (exchange, given) -> shown(exchange, alerts.get(id(given))), Role.ANALYST),
                 route("PATCH", ALERT, this::edit, Role.ANALYST),
@@ -99,7 +100,12 @@ final class AlertEndpoints {
                         : Stream.of(states.split(",", -1))
                                 .map(AlertEndpoints::state)
                                 .collect(Collectors.toSet()),
-                emptyAsNull(given.text("owner")));
+                emptyAsNull(given.text("owner")),
+                given.has("number") ? given.subscriber("number") : null);
+        if (filter.member() != null) {
+            // That a number has no alert says something about it too.
+            audit.lookUp(exchange.token(), exchange.client(), "alerts", List.of(filter.member()));
+        }
         Alerts.Page page = alerts.list(filter, limit(given), emptyAsNull(given.text("cursor")));
         record(exchange, page.alerts());
         return page;
@@ -134,9 +140,19 @@ final class AlertEndpoints {
 
     private Object add(Exchange exchange, ListName list) throws IOException {
         long number = exchange.parameters().subscriber("number");
-        String note = fields(exchange, "note").getOrDefault("note", "");
+        Map<String, String> fields =
+                list == ListName.WATCH ? fields(exchange, "note", THRESHOLD) : fields(exchange, "note");
+        String text = fields.get(THRESHOLD);
+        Integer threshold = text == null ? null : (int) Parameters.parse(THRESHOLD, text, 1, Integer.MAX_VALUE);
         audit.recordWithinQuota(exchange.token(), exchange.client(), "add to " + id(list), List.of(number));
-        return shown(exchange, alerts.add(list, number, note, exchange.token().name()));
+        return shown(
+                exchange,
+                alerts.add(
+                        list,
+                        number,
+                        fields.getOrDefault("note", ""),
+                        threshold,
+                        exchange.token().name()));
     }
 
     private Object remove(Exchange exchange, ListName list) {
@@ -192,7 +208,7 @@ final class AlertEndpoints {
                 .filter(field -> List.of(known).contains(field.getKey()))
                 .filter(field -> field.getValue().isTextual()
                         || field.getValue().isNull()
-                        || field.getKey().equals(IF_EDGES))
+                        || NUMERIC_FIELDS.contains(field.getKey()))
                 .forEach(field -> fields.put(field.getKey(), field.getValue().asText("")));
         if (!object.isObject() || fields.size() < object.size()) {
             throw Parameters.bad(

@@ -28,6 +28,17 @@ class AlertsTest extends Served {
     }
 
     @Test
+    void alertsAreFoundByNumberAndOnlyTheWatchListTakesAThreshold() throws IOException {
+        get("/v1/alerts?number=47");
+        send("PUT /v1/lists/watch/47", "{\"threshold\": 3}");
+        assertThat(send("PUT /v1/lists/watch/47", "{\"threshold\": 0}").status())
+                .isEqualTo(400);
+        assertThat(send("PUT /v1/lists/allow/47", "{\"threshold\": 3}").status())
+                .isEqualTo(400);
+        assertThat(cluster.alerts.asked).containsExactly(new Alerts.Filter(0, Set.of(), null, 47L), 3);
+    }
+
+    @Test
     void anEditCanHaveAnIdAndSayWhatItsAuthorSaw() throws IOException {
         send("PATCH /v1/alerts/7", "{\"if_state\": \"open\", \"if_edges\": 45, \"edit_id\": \"x\"}");
         assertThat(cluster.alerts.asked).containsExactly(new Alerts.Edit(null, null, null, null, State.OPEN, 45, "x"));

@@ -54,7 +54,10 @@ final class FakeAlerts implements Alerts {
     }
 
     @Override
-    public Numbers add(ListName list, long number, String note, String author) {
+    public Numbers add(ListName list, long number, String note, Integer threshold, String author) {
+        if (threshold != null) {
+            asked.add(threshold);
+        }
         return numbers(list);
     }
 

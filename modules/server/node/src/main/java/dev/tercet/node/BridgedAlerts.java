@@ -33,8 +33,8 @@ record BridgedAlerts(Bridge bridge) implements Alerts {
     }
 
     @Override
-    public Numbers add(ListName list, long number, String note, String author) {
-        return bridge.call(backend -> backend.alerts().add(list, number, note, author));
+    public Numbers add(ListName list, long number, String note, @Nullable Integer threshold, String author) {
+        return bridge.call(backend -> backend.alerts().add(list, number, note, threshold, author));
     }
 
     @Override

@@ -41,6 +41,13 @@ final class AlertsCommand implements Callable<Void> {
             description = "Only those that formed within this time.")
     private @Nullable Integer lastS;
 
+    @Option(
+            names = "--number",
+            paramLabel = "N",
+            converter = SubscriberNumber.class,
+            description = "Only those that have this member.")
+    private @Nullable Long member;
+
     @Option(names = "--limit", paramLabel = "N", description = "How many at most. Default: ${DEFAULT-VALUE}.")
     private int limit = 20;
 
@@ -90,7 +97,7 @@ final class AlertsCommand implements Callable<Void> {
             output.print(details, () -> describe(details));
         } else {
             long since = lastS == null ? 0 : System.currentTimeMillis() - lastS * 1000L;
-            Alerts.Page page = target.client().alerts(new Alerts.Filter(since, states, null), limit, cursor);
+            Alerts.Page page = target.client().alerts(new Alerts.Filter(since, states, null, member), limit, cursor);
             output.print(page, () -> describe(page));
         }
         return null;

@@ -104,6 +104,7 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         String target = "/v1/alerts?since=" + filter.since() + "&limit=" + limit + "&state="
                 + filter.states().stream().map(Alerts.State::id).collect(Collectors.joining(","))
                 + (filter.owner() == null ? "" : "&owner=" + encoded(filter.owner()))
+                + (filter.member() == null ? "" : "&number=" + filter.member())
                 + (cursor == null ? "" : "&cursor=" + encoded(cursor));
         return get(target, Alerts.Page.class);
     }
