@@ -140,6 +140,7 @@ final class Producers {
     private void send(Batch batch) {
         long sentMillis = cluster.now();
         batch.awaited.add(sentMillis);
+        batch.wasSentWithoutLimit |= batch.notAfter == Long.MAX_VALUE;
         Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()))
                 .withCalledAt(batch.calledAt())
                 .withNotAfter(batch.notAfter);

@@ -213,6 +213,15 @@ class CheckerTest {
     }
 
     @Test
+    void aBatchIsStampedLaterThanEveryAttemptAllowed() {
+        Batch late = batch(7, 8);
+        late.notAfter = START + 3_099;
+        late.attempts.add(new Batch.Attempt(START + 3_000, START + 4_000, null, false));
+        late.countedFrom = START + 3_100;
+        assertBreaksOnly(Checker.REFUSED_NEVER_COUNTS);
+    }
+
+    @Test
     void aBatchTurnsUpWithAStampThatItsDenialHadRuledOut() {
         Batch doubted = batch(7, 8);
         doubted.attempts.add(new Batch.Attempt(START + 3_000, START + 4_000, null, false));
