@@ -2,7 +2,9 @@ package dev.tercet.graph;
 
 import dev.tercet.model.Edges;
 import dev.tercet.model.Sweep;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Keeps the ages of one group's edges. An <i>age</i> is a byte that says roughly when the edge was last seen, as the
@@ -60,29 +62,55 @@ final class Ages {
         return Parcel.encode(parcels);
     }
 
-    /** Gives the age of this epoch to the edges that it has, among those of its own records and the forwarded ones. */
+    /**
+     * Gives the age of this epoch to the edges that it has, among those of its own records and the forwarded ones. On a
+     * settled graph that is most of an epoch's work, so it is split as a pass is into {@link Strand}s.
+     */
     Renewal renew(Edges records, List<byte[]> forwarded) {
-        Entries seen = Parcel.decode(forwarded).entries;
+        Entries received = Parcel.decode(forwarded).entries;
+        int strands = group.grouping.strandsFor(records.size() + received.size());
+        List<Entries> seen = Stream.generate(() -> new Entries(records.size() / strands * 9 / 8))
+                .limit(strands)
+                .toList();
         Edges uncertain = new Edges(records.size() / 4);
-        seen.reserve(records.size());
+        for (int i = 0; i < received.size(); i++) {
+            seen.get(strandOf(received.key(i), strands)).add(received.key(i), received.neighbour(i));
+        }
         for (int i = 0; i < records.size(); i++) {
             if (hubs.contains(records.first(i))) {
                 uncertain.add(records.first(i), records.second(i));
             } else if (group.duty.holds(records.first(i), records.second(i))) {
-                seen.add(sharding.key(records.first(i)), records.second(i));
+                long key = sharding.key(records.first(i));
+                seen.get(strandOf(key, strands)).add(key, records.second(i));
             }
         }
+        List<ChangeList> logs =
+                seen.stream().map(_ -> new ChangeList(group, half)).toList();
+        Edges[] absent = new Edges[strands];
+        group.inStrands(strands, strand -> absent[strand] = renew(seen.get(strand), logs.get(strand)));
+        Arrays.stream(absent).forEach(uncertain::addAll);
+        return new Renewal(new ChangeList(group, half).join(logs).toList(), uncertain);
+    }
+
+    /** Returns the edges that are not there, except those of hubs. */
+    private Edges renew(Entries seen, ChangeList log) {
         seen.sort();
-        long[] before = rows.states(group, seen, false);
+        long[] before = new Rows().states(group, seen, false);
         byte[] after = new byte[seen.size()];
+        Edges absent = new Edges(0);
         for (int i = 0; i < seen.size(); i++) {
-            after[i] = (byte) calendar.ageOf(seen.key(i), seen.neighbour(i), half.epoch());
-            if (!Value.isPresent(before[i]) && !hubs.contains(sharding.number(seen.key(i)))) {
-                uncertain.add(sharding.number(seen.key(i)), seen.neighbour(i));
+            if (Value.isPresent(before[i])) {
+                after[i] = (byte) calendar.ageOf(seen.key(i), seen.neighbour(i), half.epoch());
+            } else if (!hubs.contains(sharding.number(seen.key(i)))) {
+                absent.add(sharding.number(seen.key(i)), seen.neighbour(i));
             }
         }
-        return new Renewal(
-                new ChangeList(group, half).addAges(seen, before, after).toList(), uncertain);
+        log.addAges(seen, before, after);
+        return absent;
+    }
+
+    private int strandOf(long key, int strands) {
+        return group.grouping.strandOf(sharding.shardOfKey(key), strands);
     }
 
     /** Visits the edges of this group that are due at this epoch's step of the sweep. */

@@ -11,7 +11,7 @@ import java.util.Arrays;
  * <pre>
  * slot = key (bits 0-49), the tail's size (50-63) | the row's offset in words (0-31), its size (32-63)   by linear probing
  * row  = insertions less removals (a word of 4 bytes) | body: ascending cells | tail: ascending cells
- * cell = neighbour (bits 0-49) | edit (50-95)
+ * cell = neighbour (bits 0-49) | its edit's tag in the {@link Palette} (50-63); or, once that is full, the edit (50-95)
  * </pre>
  *
  * Only a long row has a tail. It is one more layer, which takes the row's changes until a merge is worth its cost.
@@ -19,7 +19,7 @@ import java.util.Arrays;
  * <p>A slot is given by its address, which holds until the delta next changes. A free slot reads as an empty row.
  */
 final class Delta implements AutoCloseable {
-    static final int CELL_BYTES = 12;
+    private static final int WIDE_CELL_BYTES = 12;
 
     private static final int WORD_BYTES = Integer.BYTES;
     private static final int SLOT_BYTES = 16;
@@ -31,6 +31,8 @@ final class Delta implements AutoCloseable {
     private static final long NOTHING = new Memory().allocate(SLOT_BYTES);
 
     private final Memory memory = new Memory();
+    private Palette palette = new Palette();
+    private int cellBytes = Long.BYTES;
     private long slots = NOTHING;
     private int slotCount = 1;
     private int rowCount;
@@ -75,7 +77,7 @@ final class Delta implements AutoCloseable {
         long end = cell(slot, size(slot));
         if (size(slot) > MAX_PLAIN_ROW) {
             prefetch.add(row(slot));
-            prefetch.add(end - (long) CELL_BYTES * tailSize(slot), end);
+            prefetch.add(end - (long) cellBytes * tailSize(slot), end);
         } else {
             prefetch.add(row(slot), end);
         }
@@ -118,8 +120,8 @@ final class Delta implements AutoCloseable {
     /** Has the probe search the row for a range of its numbers. */
     void search(long slot, Probe probe, int from, int to) {
         int body = size(slot) - tailSize(slot);
-        probe.search(cell(slot, 0), body, from, to);
-        probe.search(cell(slot, body), tailSize(slot), from, to);
+        probe.search(cell(slot, 0), cellBytes, body, from, to);
+        probe.search(cell(slot, body), cellBytes, tailSize(slot), from, to);
     }
 
     /** Applies the row's edits to the states of a range of ascending neighbours. */
@@ -143,8 +145,8 @@ final class Delta implements AutoCloseable {
                 neighbours.add(neighbourAt(cell));
                 edits.add(editAt(cell));
             }
-            body += isInBody ? CELL_BYTES : 0;
-            tail += isInBody ? 0 : CELL_BYTES;
+            body += isInBody ? cellBytes : 0;
+            tail += isInBody ? 0 : cellBytes;
         }
     }
 
@@ -158,12 +160,12 @@ final class Delta implements AutoCloseable {
     }
 
     /** Sets the list to the neighbours that some cells add or remove. */
-    static void readFlipped(long cells, int count, LongList list) {
+    static void readFlipped(long cells, int cellBytes, int count, LongList list) {
         list.size = 0;
         list.reserve(count);
         int size = 0;
         for (int i = 0; i < count; i++) {
-            long cell = cells + (long) CELL_BYTES * i;
+            long cell = cells + (long) cellBytes * i;
             list.values[size] = neighbourAt(cell);
             size += flipAt(cell);
         }
@@ -258,16 +260,16 @@ final class Delta implements AutoCloseable {
         return low;
     }
 
-    private static void edit(long cells, int count, long[] neighbours, int from, int to, long[] states) {
+    private void edit(long cells, int count, long[] neighbours, int from, int to, long[] states) {
         for (int i = from, low = 0; i < to && low < count; i++) {
             // It gallops, since the neighbours may be a few or the whole row.
             for (long step = 1; step > 0; ) {
                 boolean isBefore =
-                        low + step <= count && neighbourAt(cells + CELL_BYTES * (low + step - 1)) < neighbours[i];
+                        low + step <= count && neighbourAt(cells + cellBytes * (low + step - 1)) < neighbours[i];
                 low += isBefore ? (int) step : 0;
                 step = isBefore ? 2 * step : step / 2;
             }
-            long cell = cells + (long) CELL_BYTES * low;
+            long cell = cells + (long) cellBytes * low;
             if (low < count && neighbourAt(cell) == neighbours[i]) {
                 states[i] = Value.then(states[i], editAt(cell));
             }
@@ -275,6 +277,9 @@ final class Delta implements AutoCloseable {
     }
 
     private void apply(long slot, long key, long[] neighbours, long[] edits, int from, int to) {
+        if (!isWide() && !hasTagsFor(slot, edits, from, to)) {
+            widen();
+        }
         int size = size(slot);
         if (offset(slot) == 0 || size + to - from > room(size)) {
             rowCount += offset(slot) == 0 ? 1 : 0;
@@ -302,39 +307,90 @@ final class Delta implements AutoCloseable {
         place(slot, offset(slot), body + tail);
     }
 
+    /** Each edit may need a new tag, and so may each pair that meets, in the row's body or in its tail. */
+    private boolean hasTagsFor(long slot, long[] edits, int from, int to) {
+        int meetings = Math.min(size(slot), to - from + tailSize(slot)) * 2;
+        if (palette.room() >= meetings + to - from) {
+            return true;
+        }
+        for (int i = from; i < to && palette.room() > meetings; i++) {
+            palette.tagOf(edits[i]);
+        }
+        return palette.room() > meetings;
+    }
+
+    /** Copies the rows to a new block, with whole edits in their cells. */
+    private void widen() {
+        long narrow = rows;
+        long narrowBytes = (long) rowWords * WORD_BYTES;
+        cellBytes = WIDE_CELL_BYTES;
+        rowWords = Math.toIntExact(1 + liveWords());
+        rows = memory.allocate((long) rowWords * WORD_BYTES);
+        usedWords = 1;
+        for (int place = 0; place < slotCount; place++) {
+            long slot = firstSlot(place);
+            if (offset(slot) != 0) {
+                long row = narrow + (long) WORD_BYTES * offset(slot);
+                place(slot, usedWords, size(slot));
+                usedWords += words(size(slot));
+                Raw.setInt(row(slot), Raw.getInt(row));
+                for (int i = 0; i < size(slot); i++) {
+                    long cell = row + WORD_BYTES + (long) Long.BYTES * i;
+                    setWide(cell(slot, i), neighbourAt(cell), palette.editOf(Raw.get(cell) >>> Sharding.KEY_BITS));
+                }
+            }
+        }
+        free(narrow, narrowBytes);
+        palette = new Palette();
+        Arrays.fill(vacated, 0);
+    }
+
+    private long liveWords() {
+        long live = 0;
+        for (int place = 0; place < slotCount; place++) {
+            live += (long) Integer.signum(offset(firstSlot(place))) * words(size(firstSlot(place)));
+        }
+        return live;
+    }
+
     /** Merges in place from the back, and returns the new size. Each pair that meets leaves a gap to be closed. */
-    private static int merge(long cells, int size, long[] neighbours, long[] edits, int from, int to) {
-        long end = cells + (long) CELL_BYTES * (size + to - from);
+    private int merge(long cells, int size, long[] neighbours, long[] edits, int from, int to) {
+        long end = cells + (long) cellBytes * (size + to - from);
         long written = end;
-        long unread = cells + (long) CELL_BYTES * size;
+        long unread = cells + (long) cellBytes * size;
         for (int i = to - 1; i >= from; i--) {
-            while (unread > cells && neighbourAt(unread - CELL_BYTES) > neighbours[i]) {
-                unread -= CELL_BYTES;
-                written -= CELL_BYTES;
+            while (unread > cells && neighbourAt(unread - cellBytes) > neighbours[i]) {
+                unread -= cellBytes;
+                written -= cellBytes;
                 Raw.set(written, Raw.get(unread));
-                Raw.setInt(written + Long.BYTES, Raw.getInt(unread + Long.BYTES));
+                if (isWide()) {
+                    Raw.setInt(written + Long.BYTES, Raw.getInt(unread + Long.BYTES));
+                }
             }
             long edit = edits[i];
-            if (unread > cells && neighbourAt(unread - CELL_BYTES) == neighbours[i]) {
-                unread -= CELL_BYTES;
+            if (unread > cells && neighbourAt(unread - cellBytes) == neighbours[i]) {
+                unread -= cellBytes;
                 edit = Value.then(editAt(unread), edit);
             }
             if (edit != 0) {
-                written -= CELL_BYTES;
-                Raw.set(written, neighbours[i] | edit << Sharding.KEY_BITS);
-                Raw.setInt(written + Long.BYTES, (int) (edit >>> Long.SIZE - Sharding.KEY_BITS));
+                written -= cellBytes;
+                if (isWide()) {
+                    setWide(written, neighbours[i], edit);
+                } else {
+                    Raw.set(written, neighbours[i] | palette.tagOf(edit) << Sharding.KEY_BITS);
+                }
             }
         }
         if (written > unread) {
             Raw.copy(written, unread, end - written);
         }
-        return (int) ((unread - cells + end - written) / CELL_BYTES);
+        return (int) ((unread - cells + end - written) / cellBytes);
     }
 
-    private static void overlay(long cells, int count, LongList list, LongList scratch) {
+    private void overlay(long cells, int count, LongList list, LongList scratch) {
         if (count > 0) {
             LongList target = list.size == 0 ? list : scratch;
-            readFlipped(cells, count, target);
+            readFlipped(cells, cellBytes, count, target);
             if (target == scratch) {
                 list.flip(scratch.values, 0, scratch.size);
             }
@@ -381,10 +437,7 @@ final class Delta implements AutoCloseable {
 
     /** Adds room at the end, unless the block would be copied anyway, or over a third of it is vacant. */
     private void growRows(int moreWords) {
-        long live = 1L + moreWords;
-        for (int place = 0; place < slotCount; place++) {
-            live += (long) Integer.signum(offset(firstSlot(place))) * words(size(firstSlot(place)));
-        }
+        long live = 1L + moreWords + liveWords();
         long needed = (long) usedWords + moreWords;
         if (!Memory.isMapped((long) rowWords * WORD_BYTES) || 2 * needed > 3 * live) {
             compactRows(Math.toIntExact(live + live / 2));
@@ -433,12 +486,12 @@ final class Delta implements AutoCloseable {
         return Math.max(2, size + step & -step) - 1;
     }
 
-    private static int words(int size) {
-        return 1 + CELL_BYTES / WORD_BYTES * room(size);
+    private int words(int size) {
+        return 1 + cellBytes / WORD_BYTES * room(size);
     }
 
-    private static long usedBytes(long slot) {
-        return WORD_BYTES + (long) CELL_BYTES * size(slot);
+    private long usedBytes(long slot) {
+        return WORD_BYTES + (long) cellBytes * size(slot);
     }
 
     private static int sizeClass(int size) {
@@ -459,11 +512,22 @@ final class Delta implements AutoCloseable {
     }
 
     private long cell(long slot, int index) {
-        return row(slot) + WORD_BYTES + (long) CELL_BYTES * index;
+        return row(slot) + WORD_BYTES + (long) cellBytes * index;
     }
 
-    private static long editAt(long cell) {
-        return Raw.get(cell + WORD_BYTES) >>> Sharding.KEY_BITS - Integer.SIZE;
+    private long editAt(long cell) {
+        return isWide()
+                ? Raw.get(cell + WORD_BYTES) >>> Sharding.KEY_BITS - Integer.SIZE
+                : palette.editOf(Raw.get(cell) >>> Sharding.KEY_BITS);
+    }
+
+    private static void setWide(long cell, long neighbour, long edit) {
+        Raw.set(cell, neighbour | edit << Sharding.KEY_BITS);
+        Raw.setInt(cell + Long.BYTES, (int) (edit >>> Long.SIZE - Sharding.KEY_BITS));
+    }
+
+    private boolean isWide() {
+        return cellBytes == WIDE_CELL_BYTES;
     }
 
     private static long keyAt(long slot) {

@@ -23,6 +23,7 @@ final class Probe {
     final DateColumn.Reader dates = new DateColumn.Reader();
 
     private final long[] searchStarts = new long[MAX_SEARCHES];
+    private final int[] searchCellBytes = new int[MAX_SEARCHES];
     private final int[] searchLengths = new int[MAX_SEARCHES];
     private final int[] searchIndexes = new int[MAX_SEARCHES];
     private final int[] unfinished = new int[MAX_SEARCHES];
@@ -46,18 +47,19 @@ final class Probe {
     }
 
     /** Flips, by the next {@link #finishSearches}, those in a range of the numbers that some cells of a {@link Delta} flip. */
-    void search(long address, int length, int from, int to) {
+    void search(long address, int cellBytes, int length, int from, int to) {
         if (to - from > MAX_SEARCHES) {
             // A piece of one hub's slice meets only a stretch of another's.
-            int start = lowerBound(address, length, numbers.values[from]);
-            int end = lowerBound(address, length, numbers.values[to - 1] + 1);
+            int start = lowerBound(address, cellBytes, length, numbers.values[from]);
+            int end = lowerBound(address, cellBytes, length, numbers.values[to - 1] + 1);
             if ((long) SEARCH_RATIO * (to - from) > end - start) {
-                walk(address + (long) Delta.CELL_BYTES * start, end - start, from, to);
+                walk(address + (long) cellBytes * start, cellBytes, end - start, from, to);
                 return;
             }
         }
         for (int index = from; index < to && length > 0; index++) {
             searchStarts[searches] = address;
+            searchCellBytes[searches] = cellBytes;
             searchLengths[searches] = length;
             searchIndexes[searches] = index;
             unfinished[searches] = searches;
@@ -75,7 +77,7 @@ final class Probe {
             for (int i = 0; i < left; i++) {
                 int search = unfinished[i];
                 int half = searchLengths[search] >>> 1;
-                long step = (long) Delta.CELL_BYTES * half;
+                long step = (long) searchCellBytes[search] * half;
                 long start = searchStarts[search];
                 searchStarts[search] =
                         start + (step & Delta.neighbourAt(start + step) - asked[searchIndexes[search]] - 1 >> 63);
@@ -123,12 +125,12 @@ final class Probe {
     }
 
     /** Copies the list a piece at a time, so that the heap never holds a hub's slice. */
-    private void walk(long address, int length, int from, int to) {
+    private void walk(long address, int cellBytes, int length, int from, int to) {
         for (int start = 0, first = from, end; start < length; start += PIECE, first = end) {
             int count = Math.min(PIECE, length - start);
-            long cells = address + (long) Delta.CELL_BYTES * start;
-            Delta.readFlipped(cells, count, unpacked);
-            long last = Delta.neighbourAt(cells + Delta.CELL_BYTES * (count - 1L));
+            long cells = address + (long) cellBytes * start;
+            Delta.readFlipped(cells, cellBytes, count, unpacked);
+            long last = Delta.neighbourAt(cells + cellBytes * (count - 1L));
             end = LongList.lowerBound(numbers.values, first, to, last + 1);
             flipListed(first, end, unpacked.values, 0, unpacked.size);
         }
@@ -149,11 +151,11 @@ final class Probe {
         }
     }
 
-    private static int lowerBound(long address, int length, long number) {
+    private static int lowerBound(long address, int cellBytes, int length, long number) {
         int low = 0;
         for (int high = length; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (Delta.neighbourAt(address + (long) Delta.CELL_BYTES * middle) < number) {
+            if (Delta.neighbourAt(address + (long) cellBytes * middle) < number) {
                 low = middle + 1;
             } else {
                 high = middle;

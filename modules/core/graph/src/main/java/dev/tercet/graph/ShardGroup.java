@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import dev.tercet.model.Workers;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * The shards that go through an epoch together. A group owns nothing, and is cheap to make anew.
@@ -12,7 +13,7 @@ public final class ShardGroup {
     final Sharding sharding;
     final int index;
     final Duty duty;
-    final Workers workers;
+    private final Workers workers;
 
     /** For every shard of every group, the member that has this group's entries under that shard's keys. */
     private final Shard[] members;
@@ -68,9 +69,13 @@ public final class ShardGroup {
         return shardOf(sharding.key(number)).neighbours(number);
     }
 
-    /** The first shard of one of so many strands. */
-    Shard firstOf(int strand, int strands) {
-        return members[Math.ceilDiv(strand * grouping.shardsPerGroup(), strands)];
+    /** Runs a job for each of so many strands, side by side. Those that share a cache take turns. */
+    void inStrands(int strands, IntConsumer job) {
+        workers.forEach(strands, strand -> {
+            synchronized (members[Math.ceilDiv(strand * grouping.shardsPerGroup(), strands)].cache()) {
+                job.accept(strand);
+            }
+        });
     }
 
     boolean owns(long key) {

@@ -44,12 +44,7 @@ final class Strands {
         all.forEach(strand -> strand.inbox = new Inbox());
     }
 
-    /** Strands that share a cache take turns. */
     void run(Consumer<Strand> step) {
-        group.workers.forEach(all.size(), strand -> {
-            synchronized (group.firstOf(strand, all.size()).cache()) {
-                step.accept(all.get(strand));
-            }
-        });
+        group.inStrands(all.size(), strand -> step.accept(all.get(strand)));
     }
 }
