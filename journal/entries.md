@@ -17,7 +17,7 @@ An entry is a key, a neighbour and a **value**: one byte of age, and a *date*, w
 | The dealer's share | Records in runs of one date. A part takes its runs from the earliest date on | 8 bytes a run |
 | Change | A `ValueList` behind the entries, as wide as the record's range of values needs | 3 bits an entry for arrivals, and up to 26 for departures |
 | Renewed age | As before: a change of its own, with the old and the new byte | 13 bytes |
-| Delta | One delta in place of two. A cell is a neighbour and an *edit* | 12 bytes a cell, where it was 8 |
+| Delta | One delta in place of two. A cell is a neighbour and an *edit* | 8 bytes a cell, as before |
 | Shard file | The ages as before, and behind them a `DateColumn` | 7 bits an edge, and 12 more while it has its minute |
 | A hub's move, a transfer | In the message or parcel that carries the entry | No round of its own any more |
 | Backup | See [below](#backups) | |
@@ -59,10 +59,14 @@ A large epoch takes several passes, so its records are taken in the order of the
 |---|--:|--:|---|
 | Format 8, without dates | 2, 3 | 16 or 24; 8 | |
 | Dates in the second delta, as ages were | 4, 5 | 32 or 40; 8 | A date needs two cells of 14 free bits. It doubles the work of applying, in four replicas |
-| An index into a table of values, in the 14 free bits | 2, 2 | 16; 8 | The table overflows with a long `erasure_s` or a short window, and then needs a second mechanism |
-| **Cells of 12 bytes** | 2, 2 | 24; 12 | It was chosen, although a dense delta without retention grows by up to half |
+| Cells of 12 bytes | 2, 2 | 24; 12 | A dense delta without retention grows by up to half |
+| **A tag in the 14 free bits, which names an edit in a `Palette`** | 2, 2 | 16; 8 | It was chosen. The palette can overflow, and the delta then widens its cells to 12 bytes |
 
-A row's header shrank from 8 bytes to 4, so a row with one change takes 16 bytes as before, and that is the usual row at the real size. Ages no longer need slots of their own, and a lookup finds presence and age in one search.
+**A wrong guess.** We first took the 12 bytes, to spare a second mechanism, and expected only a few more rewrites. But a node that is short of memory rewrites in proportion, and `MemoryTest` then had batches refused under slow syncs.
+A palette holds 7,936 pairs of date and age. Live traffic makes a few for each minute, and a delta lasts six hours at most by default, so the wide cells are for a long `erasure_s`, a short window, or a large burst at a long row.
+The palette lies on the heap, at up to 100 kB for a delta, and is not counted in its size.
+
+A row's header shrank from 8 bytes to 4. Ages no longer need slots of their own, and a lookup finds presence and age in one search. Those lookups are split into [strands](strands.md), as a pass is; their gain was not timed in this form.
 Arrivals and departures no longer change an age, which takes the changes from 0.28 to 0.24 a record, and from 0.40 to 0.31 if as many edges leave as arrive. The remaining 0.15 are renewals, whose number follows from the slack. That is part of the contract, and stays.
 
 **For packed deltas.** A layer is a sorted list of (key, neighbour, edit), and `Value.then` joins two edits into one. It is associative, and 0 means that nothing is left, so any number of layers can be merged in order, in memory or as files.
@@ -84,3 +88,16 @@ Without retention a backup moves on with T, and hears again of each edge that ha
 
 An ordinary producer may date its calls at most five minutes back. Checking that against the clock of the node that takes the request would fail twice: a wrong clock would decide, and a saved batch that is sent again after an outage would be refused.
 So the node turns `called_at` into a `not_after`, and the lane judges it by the stamp, after it has looked for a receipt.
+
+## From formats 5 and 8
+
+Two things were not obvious, although nothing is converted.
+
+- A cluster that is stopped has parts whose logs are some epochs apart. The new build rewinds the one that is ahead, and computes those epochs again, with ages inside the entries. The bytes then differ from the log's, which used to halt the node. With the comparison by bytes put back, nodes halted in all six runs that we tried on the recordings below.
+- A replica that is behind computes in format 9 what another has logged in format 8. So "no date" and "the date is the stamp" must be different things in a lane, or one of them would give an old edge a date.
+
+`bin/record-old-data` runs a simulated cluster with the classes of an old commit, and kills it while edges expire, a node lags, and batches and an erasure are only in the lanes. It keeps every file, ledger and document, and what the old build answers after a restart, until the last edge has expired.
+`OldDataTest` starts this build on those bytes. `RestoreTest` has real backups of formats 3, 5 and 8.
+
+`bin/upgrade-test` does the same on six real processes, with 650,000 edges and a hub of 200,000 contacts. From `7af7dd32` and from `789b7753`, all 223,031 subscribers had the right counts, and all 599,788 ages that were compared were unchanged (M).
+The backups of both, and of `7b2bb8de`, restored with the right counts and ages (M). Those runs were made before the palette.

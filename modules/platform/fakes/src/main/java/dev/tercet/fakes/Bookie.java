@@ -8,14 +8,14 @@ import java.util.function.LongPredicate;
 
 /** The ledger entries on one machine's disk. After a restart it takes no appends to older ledgers, like a real one. */
 final class Bookie {
-    private static final class Held {
+    static final class Held {
         final TreeMap<Long, byte[]> entries = new TreeMap<>();
         final Set<Long> damaged = new HashSet<>();
         long confirmed = -1;
         boolean fenced;
     }
 
-    private final TreeMap<Long, Held> ledgers = new TreeMap<>();
+    final TreeMap<Long, Held> ledgers = new TreeMap<>();
     private final Set<Long> createdSinceBoot = new HashSet<>();
 
     /** The cluster and node that first used this disk, or empty if none has. */

@@ -38,7 +38,7 @@ public final class World implements AutoCloseable {
     final Map<Long, Ledgers.Author> ledgerAuthors = new TreeMap<>();
     BiConsumer<Machine, String> deletionListener = (_, _) -> {};
     BiConsumer<Machine, String> openListener = (_, _) -> {};
-    private long nextLedgerId;
+    long nextLedgerId;
 
     public World(long seed, Topology topology) {
         this.seed = seed;

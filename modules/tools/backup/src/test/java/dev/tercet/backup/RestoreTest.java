@@ -152,6 +152,37 @@ class RestoreTest {
         assertThat(stored).isEqualTo(dates);
     }
 
+    /** bin/upgrade-with-stop had earlier releases take these backups, and list the ages. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 8})
+    void theBackupOfAnEarlierReleaseHasItsCountsAndAges(int format) throws IOException {
+        Path old = Path.of("src/test/resources/old-backups/format-" + format);
+        Map<List<Long>, Long> ages = new HashMap<>();
+        graph.rows.clear();
+        for (String line : Files.readAllLines(old.resolve("ages.csv"))) {
+            List<Long> row = Stream.of(line.split(",", -1)).map(Long::valueOf).toList();
+            graph.link(row.get(0), row.get(1));
+            ages.put(row.subList(0, 2), row.get(2));
+        }
+        location = Location.of(old.toString());
+        Backup backup = Backup.toRestore(location, null);
+        EdgeCode code = backup.manifest().edgeCode();
+        long grainMillis = 2_000 * backup.manifest().retentionS() / 256;
+
+        backup.read(
+                new Progress(),
+                (first, second) -> assertThat(code.lastSeen(second)
+                                - ages.get(List.of(code.smaller(first), code.larger(first, second))))
+                        .isBetween(0L, grainMillis),
+                (_, _) -> {});
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        assertExact();
+        assertThat(export(ExportTable.AGES)).allMatch(row -> row.getLast() == 0);
+        ingest(graph.grow(500));
+        assertExact();
+    }
+
     /** A node would have to hold the whole row on its heap to slice it. */
     @Test
     void aLargeHubIsRestoredInSlices() {

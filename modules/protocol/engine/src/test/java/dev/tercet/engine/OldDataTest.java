@@ -1,0 +1,84 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Moment;
+import dev.tercet.fakes.Machine;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Starts this build on the bytes that earlier releases have stored. bin/record-old-data makes such a recording. */
+@Tag("slow")
+class OldDataTest {
+    /** Each edge leaves at a second that follows from its age, so the counts check all ages.  */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 8})
+    void itAnswersAsTheOldReleaseWouldHaveUntilTheLastEdgeHasExpired(int format) throws IOException {
+        OldData.Recording old = read(format);
+        assertThat(old.future().edges()).hasSizeGreaterThan(400);
+        assertThat(old.future().alerts()).hasSize(1);
+        assertThat(old.future().counts()).endsWith(0L, 0L);
+        try (OldData cluster = new OldData(2)) {
+            old.stopped().putInto(cluster.world);
+            cluster.startAll();
+
+            assertThat(cluster.future(old.stopped().nowMillis())).isEqualTo(old.future());
+            assertWhole(cluster);
+            assertThat(cluster.world.machines())
+                    .flatMap(machine -> machine.disk().files())
+                    .noneMatch(path -> path.startsWith("set-aside/"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 8})
+    void oldEdgesHaveNoDateAndNewOnesBesideThemDo(int format) throws IOException {
+        try (OldData cluster = new OldData(3)) {
+            read(format).stopped().putInto(cluster.world);
+            cluster.startAll();
+            Edges calls = new Edges(0);
+            Answers.ContactPage before =
+                    cluster.call(engine -> engine.answers().contacts(OldData.HUB, 1_000, null, Moment.LATEST));
+            before.contacts().forEach(contact -> calls.add(OldData.HUB, contact.subscriber()));
+            calls.add(OldData.HUB, 3_999_999);
+            long stamp = cluster.call(engine -> engine.ingest().save(new Ingest.Batch(null, 0, calls)))
+                    .stamp();
+            cluster.world.runFor(5_000);
+            cluster.world.machines().forEach(Machine::losePower);
+            cluster.startAll();
+
+            assertThat(before.contacts()).hasSizeGreaterThan(25).allMatch(contact -> contact.firstSeen() == null);
+            assertThat(cluster.call(engine -> engine.answers().contacts(OldData.HUB, 1_000, null, Moment.LATEST))
+                            .contacts())
+                    .hasSize(before.contacts().size() + 1)
+                    .endsWith(new Answers.Contact(3_999_999, stamp / 60_000 * 60_000))
+                    .filteredOn(contact -> contact.firstSeen() == null)
+                    .hasSizeGreaterThan(25);
+            cluster.world.runFor(30_000);
+            assertWhole(cluster);
+        }
+    }
+
+    private static void assertWhole(OldData cluster) {
+        assertThat(cluster.call(engine -> engine.operations().status()).redundant())
+                .isTrue();
+        for (Machine machine : cluster.world.machines()) {
+            assertThat(machine.haltReason()).isEmpty();
+        }
+    }
+
+    private static OldData.Recording read(int format) throws IOException {
+        try (InputStream in =
+                new GZIPInputStream(OldDataTest.class.getResourceAsStream("/old-data/format-" + format + ".json.gz"))) {
+            return Json.read(in.readAllBytes(), OldData.Recording.class);
+        }
+    }
+}
