@@ -83,6 +83,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [first-performance](first-performance.md): rates, sizes and recoveries of the version that kept its graph in memory.
 - [baseline](baseline.md): the first whole version against a later one.
 - [local-links](local-links.md): distant sites on one machine.
+- [test-schedule](test-schedule.md): running every test on one machine at once, without starving the real clusters.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
 - [planted-in-storage](planted-in-storage.md): bugs that could lose data, and the tests that notice them.
 

@@ -66,8 +66,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <environmentVariables>
-            <!-- Dozens of short-lived nodes would otherwise spend a quarter of the machine on compiling, and verify the same jars again and again. -->
-            <TERCET_JAVA_OPTS>-XX:TieredStopAtLevel=1 -XX:+UnlockDiagnosticVMOptions -XX:-BytecodeVerificationRemote</TERCET_JAVA_OPTS>
+            <!-- Dozens of short-lived nodes would otherwise spend a quarter of the machine on compiling. -->
+            <TERCET_JAVA_OPTS>-XX:TieredStopAtLevel=1</TERCET_JAVA_OPTS>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -17,13 +17,6 @@ import java.util.stream.Stream;
  * @param flags further options for each JVM
  */
 record Forks(Path output, boolean quick, List<String> flags) {
-    /**
-     * Linux may share the processors among sessions first, and only then among a session's threads by their priority
-     * (see autogroups in sched(7)). So a job in the background lowers the weight of its session too, where it can.
-     */
-    private static final List<String> AT_IDLE_PRIORITY =
-            List.of("sh", "-c", "{ echo 19 >/proc/self/autogroup; } 2>/dev/null; exec chrt --idle 0 \"$@\"", "sh");
-
     /** In virtual time, pauses do no harm. */
     private static final List<String> FOR_THROUGHPUT = List.of("-XX:+UseParallelGC", "-XX:+UseTransparentHugePages");
 
@@ -44,7 +37,7 @@ record Forks(Path output, boolean quick, List<String> flags) {
         // A session of its own gives each job the share of the processors that it would have as the only one.
         List<String> command = new ArrayList<>(List.of("setsid"));
         if (job.stage().background) {
-            command.addAll(AT_IDLE_PRIORITY);
+            command.addAll(atIdlePriority(job.stage()));
         }
         command.add(java());
         command.addAll(job.module().jvmFlags());
@@ -89,6 +82,17 @@ record Forks(Path output, boolean quick, List<String> flags) {
                 .redirectErrorStream(true);
         builder.environment().putAll(module.environment());
         return builder.start();
+    }
+
+    /**
+     * Linux may share the processors among sessions first, and only then among a session's threads by their priority
+     * (see autogroups in sched(7)). So a job in the background lowers the weight of its session too, where it can.
+     */
+    private List<String> atIdlePriority(Stage stage) {
+        // The stage that could not keep every core busy at the end gets the larger share. Thousands of seeds can.
+        int niceness = stage == (quick ? Stage.SEEDS : Stage.VIRTUAL) ? 12 : 19;
+        String script = "{ echo " + niceness + " >/proc/self/autogroup; } 2>/dev/null; exec chrt --idle 0 \"$@\"";
+        return List.of("sh", "-c", script, "sh");
     }
 
     private String tags(MavenModule module) {

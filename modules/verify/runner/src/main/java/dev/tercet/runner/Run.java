@@ -1,9 +1,6 @@
 package dev.tercet.runner;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,17 +9,18 @@ final class Run {
     final Job job;
     final long startMillis;
     final List<Result> results = new ArrayList<>();
+    final Tail log;
     long endMillis;
 
     private final Process process;
-    private final Path file;
-    private int bytesRead;
+    private final Tail reported;
     private boolean over;
 
     Run(Job job, Forks forks, long nowMillis) throws IOException {
         this.job = job;
         startMillis = nowMillis;
-        file = forks.results(job.name());
+        reported = new Tail(forks.results(job.name()));
+        log = new Tail(forks.log(job.name()));
         process = forks.run(job);
     }
 
@@ -30,21 +28,15 @@ final class Run {
     List<Result> poll(long nowMillis) throws IOException {
         over = !process.isAlive();
         endMillis = nowMillis;
-        int known = results.size();
-        if (Files.size(file) > bytesRead) {
-            byte[] bytes = Files.readAllBytes(file);
-            for (int end = bytesRead; end < bytes.length; end++) {
-                if (bytes[end] == '\n') {
-                    results.add(Result.parse(new String(bytes, bytesRead, end - bytesRead, StandardCharsets.UTF_8)));
-                    bytesRead = end + 1;
-                }
-            }
-        }
+        List<Result> fresh =
+                new ArrayList<>(reported.newLines().stream().map(Result::parse).toList());
+        results.addAll(fresh);
         if (over && (count(Result.Kind.END) == 0 || process.exitValue() != 0)) {
             String detail = "Its JVM ended too early, or badly, with the code " + process.exitValue() + ".";
-            results.add(new Result(Result.Kind.FAILED, job.name(), 0, detail));
+            fresh.add(new Result(Result.Kind.FAILED, job.name(), 0, detail));
+            results.add(fresh.getLast());
         }
-        return List.copyOf(results.subList(known, results.size()));
+        return fresh;
     }
 
     boolean isOver() {

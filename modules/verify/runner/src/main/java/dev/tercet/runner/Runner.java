@@ -77,6 +77,10 @@ public final class Runner {
             Thread.sleep(POLL_MILLIS);
             for (Run run : runs.stream().filter(run -> !run.isOver()).toList()) {
                 run.poll(nowMillis()).forEach(result -> report.print(run.job, result));
+                if (run.job.stage() == Stage.SEEDS) {
+                    // One test runs all the seeds, and prints each one that fails long before it ends.
+                    run.log.newLines().forEach(line -> System.out.println("seeds: " + line));
+                }
                 if (run.isOver()) {
                     report.ended(run);
                     schedule.ended(run.job);
