@@ -41,6 +41,11 @@ It keeps no graph, and shares no code with the counting. `SettledTest` compares 
 **What it does not do.** No edge is renewed just before it would leave, and no new edge is called again. Surges and erasures are not checked. The silent and the coming edges last for one period, which is five records for each edge of the graph. After that the load only repeats.
 Subscribers' totals at the founding come from the same formula as the check's, so a run shows that their *changes* are right. Only the test shows that the formula matches the rows.
 
+## Deltas that have long been filling
+
+At the real size, empty deltas would take 40 minutes to reach their first rewrite, and all would reach it together. So each shard's file is dated a few epochs early, and has an older age for a random share of its entries, from none to 2.5%.
+The change log renews those, and a node replays it as after any restart. These changes are all ages, where a real delta has arrivals and departures too. The baseline's patch lacks this, and the suite does not need it: its deltas are full within the warm-up.
+
 ## What went wrong
 
 - **Only a tenth of the departures came.** With the two parts of a local cluster, a part was large enough for `Pacer` to change the timetable at the start. The new period was as long as the old, so we first suspected the pacer's estimate of work, wrongly.

@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 public final class Founder {
     private final ClusterRecord record;
     private final Homes homes;
-    private final FirstFiles files;
+    private FirstFiles files;
     private final Map<String, Disk> disks = new TreeMap<>();
 
     /**
@@ -51,7 +51,7 @@ public final class Founder {
         long firstEpoch = Math.max(FirstTally.LEAST_EPOCH, topology.settings().epochAt(watermark));
         record = Founding.record(topology, seed, firstEpoch, revocations);
         homes = new Homes(topology, seed);
-        files = new FirstFiles(record);
+        files = new FirstFiles(record, 0);
         emptyDisks.forEach((node, disk) -> {
             if (topology.node(node).isEmpty()) {
                 throw new TercetException(ErrorCode.NOT_FOUND, "the configuration has no node " + node);
@@ -61,6 +61,11 @@ public final class Founder {
             }
             disks.put(node, Founding.labelled(disk, scheduler, record, node));
         });
+    }
+
+    /** For benchmarks: the fullest delta starts with changes to this share of its shard's entries. Must come before {@link #fill}. */
+    public void fillDeltasUpTo(double share) {
+        files = new FirstFiles(record, share);
     }
 
     public Sharding sharding() {

@@ -40,6 +40,9 @@ final class PreloadCommand implements Callable<Void> {
     /** Public, so that every machine has the same. Such a cluster is no place for real records. */
     private static final long CLUSTER_SEED = 0x5e771edL;
 
+    /** Only an edge's smaller end has an age to change. */
+    private static final double MOST_DELTAS = 0.5;
+
     /** @param windowS the retention under which as many edges depart as arrive, at the given rate */
     private record Result(long edges, long windowS) {}
 
@@ -86,6 +89,14 @@ final class PreloadCommand implements Callable<Void> {
                     + " It sets a local cluster's retention, unless --retention does. Default: 2M.")
     private long rate = 2_000_000;
 
+    @Option(
+            names = "--deltas",
+            paramLabel = "SHARE",
+            description =
+                    "Under retention, each shard starts with changes to a random share of its entries, up to this, so"
+                            + " that rewrites begin at once and are spread out. Default: 0.025, at which a large shard is rewritten.")
+    private double deltas = 0.025;
+
     @ArgGroup(exclusive = false)
     private @Nullable OneNode node;
 
@@ -99,6 +110,10 @@ final class PreloadCommand implements Callable<Void> {
     public Void call() throws IOException {
         if (directory != null && (node != null || LocalCluster.exists(directory))) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "give either a folder without a cluster, or --config");
+        }
+        if (!(deltas >= 0 && deltas <= MOST_DELTAS) || rate < 1) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "--deltas must be from 0 to " + MOST_DELTAS + ", and --rate above 0");
         }
         Topology topology = node == null ? shape.topology() : TopologyFile.read(node.config);
         Spec.Kind kind = Spec.Kind.SETTLED;
@@ -130,6 +145,7 @@ final class PreloadCommand implements Callable<Void> {
         }
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
             Founder founder = new Founder(topology, CLUSTER_SEED, stamp, disks, scheduler);
+            founder.fillDeltasUpTo(deltas);
             SettledFounding graph = new SettledFounding(workload, founder, topology, stamp);
             BackupCommand.showing(output, progress -> founder.fill(graph, progress));
         }

@@ -5,7 +5,9 @@ import dev.tercet.backup.Founder;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Homes;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.PairSort;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
@@ -105,7 +107,8 @@ final class SettledFounding implements FirstGraph {
                 boolean isWhole = !isSliced(place);
                 for (long contact : row(place, classes, number -> isWhole || grouping.groupOf(number) == group)) {
                     long age = contact & (1 << AGE_BITS) - 1;
-                    sink.add(key, contact >>> AGE_BITS, stamp - Math.round(age * millisPerAge));
+                    long number = contact >>> AGE_BITS;
+                    sink.add(key, number, stamp - Math.round(age * millisPerAge), firstCall(key, number));
                 }
             }
         }
@@ -123,6 +126,12 @@ final class SettledFounding implements FirstGraph {
         });
         Arrays.sort(row, 0, size[0]);
         return Arrays.copyOf(row, size[0]);
+    }
+
+    /** Dates take room in the files, so three edges in four are young enough to have one. None is recent enough for an alert. */
+    private int firstCall(long key, long neighbour) {
+        int daysAgo = 1 + Math.floorMod(Numbers.hash(neighbour, key), Dates.DAYS_KNOWN * 4 / 3);
+        return Dates.of(stamp) - daysAgo * Dates.MINUTES_A_DAY;
     }
 
     private boolean isSliced(int place) {

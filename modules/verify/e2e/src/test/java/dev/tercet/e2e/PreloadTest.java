@@ -21,9 +21,15 @@ class PreloadTest {
         Path cluster = folder.resolve("cluster");
         Path history = folder.resolve("load.jsonl.gz");
         String graph = " --subscribers 600k --density 1 --rate 10k ";
-        tercet("preload " + cluster + graph + "--nodes-per-site 1 --jvm-warm-up 0 --topology " + topology)
+        tercet("preload " + cluster + graph + "--deltas 0.3 --nodes-per-site 1 --jvm-warm-up 0 --topology " + topology)
                 .exitsWith(0);
         try {
+            assertThat(tercet("status --json -c " + cluster)
+                            .json(JsonNode.class)
+                            .findValues("deltas"))
+                    .as("the deltas are filled before any record has come")
+                    .hasSize(3)
+                    .allMatch(bytes -> bytes.asLong() > 1 << 20);
             JsonNode figures = tercet("load -c " + cluster + graph + "--workload settled --seconds 10 --json --history "
                             + history)
                     .json(JsonNode.class);
