@@ -25,9 +25,24 @@ public final class Cells {
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final ValueLayout.OfChar CHAR = ValueLayout.JAVA_CHAR.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+    /**
+     * A constant segment and constant handles compile to a bare load or store. Any other segment takes so many
+     * instructions that the processor cannot look ahead to the next cache miss.
+     */
+    @SuppressWarnings("restricted")
+    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+    private static final VarHandle LONG_AT = LONG.withByteAlignment(1).varHandle();
+    private static final VarHandle INT_AT = INT.withByteAlignment(1).varHandle();
+    private static final VarHandle CHAR_AT = CHAR.withByteAlignment(1).varHandle();
+
     private final MemorySegment bytes;
     private final @Nullable MemorySegment checksums;
     private final Runnable onDamage;
+    private final long address;
+
+    /** The size, if the cells may be reached by their address. It is 0 for those on the heap or in a file. */
+    private final long directBytes;
 
     /** Odd during a write. It lets a reader tell damage from a line that is just being changed. */
     private long version;
@@ -36,8 +51,11 @@ public final class Cells {
         this.bytes = bytes;
         this.checksums = checksums;
         this.onDamage = onDamage;
+        this.address = bytes.address();
+        this.directBytes = checksums == null && bytes.isNative() ? bytes.byteSize() : 0;
     }
 
+    /** Memory off the heap must not be freed while the cells are in use. Nothing checks that. */
     public static Cells inMemory(MemorySegment bytes) {
         return new Cells(bytes, null, () -> {});
     }
@@ -83,48 +101,57 @@ public final class Cells {
     }
 
     public long getLong(long index) {
-        return checksums == null ? bytes.getAtIndex(LONG, index) : verified(checksums, index);
+        return isDirect(index, Long.BYTES) ? (long) LONG_AT.get(ALL, address + index * Long.BYTES) : word(index);
     }
 
     public int getInt(long index) {
-        return checksums == null
-                ? bytes.getAtIndex(INT, index)
-                : (int) (verified(checksums, index >>> 1) >>> (index & 1) * Integer.SIZE);
+        return isDirect(index, Integer.BYTES)
+                ? (int) INT_AT.get(ALL, address + index * Integer.BYTES)
+                : (int) (word(index >>> 1) >>> (index & 1) * Integer.SIZE);
     }
 
     public char getChar(long index) {
-        return checksums == null
-                ? bytes.getAtIndex(CHAR, index)
-                : (char) (verified(checksums, index >>> 2) >>> (index & 3) * Character.SIZE);
+        return isDirect(index, Character.BYTES)
+                ? (char) CHAR_AT.get(ALL, address + index * Character.BYTES)
+                : (char) (word(index >>> 2) >>> (index & 3) * Character.SIZE);
     }
 
     public void setLong(long index, long value) {
-        if (checksums == null) {
-            bytes.setAtIndex(LONG, index, value);
+        if (isDirect(index, Long.BYTES)) {
+            LONG_AT.set(ALL, address + index * Long.BYTES, value);
         } else {
-            change(checksums, index, -1L, 0, value);
+            change(index, -1L, 0, value);
         }
     }
 
     /** It verifies nothing, since no value leaves these cells, and the next read still finds any damage. */
     public void addLong(long index, long amount) {
-        setLong(index, bytes.getAtIndex(LONG, index) + amount);
+        setLong(index, amount + (isDirect(index, Long.BYTES) ? getLong(index) : bytes.getAtIndex(LONG, index)));
     }
 
     public void setInt(long index, int value) {
-        if (checksums == null) {
-            bytes.setAtIndex(INT, index, value);
+        if (isDirect(index, Integer.BYTES)) {
+            INT_AT.set(ALL, address + index * Integer.BYTES, value);
         } else {
-            change(checksums, index >>> 1, 0xffffffffL, (index & 1) * Integer.SIZE, value);
+            change(index >>> 1, 0xffffffffL, (index & 1) * Integer.SIZE, value);
         }
     }
 
     public void setChar(long index, char value) {
-        if (checksums == null) {
-            bytes.setAtIndex(CHAR, index, value);
+        if (isDirect(index, Character.BYTES)) {
+            CHAR_AT.set(ALL, address + index * Character.BYTES, value);
         } else {
-            change(checksums, index >>> 2, 0xffffL, (index & 3) * Character.SIZE, value);
+            change(index >>> 2, 0xffffL, (index & 3) * Character.SIZE, value);
         }
+    }
+
+    /** An index that is out of bounds takes the other way too, where the segment refuses it. */
+    private boolean isDirect(long index, int width) {
+        return Long.compareUnsigned(index, directBytes >>> Integer.numberOfTrailingZeros(width)) < 0;
+    }
+
+    private long word(long index) {
+        return checksums == null ? bytes.getAtIndex(LONG, index) : verified(checksums, index);
     }
 
     /** The word is read once, so the value that is returned is the one that was verified. */
@@ -154,16 +181,20 @@ public final class Cells {
     }
 
     /** The checksum moves by as much as the line does. So damage needs no check here: it stays, and a read finds it. */
-    private void change(MemorySegment sums, long index, long mask, long shift, long value) {
-        long line = index / LINE_WORDS;
-        int place = (int) (index % LINE_WORDS);
+    private void change(long index, long mask, long shift, long value) {
         long old = bytes.getAtIndex(LONG, index);
         long word = (old & ~(mask << shift)) | (value & mask) << shift;
-        int sum = sums.getAtIndex(INT, line) - term(place, old) + term(place, word);
+        if (checksums == null) {
+            bytes.setAtIndex(LONG, index, word);
+            return;
+        }
+        long line = index / LINE_WORDS;
+        int place = (int) (index % LINE_WORDS);
+        int sum = checksums.getAtIndex(INT, line) - term(place, old) + term(place, word);
         version++;
         VarHandle.storeStoreFence();
         bytes.setAtIndex(LONG, index, word);
-        sums.setAtIndex(INT, line, sum);
+        checksums.setAtIndex(INT, line, sum);
         VarHandle.storeStoreFence();
         version++;
     }
