@@ -3,7 +3,7 @@ package dev.tercet.tally;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.offheap.Cells;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.function.IntUnaryOperator;
 
 /**
  * An open-addressed table from a subscriber's number to its id in the {@link Records}.
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  */
 final class Index {
     /** Lookups go in batches of this size, first all the slots and then all the records, so that cache misses overlap. */
-    static final int BATCH = 128;
+    static final int BATCH = 256;
 
     private final Pool memory;
     private final Records records;
@@ -46,22 +46,27 @@ final class Index {
         return idIn(cell(slotOf(number)));
     }
 
+    /** Like {@link #find}, for the first few numbers. */
     int[] findAll(long[] numbers, int size) {
         int[] ids = new int[size];
-        long[] seen = new long[Math.min(BATCH, size)];
+        if (records.size() == 0) {
+            Arrays.fill(ids, -1);
+            return ids;
+        }
+        long[] hashes = new long[Math.min(BATCH, size)];
+        long[] seen = new long[hashes.length];
         for (int start = 0; start < size; start += BATCH) {
-            int end = Math.min(size, start + BATCH);
-            for (int i = start; i < end; i++) {
-                ids[i] = cell(home(Numbers.hash(numbers[i], seed)));
+            int count = Math.min(BATCH, size - start);
+            for (int i = 0; i < count; i++) {
+                hashes[i] = Numbers.hash(numbers[start + i], seed);
             }
-            for (int i = start; i < end; i++) {
-                ids[i] = ids[i] == 0 ? -1 : likelyId(numbers[i]);
+            fetchHomes(hashes, count, seen);
+            for (int i = 0; i < count; i++) {
+                ids[start + i] = likelyId(hashes[i], (int) seen[i]);
             }
-            for (int i = start; i < end; i++) {
-                seen[i - start] = ids[i] < 0 ? numbers[i] : records.get(ids[i], Records.NUMBER);
-            }
-            for (int i = start; i < end; i++) {
-                if (seen[i - start] != numbers[i]) {
+            records.gather(ids, start, start + count, Records.NUMBER, seen);
+            for (int i = start; i < start + count; i++) {
+                if (seen[i - start] != numbers[i] && ids[i] >= 0) {
                     ids[i] = find(numbers[i]);
                 }
             }
@@ -74,7 +79,7 @@ final class Index {
         if (isCrowded()) {
             rebuild();
         } else {
-            link(Arrays.stream(ids));
+            link(ids.length, i -> ids[i]);
         }
     }
 
@@ -86,7 +91,7 @@ final class Index {
         idMask = maskFor(slots);
         memory.free(cells);
         cells = memory.allocate(bytes());
-        link(IntStream.range(0, records.size()).filter(id -> records.get(id, Records.NUMBER) != Records.VACANT));
+        link(records.size(), id -> id);
     }
 
     /** Later cells of the same run move up into the gap, so that no search ends too early. */
@@ -118,30 +123,36 @@ final class Index {
     }
 
     /** Like {@link #find}, but trusts the tag, and so touches no record. */
-    private int likelyId(long number) {
-        long hash = Numbers.hash(number, seed);
-        for (int slot = home(hash); ; slot = next(slot)) {
-            int cell = cell(slot);
-            if (cell == 0 || isTagged(cell, hash)) {
-                return idIn(cell);
-            }
+    private int likelyId(long hash, int atHome) {
+        int cell = atHome;
+        for (int slot = home(hash); cell != 0 && !isTagged(cell, hash); cell = cell(slot)) {
+            slot = next(slot);
+        }
+        return idIn(cell);
+    }
+
+    /** Nothing in this loop waits for a cell, so the cache misses overlap. */
+    private void fetchHomes(long[] hashes, int count, long[] found) {
+        for (int i = 0; i < count; i++) {
+            found[i] = cell(home(hashes[i]));
         }
     }
 
-    private void link(IntStream all) {
-        int[] ids = new int[BATCH];
-        long[] hashes = new long[BATCH];
-        int[] found = new int[BATCH];
-        for (var left = all.iterator(); left.hasNext(); ) {
-            int count = 0;
-            for (; count < BATCH && left.hasNext(); count++) {
-                ids[count] = left.nextInt();
-                hashes[count] = hashOf(ids[count]);
+    /** Passes over the ids that are vacant. */
+    private void link(int count, IntUnaryOperator idAt) {
+        int[] ids = new int[Math.min(BATCH, count)];
+        long[] hashes = new long[ids.length];
+        long[] found = new long[ids.length];
+        for (int next = 0; next < count; ) {
+            int size = 0;
+            for (; size < BATCH && next < count; next++) {
+                ids[size] = idAt.applyAsInt(next);
+                long number = records.get(ids[size], Records.NUMBER);
+                hashes[size] = Numbers.hash(number, seed);
+                size += number == Records.VACANT ? 0 : 1;
             }
-            for (int i = 0; i < count; i++) {
-                found[i] = cell(home(hashes[i]));
-            }
-            for (int i = 0; i < count; i++) {
+            fetchHomes(hashes, size, found);
+            for (int i = 0; i < size; i++) {
                 int slot = found[i] == 0 ? home(hashes[i]) : next(home(hashes[i]));
                 while (cell(slot) != 0) {
                     slot = next(slot);

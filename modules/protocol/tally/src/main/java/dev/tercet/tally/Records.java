@@ -47,6 +47,19 @@ final class Records {
         return pages[id >>> PAGE_BITS].getLong(index(id, field));
     }
 
+    /**
+     * Reads one field of some records, in a loop so short that their cache misses overlap. An id of -1 stands for 0.
+     *
+     * @param values filled from its start
+     */
+    void gather(int[] ids, int start, int end, int field, long[] values) {
+        Cells[] all = pages;
+        for (int i = start; i < end; i++) {
+            int id = ids[i] & ~(ids[i] >> 31);
+            values[i - start] = all[id >>> PAGE_BITS].getLong(index(id, field));
+        }
+    }
+
     void set(int id, int field, long value) {
         pages[id >>> PAGE_BITS].setLong(index(id, field), value);
     }

@@ -85,13 +85,13 @@ final class Shard {
         replay(epoch, block);
         int[] newcomers = new int[block.newcomers()];
         for (int row = 0, next = 0; row < block.rows(); row++) {
-            int id = block.id(row);
             if (block.isNewcomer(row)) {
-                newcomers[next++] = id;
-                vacant.clear(id);
+                newcomers[next] = block.id(row);
+                vacant.clear(newcomers[next++]);
             }
-            if (block.contacts(row) <= 0 && block.triangles(row) <= 0 && records.isZero(id)) {
-                emptied.add(id);
+            // One test for both amounts, since either alone goes both ways at random.
+            if ((-block.contacts(row) | -block.triangles(row)) >= 0 && records.isZero(block.id(row))) {
+                emptied.add(block.id(row));
             }
         }
         index.add(newcomers);
@@ -108,19 +108,21 @@ final class Shard {
         while (records.size() < block.idsAfter()) {
             records.add(Records.VACANT);
         }
-        long[] changed = new long[Math.min(Index.BATCH, block.rows())];
+        int[] ids = new int[Math.min(Index.BATCH, block.rows())];
+        long[] changed = new long[ids.length];
         for (int start = 0, newcomers = 0; start < block.rows(); start += Index.BATCH) {
-            int end = Math.min(block.rows(), start + Index.BATCH);
-            for (int row = start; row < end; row++) {
-                changed[row - start] = records.get(block.id(row), Records.CHANGED);
+            int count = Math.min(Index.BATCH, block.rows() - start);
+            for (int i = 0; i < count; i++) {
+                ids[i] = block.id(start + i);
             }
-            for (int row = start; row < end; row++) {
+            records.gather(ids, 0, count, Records.CHANGED, changed);
+            for (int i = 0, row = start; i < count; i++, row++) {
                 long newcomer = block.isNewcomer(row) ? block.newcomer(newcomers++) : Records.VACANT;
-                if (changed[row - start] < epoch) {
+                if (changed[i] < epoch) {
                     if (newcomer != Records.VACANT) {
-                        handOver(block.id(row), newcomer);
+                        handOver(ids[i], newcomer);
                     }
-                    records.credit(block.id(row), epoch, block.triangles(row), block.contacts(row));
+                    records.credit(ids[i], epoch, block.triangles(row), block.contacts(row));
                 }
             }
         }
