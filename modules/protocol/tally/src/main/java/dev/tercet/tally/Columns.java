@@ -1,5 +1,7 @@
 package dev.tercet.tally;
 
+import dev.tercet.model.KeyOrder;
+
 /** A {@link Block} in the making: one row for each subscriber, in the order of their ids. */
 final class Columns {
     final long[] ids;
@@ -7,22 +9,35 @@ final class Columns {
     final long[] opened;
     final long[] contacts;
     final long[] backs;
-    int size;
+    final int size;
 
-    Columns(int capacity) {
-        ids = new long[capacity];
-        closed = new long[capacity];
-        opened = new long[capacity];
-        contacts = new long[capacity];
-        backs = new long[capacity];
+    /** Sums the credits of each id, and leaves the backs at zero. */
+    Columns(Rows credits, int[] idsOfCredits) {
+        long[] words = new long[credits.size];
+        for (int i = 0; i < words.length; i++) {
+            words[i] = (long) idsOfCredits[i] << Integer.SIZE | Integer.toUnsignedLong(credits.amounts[i]);
+        }
+        ids = KeyOrder.sortAbove(words, words.length, Integer.SIZE);
+        closed = new long[ids.length];
+        opened = new long[ids.length];
+        contacts = new long[ids.length];
+        backs = new long[ids.length];
+        size = sum(credits);
     }
 
-    /** Adds a credit to the last row if that has this id, or else as a new row. */
-    void add(int id, Rows credits, int credit) {
-        size += size == 0 ? 1 : Long.signum(id - ids[size - 1]);
-        ids[size - 1] = id;
-        closed[size - 1] += credits.closed(credit);
-        opened[size - 1] += credits.opened(credit);
-        contacts[size - 1] += credits.contacts(credit);
+    /** The ids take the places of the sorted words, which they never overtake. */
+    private int sum(Rows credits) {
+        int row = -1;
+        long previous = -1;
+        for (long word : ids) {
+            long id = word >>> Integer.SIZE;
+            row += (int) (previous - id >>> 63);
+            previous = id;
+            ids[row] = id;
+            closed[row] += credits.closed((int) word);
+            opened[row] += credits.opened((int) word);
+            contacts[row] += credits.contacts((int) word);
+        }
+        return row + 1;
     }
 }

@@ -62,14 +62,7 @@ final class Shard {
         }
         int[] ids = index.findAll(credits.numbers, credits.size);
         long[] newcomers = giveIds(credits, ids);
-        long[] idsAndRows = new long[credits.size];
-        for (int row = 0; row < idsAndRows.length; row++) {
-            idsAndRows[row] = (long) ids[row] << Integer.SIZE | row;
-        }
-        Columns columns = new Columns(credits.size);
-        for (long idAndRow : KeyOrder.sortAbove(idsAndRows, idsAndRows.length, Integer.SIZE)) {
-            columns.add((int) (idAndRow >>> Integer.SIZE), credits, (int) idAndRow);
-        }
+        Columns columns = new Columns(credits, ids);
         for (int row = 0; row < columns.size; row++) {
             int id = (int) columns.ids[row];
             boolean isNewcomer = newcomers.length > 0 && (id >= records.size() || vacant.get(id));
