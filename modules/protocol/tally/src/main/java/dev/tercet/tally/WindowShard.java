@@ -15,9 +15,6 @@ final class WindowShard {
     private static final char LARGE = Character.MAX_VALUE;
     private static final int PAGE_BITS = 7;
 
-    /** Counts are fetched this many at a time, so that their cache misses overlap. */
-    private static final int BATCH = 256;
-
     private final Map<Integer, Long> large = new HashMap<>();
     private final Restarts restarts = new Restarts();
     private final Pool memory;
@@ -48,30 +45,22 @@ final class WindowShard {
     private void add(Block block, long epoch, int sign) {
         restarts.add(block, epoch, sign);
         reserve(block.idsAfter());
-        int[] ids = new int[Math.min(BATCH, block.rows())];
-        char[] before = new char[ids.length];
-        for (int start = 0; start < block.rows(); start += BATCH) {
-            int count = Math.min(BATCH, block.rows() - start);
-            for (int i = 0; i < count; i++) {
-                ids[i] = block.id(start + i);
+        // No branch here depends on a count, except for the rare large ones. So the cache misses overlap.
+        for (int row = 0; row < block.rows(); row++) {
+            int id = block.id(row);
+            long change = sign * block.closed(row);
+            char before = small.getChar(id);
+            long closed = before + change;
+            if (before == LARGE || closed >= LARGE) {
+                closed = addLarge(id, change);
+            } else {
+                small.setChar(id, (char) closed);
             }
-            for (int i = 0; i < count; i++) {
-                before[i] = small.getChar(ids[i]);
-            }
-            for (int i = 0; i < count; i++) {
-                add(ids[i], before[i], sign * block.closed(start + i));
+            if (sign > 0) {
+                long excess = closed - ceilings[id >>> PAGE_BITS];
+                ceilings[id >>> PAGE_BITS] += excess & ~(excess >> 63);
             }
         }
-    }
-
-    private void add(int id, char before, long change) {
-        long closed = before + change;
-        if (before == LARGE || closed >= LARGE) {
-            closed = addLarge(id, change);
-        } else {
-            small.setChar(id, (char) closed);
-        }
-        ceilings[id >>> PAGE_BITS] = Math.max(closed, ceilings[id >>> PAGE_BITS]);
     }
 
     /** @param best holds up to {@code limit} ranks, the worst at its head */
