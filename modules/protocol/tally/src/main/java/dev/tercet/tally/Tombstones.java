@@ -78,8 +78,10 @@ final class Tombstones {
 
     /** The first subscriber with this id who changed after the epoch, if that one has left. */
     Optional<Tombstone> first(int id, long after) {
-        return search(TombstonePage.BY_ID, id, after, one -> one.id == id).stream()
-                .min(Comparator.comparingLong(Tombstone::changed));
+        return pages.isEmpty()
+                ? Optional.empty()
+                : search(TombstonePage.BY_ID, id, after, one -> one.id == id).stream()
+                        .min(Comparator.comparingLong(Tombstone::changed));
     }
 
     void forgetThrough(long epoch) {

@@ -3,9 +3,7 @@ package dev.tercet.tally;
 import dev.tercet.platform.Read;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 
 /**
  * The triangles that every subscriber closed in the epochs (since, through]. It slides either way, at the cost of the
@@ -56,11 +54,13 @@ final class Window implements AutoCloseable {
 
     /** @param start the window's, once the jobs so far are done */
     List<Rank> top(long start, Score score, int limit) {
-        PriorityQueue<Rank> best = new PriorityQueue<>(Comparator.reverseOrder());
+        Leaders leaders = new Leaders(
+                limit,
+                (shard, id, points) -> new Rank(table.shard(shard).owner(id, start), points, shards[shard].restart(id)));
         for (int shard = 0; shard < Table.SHARDS; shard++) {
-            shards[shard].offer(table.shard(shard), start, score, best, limit);
+            shards[shard].offer(shard, table.shard(shard).records(), score, leaders);
         }
-        return best.stream().sorted().toList();
+        return leaders.best();
     }
 
     /** Called by a task. */

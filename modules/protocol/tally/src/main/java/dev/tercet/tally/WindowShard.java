@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
 
 /**
  * How many triangles each subscriber of one shard closed in a window: two bytes by id, and a map for the few that need
@@ -63,34 +62,38 @@ final class WindowShard {
         }
     }
 
-    /** @param best holds up to {@code limit} ranks, the worst at its head */
-    void offer(Shard shard, long since, Score score, PriorityQueue<Rank> best, int limit) {
-        long needed = best.size() < limit ? 1 : best.peek().closed();
+    /** @param index of this shard */
+    void offer(int index, Records records, Score score, Leaders leaders) {
         for (int page = 0; page < ceilings.length; page++) {
-            if (ceilings[page] < needed) {
-                continue;
+            if (ceilings[page] >= leaders.needed()) {
+                ceilings[page] = offerPage(page, index, records, score, leaders);
             }
-            long highest = 0;
-            for (int id = page << PAGE_BITS; id < (page + 1) << PAGE_BITS; id++) {
-                long closed = closed(id);
-                highest = Math.max(highest, closed);
-                long points = closed >= needed ? score.of(restarts.counted(id, closed), shard.records(), id) : 0;
-                if (points >= needed) {
-                    keep(new Rank(shard.owner(id, since), points, restarts.restart(id, closed)), best, limit);
-                    needed = best.size() < limit ? 1 : best.peek().closed();
-                }
-            }
-            ceilings[page] = highest;
         }
     }
 
-    private static void keep(Rank rank, PriorityQueue<Rank> best, int limit) {
-        if (best.size() < limit) {
-            best.add(rank);
-        } else if (rank.compareTo(best.peek()) < 0) {
-            best.poll();
-            best.add(rank);
+    /** Returns the page's highest count. */
+    private long offerPage(int page, int index, Records records, Score score, Leaders leaders) {
+        int highest = 0;
+        long highestLarge = 0;
+        int bar = (int) Math.min(leaders.needed(), LARGE);
+        for (int id = page << PAGE_BITS; id < (page + 1) << PAGE_BITS; id++) {
+            int count = small.getChar(id);
+            highest = Math.max(highest, count);
+            if (count >= bar) {
+                long closed = closed(id);
+                highestLarge = Math.max(highestLarge, closed);
+                long points = score.of(restarts.counted(id, closed), records, id);
+                if (points >= leaders.needed()) {
+                    leaders.offer(index, id, points);
+                }
+            }
         }
+        return Math.max(highest, highestLarge);
+    }
+
+    /** As in a {@link Rank}. */
+    long restart(int id) {
+        return restarts.restart(id, closed(id));
     }
 
     private long closed(int id) {
