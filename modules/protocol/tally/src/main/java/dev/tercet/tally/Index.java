@@ -2,7 +2,7 @@ package dev.tercet.tally;
 
 import dev.tercet.model.Numbers;
 import dev.tercet.model.offheap.Cells;
-import java.util.Arrays;
+import dev.tercet.model.offheap.Prefetch;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -17,9 +17,6 @@ import java.util.function.IntUnaryOperator;
  * billion.
  */
 final class Index {
-    /** Lookups go in batches of this size, first all the slots and then all the records, so that cache misses overlap. */
-    static final int BATCH = 256;
-
     private final Pool memory;
     private final Records records;
     private final long seed;
@@ -46,27 +43,24 @@ final class Index {
         return idIn(cell(slotOf(number)));
     }
 
-    /** Like {@link #find}, for the first few numbers. */
+    /** Like {@link #find}, for the first few numbers. A batch's slots are fetched together, and then its records. */
     int[] findAll(long[] numbers, int size) {
         int[] ids = new int[size];
-        if (records.size() == 0) {
-            Arrays.fill(ids, -1);
-            return ids;
-        }
-        long[] hashes = new long[Math.min(BATCH, size)];
-        long[] seen = new long[hashes.length];
-        for (int start = 0; start < size; start += BATCH) {
-            int count = Math.min(BATCH, size - start);
+        Prefetch prefetch = new Prefetch(size);
+        long[] hashes = new long[Math.min(Prefetch.BATCH, size)];
+        for (int start = 0; start < size; start += Prefetch.BATCH) {
+            int count = Math.min(Prefetch.BATCH, size - start);
             for (int i = 0; i < count; i++) {
                 hashes[i] = Numbers.hash(numbers[start + i], seed);
             }
-            fetchHomes(hashes, count, seen);
+            fetchHomes(prefetch, hashes, count);
             for (int i = 0; i < count; i++) {
-                ids[start + i] = likelyId(hashes[i], (int) seen[i]);
+                ids[start + i] = likelyId(hashes[i]);
+                records.addTo(prefetch, ids[start + i]);
             }
-            records.gather(ids, start, start + count, Records.NUMBER, seen);
+            prefetch.run();
             for (int i = start; i < start + count; i++) {
-                if (seen[i - start] != numbers[i] && ids[i] >= 0) {
+                if (ids[i] >= 0 && records.get(ids[i], Records.NUMBER) != numbers[i]) {
                     ids[i] = find(numbers[i]);
                 }
             }
@@ -123,37 +117,38 @@ final class Index {
     }
 
     /** Like {@link #find}, but trusts the tag, and so touches no record. */
-    private int likelyId(long hash, int atHome) {
-        int cell = atHome;
-        for (int slot = home(hash); cell != 0 && !isTagged(cell, hash); cell = cell(slot)) {
-            slot = next(slot);
+    private int likelyId(long hash) {
+        for (int slot = home(hash); ; slot = next(slot)) {
+            int cell = cell(slot);
+            if (cell == 0 || isTagged(cell, hash)) {
+                return idIn(cell);
+            }
         }
-        return idIn(cell);
     }
 
-    /** Nothing in this loop waits for a cell, so the cache misses overlap. */
-    private void fetchHomes(long[] hashes, int count, long[] found) {
+    private void fetchHomes(Prefetch prefetch, long[] hashes, int count) {
         for (int i = 0; i < count; i++) {
-            found[i] = cell(home(hashes[i]));
+            prefetch.add(cells, (long) home(hashes[i]) * Integer.BYTES);
         }
+        prefetch.run();
     }
 
     /** Passes over the ids that are vacant. */
     private void link(int count, IntUnaryOperator idAt) {
-        int[] ids = new int[Math.min(BATCH, count)];
+        Prefetch prefetch = new Prefetch(count);
+        int[] ids = new int[Math.min(Prefetch.BATCH, count)];
         long[] hashes = new long[ids.length];
-        long[] found = new long[ids.length];
         for (int next = 0; next < count; ) {
             int size = 0;
-            for (; size < BATCH && next < count; next++) {
+            for (; size < ids.length && next < count; next++) {
                 ids[size] = idAt.applyAsInt(next);
                 long number = records.get(ids[size], Records.NUMBER);
                 hashes[size] = Numbers.hash(number, seed);
                 size += number == Records.VACANT ? 0 : 1;
             }
-            fetchHomes(hashes, size, found);
+            fetchHomes(prefetch, hashes, size);
             for (int i = 0; i < size; i++) {
-                int slot = found[i] == 0 ? home(hashes[i]) : next(home(hashes[i]));
+                int slot = home(hashes[i]);
                 while (cell(slot) != 0) {
                     slot = next(slot);
                 }

@@ -1,6 +1,7 @@
 package dev.tercet.tally;
 
 import dev.tercet.model.offheap.Cells;
+import dev.tercet.model.offheap.Prefetch;
 import java.util.Arrays;
 
 /**
@@ -47,16 +48,10 @@ final class Records {
         return pages[id >>> PAGE_BITS].getLong(index(id, field));
     }
 
-    /**
-     * Reads one field of some records, in a loop so short that their cache misses overlap. An id of -1 stands for 0.
-     *
-     * @param values filled from its start
-     */
-    void gather(int[] ids, int start, int end, int field, long[] values) {
-        Cells[] all = pages;
-        for (int i = start; i < end; i++) {
-            int id = ids[i] & ~(ids[i] >> 31);
-            values[i - start] = all[id >>> PAGE_BITS].getLong(index(id, field));
+    /** Any id will do, even -1 or one that has no record yet. */
+    void addTo(Prefetch prefetch, int id) {
+        if (Integer.compareUnsigned(id, size) < 0) {
+            prefetch.add(pages[id >>> PAGE_BITS], index(id, NUMBER) * Long.BYTES);
         }
     }
 

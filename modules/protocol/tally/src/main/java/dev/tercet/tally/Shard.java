@@ -1,6 +1,7 @@
 package dev.tercet.tally;
 
 import dev.tercet.model.KeyOrder;
+import dev.tercet.model.offheap.Prefetch;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -63,13 +64,14 @@ final class Shard {
         int[] ids = index.findAll(credits.numbers, credits.size);
         long[] newcomers = giveIds(credits, ids);
         Columns columns = new Columns(credits, ids);
-        for (int row = 0; row < columns.size; row++) {
-            int id = (int) columns.ids[row];
-            boolean isNewcomer = newcomers.length > 0 && (id >= records.size() || vacant.get(id));
-            if (columns.opened[row] > 0 || columns.contacts[row] < 0) {
-                requireNotNegative(isNewcomer ? Counts.ZERO : records.counts(id), columns, row);
+        Prefetch prefetch = new Prefetch(columns.size);
+        for (int start = 0; start < columns.size; start += Prefetch.BATCH) {
+            int end = Math.min(columns.size, start + Prefetch.BATCH);
+            for (int row = start; row < end; row++) {
+                records.addTo(prefetch, (int) columns.ids[row]);
             }
-            columns.backs[row] = isNewcomer ? 0 : Math.min(Block.MAX_BACK, epoch - records.get(id, Records.CHANGED));
+            prefetch.run();
+            linkBack(epoch, columns, start, end, newcomers.length > 0);
         }
         return Block.encode(columns, records.size(), newcomers, erased);
     }
@@ -101,17 +103,18 @@ final class Shard {
         while (records.size() < block.idsAfter()) {
             records.add(Records.VACANT);
         }
-        int[] ids = new int[Math.min(Index.BATCH, block.rows())];
-        long[] changed = new long[ids.length];
-        for (int start = 0, newcomers = 0; start < block.rows(); start += Index.BATCH) {
-            int count = Math.min(Index.BATCH, block.rows() - start);
+        Prefetch prefetch = new Prefetch(block.rows());
+        int[] ids = new int[Math.min(Prefetch.BATCH, block.rows())];
+        for (int start = 0, newcomers = 0; start < block.rows(); start += Prefetch.BATCH) {
+            int count = Math.min(Prefetch.BATCH, block.rows() - start);
             for (int i = 0; i < count; i++) {
                 ids[i] = block.id(start + i);
+                records.addTo(prefetch, ids[i]);
             }
-            records.gather(ids, 0, count, Records.CHANGED, changed);
+            prefetch.run();
             for (int i = 0, row = start; i < count; i++, row++) {
                 long newcomer = block.isNewcomer(row) ? block.newcomer(newcomers++) : Records.VACANT;
-                if (changed[i] < epoch) {
+                if (records.get(ids[i], Records.CHANGED) < epoch) {
                     if (newcomer != Records.VACANT) {
                         handOver(ids[i], newcomer);
                     }
@@ -183,6 +186,18 @@ final class Shard {
             ids[rows[order[i]]] = id;
         }
         return Arrays.copyOf(numbers, distinct);
+    }
+
+    /** Fills in some rows' backs, and checks their amounts against the present counts. */
+    private void linkBack(long epoch, Columns columns, int start, int end, boolean hasNewcomers) {
+        for (int row = start; row < end; row++) {
+            int id = (int) columns.ids[row];
+            boolean isNewcomer = hasNewcomers && (id >= records.size() || vacant.get(id));
+            if (columns.opened[row] > 0 || columns.contacts[row] < 0) {
+                requireNotNegative(isNewcomer ? Counts.ZERO : records.counts(id), columns, row);
+            }
+            columns.backs[row] = isNewcomer ? 0 : Math.min(Block.MAX_BACK, epoch - records.get(id, Records.CHANGED));
+        }
     }
 
     private static void requireNotNegative(Counts before, Columns rows, int row) {

@@ -145,6 +145,15 @@ public final class Cells {
         }
     }
 
+    /** 0 unless it may be reached that way. */
+    long addressOfWord(long index) {
+        return isDirect(index, Long.BYTES) ? address + index * Long.BYTES : 0;
+    }
+
+    static long wordAt(long address) {
+        return (long) LONG_AT.get(ALL, address);
+    }
+
     /** An index that is out of bounds takes the other way too, where the segment refuses it. */
     private boolean isDirect(long index, int width) {
         return Long.compareUnsigned(index, directBytes >>> Integer.numberOfTrailingZeros(width)) < 0;
