@@ -119,10 +119,6 @@ final class Block {
         return Math.max(idsBefore, id(rows - 1) + 1);
     }
 
-    boolean isNewcomer(int row) {
-        return newcomers > 0 && back(row) == 0;
-    }
-
     int id(int row) {
         return (int) cell(idsAt, idBits, row);
     }
@@ -137,8 +133,7 @@ final class Block {
     }
 
     long contacts(int row) {
-        long zigzag = cell(contactsAt, contactBits, row);
-        return zigzag >>> 1 ^ -(zigzag & 1);
+        return signed(cell(contactsAt, contactBits, row));
     }
 
     long back(int row) {
@@ -156,6 +151,17 @@ final class Block {
 
     int erasedId(int index) {
         return (int) cell(erasedAt, Integer.SIZE, index);
+    }
+
+    void unpack(int start, Batch batch) {
+        unpack(idsAt, idBits, start, batch.size, batch.ids);
+        unpack(closedAt, closedBits, start, batch.size, batch.closed);
+        unpack(openedAt, openedBits, start, batch.size, batch.opened);
+        unpack(contactsAt, contactBits, start, batch.size, batch.contacts);
+        unpack(backsAt, backBits, start, batch.size, batch.backs);
+        for (int i = 0; i < batch.size; i++) {
+            batch.contacts[i] = signed(batch.contacts[i]);
+        }
     }
 
     /** The row of this id, or -1. */
@@ -181,6 +187,17 @@ final class Block {
     private long cell(long columnAt, int width, int row) {
         long bit = columnAt + (long) row * width;
         return (long) LONGS.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & ((1L << width) - 1);
+    }
+
+    /** A column of zeros is left as it is. */
+    private void unpack(long columnAt, int width, int start, int count, long[] values) {
+        for (int i = 0, end = width == 0 ? 0 : count; i < end; i++) {
+            values[i] = cell(columnAt, width, start + i);
+        }
+    }
+
+    private static long signed(long zigzag) {
+        return zigzag >>> 1 ^ -(zigzag & 1);
     }
 
     private static byte width(long[] values, int size) {

@@ -48,6 +48,7 @@ final class Index {
         int[] ids = new int[size];
         Prefetch prefetch = new Prefetch(size);
         long[] hashes = new long[Math.min(Prefetch.BATCH, size)];
+        long[] likely = new long[hashes.length];
         for (int start = 0; start < size; start += Prefetch.BATCH) {
             int count = Math.min(Prefetch.BATCH, size - start);
             for (int i = 0; i < count; i++) {
@@ -55,14 +56,13 @@ final class Index {
             }
             fetchHomes(prefetch, hashes, count);
             for (int i = 0; i < count; i++) {
-                ids[start + i] = likelyId(hashes[i]);
-                records.addTo(prefetch, ids[start + i]);
+                likely[i] = likelyId(hashes[i]);
             }
-            prefetch.run();
-            for (int i = start; i < start + count; i++) {
-                if (ids[i] >= 0 && records.get(ids[i], Records.NUMBER) != numbers[i]) {
-                    ids[i] = find(numbers[i]);
-                }
+            records.fetch(prefetch, likely, 0, count);
+            for (int i = 0; i < count; i++) {
+                int id = (int) likely[i];
+                long number = numbers[start + i];
+                ids[start + i] = id < 0 || records.get(id, Records.NUMBER) == number ? id : find(number);
             }
         }
         return ids;

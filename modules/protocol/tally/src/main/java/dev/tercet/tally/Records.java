@@ -48,11 +48,16 @@ final class Records {
         return pages[id >>> PAGE_BITS].getLong(index(id, field));
     }
 
-    /** Any id will do, even -1 or one that has no record yet. */
-    void addTo(Prefetch prefetch, int id) {
-        if (Integer.compareUnsigned(id, size) < 0) {
-            prefetch.add(pages[id >>> PAGE_BITS], index(id, NUMBER) * Long.BYTES);
+    /** Brings a batch of records into the cache. Any id will do, even -1 or one that has no record yet. */
+    void fetch(Prefetch prefetch, long[] ids, int start, int end) {
+        Cells[] all = pages;
+        for (int i = start; i < end; i++) {
+            int id = (int) ids[i];
+            if (Integer.compareUnsigned(id, size) < 0) {
+                prefetch.add(all[id >>> PAGE_BITS], index(id, NUMBER) * Long.BYTES);
+            }
         }
+        prefetch.run();
     }
 
     void set(int id, int field, long value) {

@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -67,27 +68,16 @@ final class Shard {
         Prefetch prefetch = new Prefetch(columns.size);
         for (int start = 0; start < columns.size; start += Prefetch.BATCH) {
             int end = Math.min(columns.size, start + Prefetch.BATCH);
-            for (int row = start; row < end; row++) {
-                records.addTo(prefetch, (int) columns.ids[row]);
-            }
-            prefetch.run();
+            records.fetch(prefetch, columns.ids, start, end);
             linkBack(epoch, columns, start, end, newcomers.length > 0);
         }
         return Block.encode(columns, records.size(), newcomers, erased);
     }
 
     void commit(long epoch, Block block) {
-        replay(epoch, block);
-        int[] newcomers = new int[block.newcomers()];
-        for (int row = 0, next = 0; row < block.rows(); row++) {
-            if (block.isNewcomer(row)) {
-                newcomers[next] = block.id(row);
-                vacant.clear(newcomers[next++]);
-            }
-            // One test for both amounts, since either alone goes both ways at random.
-            if ((-block.contacts(row) | -block.triangles(row)) >= 0 && records.isZero(block.id(row))) {
-                emptied.add(block.id(row));
-            }
+        int[] newcomers = apply(epoch, block, emptied::add);
+        for (int id : newcomers) {
+            vacant.clear(id);
         }
         index.add(newcomers);
     }
@@ -97,31 +87,42 @@ final class Shard {
      * is taken while epochs are applied.
      */
     void replay(long epoch, Block block) {
+        apply(epoch, block, _ -> {});
+    }
+
+    /** Returns the newcomers' ids. */
+    private int[] apply(long epoch, Block block, IntConsumer onEmptied) {
         if (block.idsBefore() != records.size()) {
             throw Checksums.corrupt("the tally's log at epoch " + epoch + " does not follow from its table");
         }
-        while (records.size() < block.idsAfter()) {
+        for (int end = block.idsAfter(); records.size() < end; ) {
             records.add(Records.VACANT);
         }
+        int[] newcomers = new int[block.newcomers()];
+        int next = 0;
         Prefetch prefetch = new Prefetch(block.rows());
-        int[] ids = new int[Math.min(Prefetch.BATCH, block.rows())];
-        for (int start = 0, newcomers = 0; start < block.rows(); start += Prefetch.BATCH) {
-            int count = Math.min(Prefetch.BATCH, block.rows() - start);
-            for (int i = 0; i < count; i++) {
-                ids[i] = block.id(start + i);
-                records.addTo(prefetch, ids[i]);
-            }
-            prefetch.run();
-            for (int i = 0, row = start; i < count; i++, row++) {
-                long newcomer = block.isNewcomer(row) ? block.newcomer(newcomers++) : Records.VACANT;
-                if (records.get(ids[i], Records.CHANGED) < epoch) {
-                    if (newcomer != Records.VACANT) {
-                        handOver(ids[i], newcomer);
+        for (Batch batch = new Batch(block); batch.next(); ) {
+            records.fetch(prefetch, batch.ids, 0, batch.size);
+            for (int i = 0; i < batch.size; i++) {
+                int id = (int) batch.ids[i];
+                boolean isDue = records.get(id, Records.CHANGED) < epoch;
+                if (batch.backs[i] == 0 && newcomers.length > 0) {
+                    if (isDue) {
+                        handOver(id, block.newcomer(next));
                     }
-                    records.credit(ids[i], epoch, block.triangles(row), block.contacts(row));
+                    newcomers[next++] = id;
+                }
+                long triangles = batch.closed[i] - batch.opened[i];
+                if (isDue) {
+                    records.credit(id, epoch, triangles, batch.contacts[i]);
+                }
+                // One test for both amounts, since either alone goes both ways at random.
+                if ((-triangles | -batch.contacts[i]) >= 0 && records.isZero(id)) {
+                    onEmptied.accept(id);
                 }
             }
         }
+        return newcomers;
     }
 
     /** Follows the last {@link #replay}. Those whose counts have been zero since the epoch have left. */
