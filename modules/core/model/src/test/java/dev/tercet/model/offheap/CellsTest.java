@@ -17,6 +17,28 @@ class CellsTest {
     private final Random random = new Random(1);
 
     @Test
+    void cellsOffTheHeapHoldTheSameAsThoseOnItAndHaveTheSameBounds() {
+        try (NativePool pool = new NativePool()) {
+            Cells direct = Cells.inMemory(pool.allocate(WORDS * Long.BYTES));
+            Cells plain = Cells.inMemory(MemorySegment.ofArray(new long[WORDS]));
+            for (Cells either : new Cells[] {direct, plain}) {
+                either.setLong(WORDS - 1, -2);
+                either.addLong(WORDS - 1, -3);
+                either.setInt(2 * WORDS - 1, 7);
+                either.setChar(4 * WORDS - 1, (char) 9);
+
+                assertThat(either.getLong(WORDS - 1)).isEqualTo(0x0009_0007_ffff_fffbL);
+                assertThat(either.getInt(2 * WORDS - 2)).isEqualTo(-5);
+                assertThat(either.getChar(4 * WORDS - 2)).isEqualTo((char) 7);
+                assertThatThrownBy(() -> either.getLong(WORDS)).isInstanceOf(IndexOutOfBoundsException.class);
+                assertThatThrownBy(() -> either.setInt(2 * WORDS, 1)).isInstanceOf(IndexOutOfBoundsException.class);
+                assertThatThrownBy(() -> either.setChar(4 * WORDS, 'a')).isInstanceOf(IndexOutOfBoundsException.class);
+                assertThatThrownBy(() -> either.setLong(-1, 1)).isInstanceOf(RuntimeException.class);
+            }
+        }
+    }
+
+    @Test
     void aFileHoldsWhatMemoryWould() {
         Cells plain = Cells.inMemory(MemorySegment.ofArray(new long[WORDS]));
         for (int step = 0; step < 1_000; step++) {
