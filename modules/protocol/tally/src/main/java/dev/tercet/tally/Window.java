@@ -56,7 +56,8 @@ final class Window implements AutoCloseable {
     List<Rank> top(long start, Score score, int limit) {
         Leaders leaders = new Leaders(
                 limit,
-                (shard, id, points) -> new Rank(table.shard(shard).owner(id, start), points, shards[shard].restart(id)));
+                (shard, id, points) ->
+                        new Rank(table.shard(shard).owner(id, start), points, shards[shard].restart(id)));
         for (int shard = 0; shard < Table.SHARDS; shard++) {
             shards[shard].offer(shard, table.shard(shard).records(), score, leaders);
         }

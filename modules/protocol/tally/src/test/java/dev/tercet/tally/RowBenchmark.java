@@ -96,10 +96,16 @@ final class RowBenchmark {
 
     private void runEpoch(int done, int population) {
         long epoch = OneTally.ORIGIN + 1 + done;
-        List<List<byte[]>> byDuty =
-                IntStream.range(0, DUTIES).mapToObj(_ -> sumOverParts(population)).toList();
-        time("apply", tally -> tally.store.apply(
-                epoch, byDuty.stream().map(sums -> sums.get(tallies.indexOf(tally))).toList()));
+        List<List<byte[]>> byDuty = IntStream.range(0, DUTIES)
+                .mapToObj(_ -> sumOverParts(population))
+                .toList();
+        time(
+                "apply",
+                tally -> tally.store.apply(
+                        epoch,
+                        byDuty.stream()
+                                .map(sums -> sums.get(tallies.indexOf(tally)))
+                                .toList()));
         time("analysts", tally -> note(tally.analysts.top(ANALYSTS_WINDOW, 20, List.of(epoch))));
         if (done % UPKEEP_EVERY == 0) {
             time("alerts", tally -> tally.alerts.keepUp(epoch));
@@ -117,7 +123,8 @@ final class RowBenchmark {
         List<List<byte[]>> shares =
                 byPart.stream().map(own -> codec.split(own, Credits.NONE)).toList();
         List<byte[]> sums = IntStream.range(0, tallies.size())
-                .mapToObj(index -> codec.sum(shares.stream().map(own -> own.get(index)).toList()))
+                .mapToObj(index ->
+                        codec.sum(shares.stream().map(own -> own.get(index)).toList()))
                 .toList();
         nanos.merge("credits", cpuNanos() - before, Long::sum);
         return sums;
