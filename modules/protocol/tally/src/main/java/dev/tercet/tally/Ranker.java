@@ -52,8 +52,8 @@ final class Ranker {
         private long usedMillis;
         private boolean busy;
 
-        /** Whether the last query was about the present. Only such a window follows T. */
-        private boolean live;
+        /** How far the last query was behind the tally, in epochs. Only a window about the present follows T. */
+        private long trail;
 
         View(long length, Window window) {
             this.length = length;
@@ -134,8 +134,8 @@ final class Ranker {
     }
 
     /**
-     * Forgets windows that nobody asks about, and slides the other live ones to T, so that an occasional caller waits
-     * little.
+     * Forgets windows that nobody asks about, and slides the others on, so that an occasional caller waits little. Each
+     * stays as far behind as its caller does, since it would otherwise have to slide back for every question.
      */
     void keepUp(long watermark) {
         for (View view : List.copyOf(views)) {
@@ -143,9 +143,12 @@ final class Ranker {
                 drop(view);
             }
         }
-        long epoch = Math.min(watermark, store.applied());
         for (View view : List.copyOf(views)) {
-            if (view.live && !view.busy && view.through < epoch && view == nearest(view.length, epoch)) {
+            long epoch = Math.min(watermark, store.applied() - view.trail);
+            if (view.trail <= RECENT_EPOCHS
+                    && !view.busy
+                    && view.through < epoch
+                    && view == nearest(view.length, epoch)) {
                 view.rankings.clear();
                 rank(view, List.of(epoch), MIN_DEPTH);
             }
@@ -172,7 +175,7 @@ final class Ranker {
         View view = Objects.requireNonNullElseGet(
                 nearest(length, epochs.getFirst()), () -> open(length, epochs.getFirst()));
         view.usedMillis = scheduler.monotonicMillis();
-        view.live = store.applied() - epochs.getLast() <= RECENT_EPOCHS;
+        view.trail = store.applied() - epochs.getLast();
         return view;
     }
 
