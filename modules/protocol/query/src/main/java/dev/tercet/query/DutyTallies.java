@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,6 +32,9 @@ final class DutyTallies {
             new Rpc<>("duty.subscribers", AskSubscribers.class, TallyCalls.Subscribers.class);
     static final Rpc<AskSurges, TallyCalls.Surges> SURGES =
             new Rpc<>("duty.surges", AskSurges.class, TallyCalls.Surges.class);
+
+    /** With so many standard deviations to spare, a tally has more than it is asked for less than once in a million. */
+    private static final int SPARE_DEVIATIONS = 5;
 
     private final ClusterState state;
     private final TallyClient tallies;
@@ -80,14 +84,42 @@ final class DutyTallies {
                 .toList());
     }
 
-    /** A subscriber has one tally, so the best of all are among the best of each. */
     private TallyCalls.Surges gatherSurges(AskSurges ask) {
-        List<List<List<Rank>>> replies = fanOut.each(
-                state.record().layout().partsOf(ask.duty),
-                part -> tallies.surges(part, ask.epochs, ask.length, ask.limit));
-        return new TallyCalls.Surges(joinByEpoch(replies)
-                .map(all -> all.stream().sorted().limit(ask.limit).toList())
-                .toList());
+        List<Part> parts = state.record().layout().partsOf(ask.duty);
+        return new TallyCalls.Surges(best(
+                ask.limit,
+                parts.size(),
+                depth -> fanOut.each(parts, part -> tallies.surges(part, ask.epochs, ask.length, depth))));
+    }
+
+    /**
+     * A subscriber has one tally, so the best of all are among the best of each. A hash chooses that tally, so each is
+     * first asked only for a little more than its share. All are asked in full if one may have held somebody back.
+     *
+     * @param tops given how many to ask for, returns them by tally and then by epoch
+     */
+    static List<List<Rank>> best(int limit, int tallies, IntFunction<List<List<List<Rank>>>> tops) {
+        double share = (double) limit / tallies;
+        int depth = (int) Math.min(limit, share + SPARE_DEVIATIONS * (Math.sqrt(share) + SPARE_DEVIATIONS));
+        List<List<List<Rank>>> replies = tops.apply(depth);
+        List<List<Rank>> best = merge(replies, limit);
+        boolean isSure = depth == limit
+                || IntStream.range(0, best.size())
+                        .allMatch(epoch -> replies.stream()
+                                .map(reply -> reply.get(epoch))
+                                .allMatch(own -> own.size() < depth || reachesEndOf(best.get(epoch), own, limit)));
+        return isSure ? best : merge(tops.apply(limit), limit);
+    }
+
+    /** Whether all who come after one tally's list are too far down to be among the best. */
+    private static boolean reachesEndOf(List<Rank> best, List<Rank> own, int limit) {
+        return best.size() == limit && own.getLast().compareTo(best.getLast()) >= 0;
+    }
+
+    private static List<List<Rank>> merge(List<List<List<Rank>>> replies, int limit) {
+        return joinByEpoch(replies)
+                .map(all -> all.stream().sorted().limit(limit).toList())
+                .toList();
     }
 
     /** For each epoch that all the replies have, their items one after another. */
