@@ -25,8 +25,8 @@ final class Table implements AutoCloseable {
     private static final int GROUPS = SHARDS / GROUP_SHARDS;
     private static final int LEAST_USUAL_ROW_BYTES = 3;
 
-    /** Credits take over ten times as much heap once they are unpacked. Twice as many are read once for each few shards. */
-    private static final int UNPACKED_BYTES = 1 << 20;
+    /** Credits take four times as much heap once they are unpacked. Twice as many are read once for each few shards. */
+    private static final int UNPACKED_BYTES = 2 << 20;
 
     private final Shard[] shards = new Shard[SHARDS];
     private final Set<Pool> pools = new LinkedHashSet<>();
