@@ -101,26 +101,30 @@ public final class Cells {
     }
 
     public long getLong(long index) {
-        return isDirect(index, Long.BYTES) ? (long) LONG_AT.get(ALL, address + index * Long.BYTES) : word(index);
+        return isDirect(index, Long.BYTES)
+                ? (long) LONG_AT.get(ALL, address + index * Long.BYTES)
+                : indirectLong(index);
     }
 
     public int getInt(long index) {
         return isDirect(index, Integer.BYTES)
                 ? (int) INT_AT.get(ALL, address + index * Integer.BYTES)
-                : (int) (word(index >>> 1) >>> (index & 1) * Integer.SIZE);
+                : indirectInt(index);
     }
 
     public char getChar(long index) {
         return isDirect(index, Character.BYTES)
                 ? (char) CHAR_AT.get(ALL, address + index * Character.BYTES)
-                : (char) (word(index >>> 2) >>> (index & 3) * Character.SIZE);
+                : indirectChar(index);
     }
 
     public void setLong(long index, long value) {
         if (isDirect(index, Long.BYTES)) {
             LONG_AT.set(ALL, address + index * Long.BYTES, value);
+        } else if (checksums == null) {
+            bytes.setAtIndex(LONG, index, value);
         } else {
-            change(index, -1L, 0, value);
+            change(checksums, index, -1L, 0, value);
         }
     }
 
@@ -132,16 +136,20 @@ public final class Cells {
     public void setInt(long index, int value) {
         if (isDirect(index, Integer.BYTES)) {
             INT_AT.set(ALL, address + index * Integer.BYTES, value);
+        } else if (checksums == null) {
+            bytes.setAtIndex(INT, index, value);
         } else {
-            change(index >>> 1, 0xffffffffL, (index & 1) * Integer.SIZE, value);
+            change(checksums, index >>> 1, 0xffffffffL, (index & 1) * Integer.SIZE, value);
         }
     }
 
     public void setChar(long index, char value) {
         if (isDirect(index, Character.BYTES)) {
             CHAR_AT.set(ALL, address + index * Character.BYTES, value);
+        } else if (checksums == null) {
+            bytes.setAtIndex(CHAR, index, value);
         } else {
-            change(index >>> 2, 0xffffL, (index & 3) * Character.SIZE, value);
+            change(checksums, index >>> 2, 0xffffL, (index & 3) * Character.SIZE, value);
         }
     }
 
@@ -159,8 +167,20 @@ public final class Cells {
         return Long.compareUnsigned(index, directBytes >>> Integer.numberOfTrailingZeros(width)) < 0;
     }
 
-    private long word(long index) {
+    private long indirectLong(long index) {
         return checksums == null ? bytes.getAtIndex(LONG, index) : verified(checksums, index);
+    }
+
+    private int indirectInt(long index) {
+        return checksums == null
+                ? bytes.getAtIndex(INT, index)
+                : (int) (verified(checksums, index >>> 1) >>> (index & 1) * Integer.SIZE);
+    }
+
+    private char indirectChar(long index) {
+        return checksums == null
+                ? bytes.getAtIndex(CHAR, index)
+                : (char) (verified(checksums, index >>> 2) >>> (index & 3) * Character.SIZE);
     }
 
     /** The word is read once, so the value that is returned is the one that was verified. */
@@ -190,20 +210,16 @@ public final class Cells {
     }
 
     /** The checksum moves by as much as the line does. So damage needs no check here: it stays, and a read finds it. */
-    private void change(long index, long mask, long shift, long value) {
-        long old = bytes.getAtIndex(LONG, index);
-        long word = (old & ~(mask << shift)) | (value & mask) << shift;
-        if (checksums == null) {
-            bytes.setAtIndex(LONG, index, word);
-            return;
-        }
+    private void change(MemorySegment sums, long index, long mask, long shift, long value) {
         long line = index / LINE_WORDS;
         int place = (int) (index % LINE_WORDS);
-        int sum = checksums.getAtIndex(INT, line) - term(place, old) + term(place, word);
+        long old = bytes.getAtIndex(LONG, index);
+        long word = (old & ~(mask << shift)) | (value & mask) << shift;
+        int sum = sums.getAtIndex(INT, line) - term(place, old) + term(place, word);
         version++;
         VarHandle.storeStoreFence();
         bytes.setAtIndex(LONG, index, word);
-        checksums.setAtIndex(INT, line, sum);
+        sums.setAtIndex(INT, line, sum);
         VarHandle.storeStoreFence();
         version++;
     }

@@ -39,6 +39,14 @@ class CellsTest {
     }
 
     @Test
+    void anArrayOfIntsServesAsCellsOfInts() {
+        Cells ints = Cells.inMemory(MemorySegment.ofArray(new int[] {1, 2, 3}));
+        ints.setInt(2, ints.getInt(1));
+
+        assertThat(ints.getInt(2)).isEqualTo(2);
+    }
+
+    @Test
     void aFileHoldsWhatMemoryWould() {
         Cells plain = Cells.inMemory(MemorySegment.ofArray(new long[WORDS]));
         for (int step = 0; step < 1_000; step++) {
