@@ -24,11 +24,12 @@ moves ten times a second.
 
 **Slide a window that is built on demand.** Chosen. The first question scans the log into two bytes for each subscriber,
 indexed by the tally's dense ids. After that an epoch costs the rows that enter and leave. Every 128 ids have a ceiling,
-so a ranking skips nearly all of them. Rankings are kept by epoch and shared between askers. A window follows T for a
+so a ranking skips nearly all of them. Rankings are kept by epoch and shared between askers. A window follows T, as far behind as its caller was, for a
 minute after its last question, and is then forgotten. `since` is exactly T less the window.
 
 ## Measured
 
+These runs predate [the faster loops and ranking](tally-speed.md).
 By `TallyBenchmark`, in the same runs as [tally.md](tally.md): four threads, even credits, the top 20, a load average of
 about 110 on 32 cores. The 1 s rows include compiling the code.
 

@@ -27,7 +27,7 @@ writes every row once per level. Keeping versions in the table needs memory for 
 
 ## Measured
 
-These runs predate departures, and had 64 shards where there are now 16.
+These runs predate departures and [the faster loops](tally-speed.md), and had 64 shards where there are now 16.
 
 ```
 mvn -pl modules/protocol/tally -am test-compile
