@@ -333,6 +333,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Withheld callers, short codes and totals became subscribers](placeholders-became-subscribers.md)
 - [Two stray quotes swallowed the rows between them](stray-quote-swallowed-rows.md)
 - [`tercet count FILE` printed a wrong count, and exited with 0](count-read-the-wrong-columns.md)
+- [`tercet count FILE` took rows of names for a header](count-took-names-for-a-header.md)
+- [An alert with a note left the inbox when its ring merged with another](noted-alert-left-the-inbox.md)
 - [Ordinary files were refused, for reasons that misled](ordinary-files-were-refused.md)
 - [The launcher accepted JDKs on which reading Parquet can hang](jdk-on-which-parquet-hangs.md)
 

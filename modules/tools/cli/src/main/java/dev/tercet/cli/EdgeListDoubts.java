@@ -1,8 +1,10 @@
 package dev.tercet.cli;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 
 /**
@@ -12,12 +14,16 @@ import java.util.Set;
 final class EdgeListDoubts {
     private static final String OVERRULE = ". If each line does begin with an edge, give --no-header --columns 1,2";
     private static final int SAMPLE_ROWS = 1_000;
+    private static final int SAMPLE_COLUMNS = 100;
 
     /** Fewer rows fit any pattern by chance. */
     private static final int ENOUGH_ROWS = 4;
 
     private final InputFile file;
     private final List<Set<String>> sample = List.of(new HashSet<>(), new HashSet<>(), new HashSet<>());
+    /** Of each column. Those after the first two are only sampled. */
+    private final List<LongSummaryStatistics> ranges = new ArrayList<>();
+
     private List<String> firstRow = List.of();
     private long firstLine;
     private long rows;
@@ -43,6 +49,12 @@ final class EdgeListDoubts {
             mayBeVertices = 0;
         }
         mayBeMatrix = mayBeMatrix && rows <= row.size() && number(row, (int) rows - 1) == 0;
+        for (int column = 0; column < (rows <= SAMPLE_ROWS ? Math.min(row.size(), SAMPLE_COLUMNS) : 2); column++) {
+            if (column == ranges.size()) {
+                ranges.add(new LongSummaryStatistics());
+            }
+            ranges.get(column).accept(number(row, column));
+        }
         if (rows <= SAMPLE_ROWS
                 && row.size() >= 4
                 && hasOnlyIntegers(row)
@@ -73,6 +85,31 @@ final class EdgeListDoubts {
             throw file.badRequest("may begin each line with a time or a row number, since its second and third columns"
                     + " have the same ids. If so, give --no-header --columns 2,3" + OVERRULE);
         }
+        if (!overlap(ranges.get(0), ranges.get(1))) {
+            requireNoLikelierColumns();
+        }
+    }
+
+    private void requireNoLikelierColumns() {
+        for (int second = 2; second < ranges.size(); second++) {
+            for (int first = 0; first < second; first++) {
+                if (mayBeIds(ranges.get(first))
+                        && mayBeIds(ranges.get(second))
+                        && overlap(ranges.get(first), ranges.get(second))) {
+                    throw file.badRequest("has no id in both of its first two columns, so the edges may be in others."
+                            + " If so, name them, as in --no-header --columns " + (first + 1) + "," + (second + 1)
+                            + OVERRULE);
+                }
+            }
+        }
+    }
+
+    private static boolean mayBeIds(LongSummaryStatistics range) {
+        return range.getMin() >= 0 && range.getMin() < range.getMax();
+    }
+
+    private static boolean overlap(LongSummaryStatistics one, LongSummaryStatistics other) {
+        return one.getMin() <= other.getMax() && other.getMin() <= one.getMax();
     }
 
     private static boolean hasOnlyIntegers(List<String> row) {

@@ -20,6 +20,9 @@ record Heading(
         @Nullable Columns columns,
         char delimiter,
         @Nullable String firstRow) {
+    static final String HEADER_OR_ROW = " may be a header or an edge. Name a header's two columns with --columns, or"
+            + " give --no-header --columns 1,2";
+
     private static final int MAX_TITLE_LINES = 20;
     private static final Pattern NUMBER = Pattern.compile("[-+(]*[0-9][0-9 ().-]*([eE][+-]?[0-9]+)?");
     private static final Pattern BEGINS_WITH_NUMBER = Pattern.compile("[\\s\"'=+(-]*[0-9]");
@@ -137,7 +140,11 @@ record Heading(
             } else if (!titles.isEmpty()) {
                 delimiter = delimiterOf(titles.getLast());
                 List<String> names = fields(titles.getLast(), delimiter);
-                return new Heading(names, Columns.of(file, layout, names), delimiter, row);
+                Columns columns = Columns.of(file, layout, names);
+                if (layout.isEdgeList() && layout.columns().isEmpty()) {
+                    requireUnlikeRow(names, fields(row, delimiter), columns);
+                }
+                return new Heading(names, columns, delimiter, row);
             } else if (comments.stream().anyMatch(comment -> comment.startsWith("%%MatrixMarket"))) {
                 if (fields.size() != 3 || !fields.get(0).equals(fields.get(1))) {
                     throw file.badLine(lines.rowLine(), "only a square matrix of coordinates is read as a graph");
@@ -153,6 +160,15 @@ record Heading(
             }
             return new Heading(
                     List.of(), layout.columns().isEmpty() ? null : Columns.of(file, layout, fields), delimiter, row);
+        }
+
+        /** Among names or hashes, the lines above the first that begins with a digit may all be rows. */
+        private void requireUnlikeRow(List<String> names, List<String> row, Columns columns) {
+            if (names.stream().noneMatch(name -> !name.isEmpty() && Columns.isAttribute(name))
+                    && row.size() >= columns.reach()
+                    && !(isNumber(row.get(columns.first())) && isNumber(row.get(columns.second())))) {
+                throw file.badLine(lines.rowLine(), "its ids are not both numbers, so the lines above" + HEADER_OR_ROW);
+            }
         }
 
         /** Whether a comment is a header that the first two columns would not do for. Fails if it may as well be prose. */

@@ -12,8 +12,8 @@ final class TextRows {
     private static final String NO_QUOTES = "; give --no-quotes if quotes are plain text in this file";
     private static final Pattern SPREADSHEET_ERROR =
             Pattern.compile("#(N/A|NV|[\\p{Lu}/0_¡¿]+[!?]|#+\\s*[,;\t]\\s*\\d)");
-    private static final Pattern SPACED_NUMBERS =
-            Pattern.compile("\\s*([+(]|([0-9 -]{7,}|[0-9]+ [0-9 -]+)[,;\t|]\\s*[0-9+(][0-9()-]* +[0-9])");
+    private static final Pattern SPACED_NUMBERS_OR_NAME =
+            Pattern.compile("\\s*([+(\\p{L}]|([0-9 -]{7,}|[0-9]+ [0-9 -]+)[,;\t|]\\s*[0-9+(][0-9()-]* +[0-9])");
 
     private final InputFile file;
     private final Layout layout;
@@ -91,6 +91,10 @@ final class TextRows {
                 && row.get(0).startsWith("+")
                 && !row.get(1).startsWith("+")) {
             throw new Rejected("this may be one telephone number with spaces in it");
+        } else if (layout.isEdgeList() && isComment(row.get(1), layout)) {
+            throw file.badLine(
+                    lines.rowLine(),
+                    "an id begins as a comment does, so rows may be taken for comments. Give --no-header --columns 1,2");
         } else if (layout.isEdgeList()) {
             doubts.add(row, lines.rowLine());
         } else if (row.size() > 2) {
@@ -99,7 +103,7 @@ final class TextRows {
         records.add(row.get(0), row.get(1), "");
     }
 
-    /** Spaces part the ids only in an edge list that began without commas, since they also part a number's digits. */
+    /** Spaces part the ids only in an edge list that began without commas, since they also part a number's digits or a name's words. */
     private char delimiterOfPair(String line) {
         if (layout.delimiter() != null) {
             return layout.delimiter();
@@ -114,7 +118,8 @@ final class TextRows {
         char found = at < line.length() ? line.charAt(at) : Fields.BLANKS;
         boolean isBlanks = found == Fields.BLANKS
                 || (found == '\t' || line.substring(0, at).strip().contains(" "))
-                        && !(line.contains(" ") && SPACED_NUMBERS.matcher(line).lookingAt());
+                        && !(line.contains(" ")
+                                && SPACED_NUMBERS_OR_NAME.matcher(line).lookingAt());
         if (isFirst) {
             mayHaveBlanks = layout.isEdgeList() && isBlanks;
         }
@@ -134,8 +139,24 @@ final class TextRows {
             return;
         }
         requireWidth(row, columns);
+        if (layout.isEdgeList() && layout.columns().isEmpty()) {
+            requireNoIdInHeader(row, columns);
+        }
         records.add(
                 row.get(columns.first()), row.get(columns.second()), columns.contains(filled) ? "" : row.get(filled));
+    }
+
+    /** A first row such as {@code a b} or {@code user1,user2} passes for a header until one of its ids comes again. */
+    private void requireNoIdInHeader(List<String> row, Columns columns) {
+        List<String> names = heading.names();
+        if (!names.isEmpty()
+                && Stream.of(row.get(columns.first()), row.get(columns.second()))
+                        .map(String::strip)
+                        .anyMatch(id ->
+                                id.equals(names.get(columns.first())) || id.equals(names.get(columns.second())))) {
+            throw file.badLine(
+                    lines.rowLine(), "one of its ids is also in the first row, which" + Heading.HEADER_OR_ROW);
+        }
     }
 
     /** A row's first field may begin with #, as a ticket's number or a hashtag does. */

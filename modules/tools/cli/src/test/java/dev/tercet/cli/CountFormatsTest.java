@@ -107,6 +107,35 @@ class CountFormatsTest {
     }
 
     @Test
+    void aRowOfNamesIsNotTakenForAHeader() throws IOException {
+        String hashes = rows("c0ffee0%d,c0ffee0%d").replace("c0ffee03", "3badcafe");
+        for (String text : List.of(rows("user%d,user%d"), rows("node_%d\tnode_%d"), hashes)) {
+            assertRefused("a header or an edge", text);
+            assertRight(text, "--no-header", "--columns=1,2");
+        }
+        assertRefused("a header or an edge", "x,y\n" + hashes);
+        assertRight("x,y\n" + hashes, "--columns=x,y");
+        assertRight("x,y,weight\n" + rows("n%d,n%d,%d"));
+    }
+
+    @Test
+    void aNameMayHaveSpacesOrBeginAsACommentDoes() throws IOException {
+        assertRight(rows("Ann N%d,Ann N%d,%d"));
+        assertRight(rows("Ann N%d\tAnn N%d\t%d"));
+        String tags = rows("n%d n%d 1").replace("n2", "#n2");
+        assertRefused("comment", tags);
+        assertRight(tags, "--no-header", "--columns=1,2");
+    }
+
+    @Test
+    void firstColumnsThatShareNoIdAreRefusedIfOthersDo() throws IOException {
+        assertRefused("--columns 1,3", rows("479123000%1$d,%3$d,479123000%2$d"));
+        assertRefused("--columns 3,4", rows("%3$d,17000%3$05d,479123000%1$d,479123000%2$d"));
+        assertThat(count("0 1 7\n0 2 5\n0 3 7\n0 4 5\n").json().get("edges").asInt())
+                .isEqualTo(4);
+    }
+
+    @Test
     void whatGraphLibrariesWriteIsRead() throws IOException {
         assertRight("%%MatrixMarket matrix coordinate pattern symmetric\n% note\n5 5 8\n" + rows("%d %d"));
         assertRight("% sym weighted\n% 8 5 5\n" + rows("%d %d 1\t%d"));
