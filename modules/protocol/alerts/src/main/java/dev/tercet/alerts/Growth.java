@@ -40,13 +40,19 @@ final class Growth {
                 if (!isKnown || ring.hasMostOf(other.summary())) {
                     changed.add(other.grownBy(ring));
                 }
-            } else if (other.verdicts().isEmpty() && canTakeIn(whole.summary(), other.summary())) {
+            } else if (mayBecomeAPart(other) && canTakeIn(whole.summary(), other.summary())) {
                 whole = whole.takingIn(other, ring.formed());
                 changed.add(other.asPartOf(whole, ring.formed()));
             }
         }
         changed.add(whole);
         return changed;
+    }
+
+    /** A part that nobody has taken up leaves the lists, and its notes would go out of sight with it. */
+    private static boolean mayBecomeAPart(StoredAlert alert) {
+        return alert.verdicts().isEmpty()
+                && (alert.notes().isEmpty() || alert.summary().isTakenUp());
     }
 
     private static boolean canTakeIn(Summary whole, Summary other) {

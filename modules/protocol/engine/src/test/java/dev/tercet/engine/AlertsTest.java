@@ -189,6 +189,20 @@ class AlertsTest {
                 .containsExactly(3);
     }
 
+    @Test
+    void anAlertWithOnlyANoteStaysListedWhenItsRingMerges() {
+        start(29);
+        raise(0);
+        raise(1);
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(null, null, "seen before", null), "kari"));
+        ask("b-1", alerts -> alerts.edit(2, new Alerts.Edit(null, null, "the police have asked", null), "nils"));
+        save(clique(
+                Stream.concat(ring(0, 8).stream(), ring(1, 8).stream()).sorted().toList()));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("a-1")).map(Alerts.Alert::id).containsExactlyInAnyOrder("1", "2");
+    }
+
     /** The first stage is too small for an alert, and the second would be mostly old links without it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
