@@ -76,6 +76,20 @@ An edit has one bit of presence, a byte of age and perhaps a date, which `ValueL
 **For alerts.** All dates of a group of subscribers lie in the rows of its own members, so `duty.edges` gives them without another read. A ring's least member has every one of its ring edges in its own row. When an edge arrives, that row has just been read whole,
 so a pass could count the common neighbours that are a day old or less, and name candidates for slow rings without any log. One subscriber's contacts need a lookup in the row of each smaller contact, as its triangles do. That is the price of leaving out option 5.
 
+## Measured
+
+`experiments/core/retention.sh` takes one part through its epochs and rewrites on one thread. We ran its last minute in turn with `7af7dd32` on a busy machine, with a new date in each minute. For the last row its share of new edges was raised, and it ran two minutes. Each cell has format 8, and then format 9.
+
+| Retention | µs a record, in each run | Logged bytes a record | Files, MB | Deltas, MB |
+|---|--:|--:|--:|--:|
+| Off, 5% new | 0.27, 0.28 / 0.33, 0.24 | 0.5 / 0.5 | 10.5 / 11.1 | 2.8 / 2.7 |
+| 90 days, 5% new | 0.36, 0.40 / 0.34, 0.41 | 0.8 / 0.5 | 12.0 / 12.6 | 4.4 / 2.7 |
+| 60 s, 5% new | 0.59, 0.60 / 0.59, 0.54 | 4.8 / 4.2 | 3.2 / 3.3 | 17.6 / 9.9 |
+| Off, 50% new | 0.45 / 0.56 | 4.0 / 4.1 | 29.1 / 29.8 | 26.6 / 25.9 |
+
+With 5% new records, the difference in time is within the noise. With 50% it is not, although this is only the graph's share of the 9 µs that a record costs a cluster. **The limit of 5% has not been checked on a whole cluster.**
+These graphs are minutes old, so their dates are narrow. For dates spread as the customer's are, `DatedFileTest` holds the files' growth between 5% and 15%. `tercet plan` does not count that byte yet.
+
 ## Backups
 
 A backup's edge is a pair of numbers, with a byte of age in the second. The date joins it there, as a code of 13 bits that stays the same from one backup to the next until the date fades.
