@@ -3,8 +3,8 @@ package dev.tercet.platform;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * How often one node has taken each corrective act since it started, where its leaders' time has gone, and the most
- * that a replica has held on its heap. Thread-safe, so that metrics can read it.
+ * How often one node has taken each corrective act since it started, where its leaders' time has gone, what it has
+ * fetched from other sites, and the most that a replica has held on its heap. Thread-safe, so that metrics can read it.
  */
 public final class Counters {
     private final AtomicLongArray counts = new AtomicLongArray(Counter.values().length);
@@ -12,6 +12,16 @@ public final class Counters {
     private final AtomicLongArray largestPieces = new AtomicLongArray(Holding.values().length);
 
     private final AtomicLongArray stageMillis = new AtomicLongArray(Stage.values().length);
+
+    private final AtomicLongArray fetchedBytes = new AtomicLongArray(FeedContent.values().length);
+
+    public void fetch(FeedContent content, long bytes) {
+        fetchedBytes.addAndGet(content.ordinal(), bytes);
+    }
+
+    public long fetchedBytes(FeedContent content) {
+        return fetchedBytes.get(content.ordinal());
+    }
 
     public void spend(Stage stage, long millis) {
         stageMillis.addAndGet(stage.ordinal(), millis);

@@ -2,6 +2,7 @@ package dev.tercet.feed;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.model.Part;
+import dev.tercet.platform.FeedContent;
 import java.util.Locale;
 
 /**
@@ -12,9 +13,15 @@ import java.util.Locale;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record FeedId(Kind kind, int site, int index) {
     public enum Kind {
-        LANE,
-        CHANGES,
-        CREDITS
+        LANE(FeedContent.RECORDS),
+        CHANGES(FeedContent.CHANGES),
+        CREDITS(FeedContent.CREDITS);
+
+        final FeedContent content;
+
+        Kind(FeedContent content) {
+            this.content = content;
+        }
     }
 
     public static FeedId lane(int site, int index) {

@@ -189,6 +189,9 @@ final class Subscription {
         try {
             Chunk chunk = nextUnlessReplaced(stream, route, silence.remainingMillis(route.site()));
             silence.heard(route.site(), scheduler.monotonicMillis() - askedMillis, chunk.through() > cursor);
+            if (routes.crossesWan(route)) {
+                counters.fetch(feed.kind().content, chunk.bytes());
+            }
             return chunk;
         } catch (TercetException e) {
             // Only a live node's silence says anything about the route.

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.platform.Counters;
+import dev.tercet.platform.FeedContent;
 import dev.tercet.platform.Stage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -72,6 +73,12 @@ final class Metrics {
             FunctionCounter.builder("tercet.leader.seconds", counters, all -> all.spentMillis(stage) / 1000.0)
                     .description("The time that the graph's leaders on this node have spent in each stage")
                     .tag("stage", stage.id())
+                    .register(registry);
+        }
+        for (FeedContent content : FeedContent.values()) {
+            FunctionCounter.builder("tercet.feed.fetched.bytes", counters, all -> all.fetchedBytes(content))
+                    .description("What this node's feeds have fetched from other sites")
+                    .tag("kind", content.id())
                     .register(registry);
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.Build;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.FeedContent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,13 @@ class MetricsTest extends Served {
         assertThat(metric("tercet_scrub_checked_timestamp_seconds{name=\"slices/0-0\"}"))
                 .isEqualTo(1);
         assertThat(metric("tercet_scrub_verified{name=\"slices/0-0\"}")).isZero();
+    }
+
+    @Test
+    void dividesWhatFeedsFetchByKind() throws IOException {
+        counters.fetch(FeedContent.CREDITS, 70);
+        assertThat(metric("tercet_feed_fetched_bytes_total{kind=\"credits\"}")).isEqualTo(70);
+        assertThat(metric("tercet_feed_fetched_bytes_total{kind=\"changes\"}")).isZero();
     }
 
     @Test
