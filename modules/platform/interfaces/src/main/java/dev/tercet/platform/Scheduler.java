@@ -14,6 +14,8 @@ import java.util.random.RandomGenerator;
  *
  * <p>Futures may be completed by any thread, so protocol code awaits them and attaches no callback that touches its
  * state.
+ *
+ * <p>A sleep or a timeout of 50 ms or more may last up to 25 ms longer, so that a node's timers ring together.
  */
 public interface Scheduler {
     long FOREVER = Long.MAX_VALUE;
@@ -37,6 +39,11 @@ public interface Scheduler {
     <T> T await(CompletableFuture<T> future, long timeoutMillis);
 
     void sleep(long millis);
+
+    /** For the few sleeps whose lateness would add to the age of every answer. */
+    default void sleepExactly(long millis) {
+        sleep(millis);
+    }
 
     /** Runs computation or disk I/O while other tasks go on. Cancellation waits for the work to end. */
     <T> T offload(Supplier<T> work);

@@ -19,9 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -51,10 +49,7 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("work-", 0).factory());
     private final Semaphore offloads = new Semaphore(MAX_OFFLOADS, true);
-    /** The JDK's own timer is woken twice by every timed wait of a virtual thread, and most of ours end early. */
-    private final ScheduledThreadPoolExecutor alarms = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name("alarms").factory());
-
+    private final Alarms alarms = new Alarms();
     private final RandomGenerator random = new Random();
     private final LongSupplier clockOffsetMillis;
     private final Runnable halt;
@@ -69,9 +64,6 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     HostScheduler(LongSupplier clockOffsetMillis, Runnable halt) {
         this.clockOffsetMillis = clockOffsetMillis;
         this.halt = halt;
-        alarms.setRemoveOnCancelPolicy(true);
-        // After closing, every task has been woken, and needs no alarm.
-        alarms.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     }
 
     /**
@@ -122,7 +114,13 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     public <T> T await(CompletableFuture<T> future, long timeoutMillis) {
         HostTask task = waitingTask();
         if (!future.isDone()) {
-            withoutTurn(() -> task.block(() -> waitUntilDone(task, future, timeoutMillis)));
+            waitFor(task, timeoutMillis, false, () -> {
+                try {
+                    future.get();
+                } catch (ExecutionException | CancellationException outcome) {
+                    // The task looks at the future again once it has the turn.
+                }
+            });
             if (!future.isDone()) {
                 throw new TercetException(ErrorCode.NO_REPLY, "no reply within " + timeoutMillis + " ms");
             }
@@ -130,24 +128,34 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
         return valueOf(future);
     }
 
-    private void waitUntilDone(HostTask task, Future<?> future, long timeoutMillis) throws InterruptedException {
-        Future<?> alarm =
-                timeoutMillis == FOREVER ? null : alarms.schedule(task.alarm(), timeoutMillis, TimeUnit.MILLISECONDS);
-        try {
-            future.get();
-        } catch (ExecutionException | CancellationException outcome) {
-            // The task looks at the future again once it has the turn.
-        } finally {
-            if (alarm != null) {
-                alarm.cancel(false);
-            }
-        }
+    @Override
+    public void sleep(long millis) {
+        waitFor(waitingTask(), millis, false, HostScheduler::parkUntilWoken);
     }
 
     @Override
-    public void sleep(long millis) {
-        HostTask task = waitingTask();
-        withoutTurn(() -> task.block(() -> waitUntilDone(task, new CompletableFuture<>(), millis)));
+    public void sleepExactly(long millis) {
+        waitFor(waitingTask(), millis, true, HostScheduler::parkUntilWoken);
+    }
+
+    /** Unlike the JDK's ways to wait, it makes no exception when it is interrupted. */
+    private static void parkUntilWoken() {
+        while (!Thread.currentThread().isInterrupted()) {
+            LockSupport.park();
+        }
+    }
+
+    private void waitFor(HostTask task, long millis, boolean isExact, HostTask.Wait wait) {
+        withoutTurn(() -> task.block(() -> {
+            Future<?> alarm = millis == FOREVER ? null : alarms.set(task.alarm(), millis, isExact);
+            try {
+                wait.run();
+            } finally {
+                if (alarm != null) {
+                    alarm.cancel(false);
+                }
+            }
+        }));
     }
 
     @Override
@@ -284,6 +292,6 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
                 .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)
                 .join();
         workers.shutdown();
-        alarms.shutdownNow();
+        alarms.close();
     }
 }

@@ -108,7 +108,7 @@ final class Stamper {
                 mark = sealable;
                 append(null, StoredBatch.SEAL, false);
             }
-            scheduler.sleep(Math.max(1, settings.stampOf(ended + 1) - clock.nowMillis()));
+            scheduler.sleepExactly(Math.max(1, settings.stampOf(ended + 1) - clock.nowMillis()));
         }
     }
 
