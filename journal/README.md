@@ -70,6 +70,13 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [sites-and-prefixes](sites-and-prefixes.md): adding a site as a retired one; moving a region; how a prefix was moved, and why that was removed.
 - [sizing](sizing.md): the unit costs behind `tercet plan`.
 
+## Designed, and not built yet
+
+- [layers](layers.md): a shard's changes packed and saved, so that a start need not replay them; the format, and what it costs.
+- [storing-replicas](storing-replicas.md): a site's second replica that only stores, its bounded way back, and a shadow that copies.
+- [backup-by-parts](backup-by-parts.md): a backup from each part's own node, which holds no T while it reads the graph.
+- [replicas-plan](replicas-plan.md): the invariants of those three, their checks, and five steps that can be built side by side.
+
 ## Evidence
 
 - [evidence](evidence.md): what has been checked, how, and with what result.

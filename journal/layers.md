@@ -1,0 +1,126 @@
+# Packed layers
+
+**This is not in the product yet.** The layer itself is written and tested, as [a patch](../experiments/packed-layer/README.md), but no replica packs or saves one. Figures marked (M) were measured, and the others are reasoned.
+[Storing replicas](storing-replicas.md) build on it, and [the plan](replicas-plan.md) has the order of work.
+
+**Problem.** A shard is an immutable file and a *delta*, which is a hash table of the changes since that file. The larger a delta may grow, the less often its file is rewritten. But a delta exists only in memory, so a restart must replay all its changes from the log.
+And it is wasteful for rows with few changes, which are the usual ones on a large graph.
+
+## The real size
+
+These pages assume 100 billion edges, 2M records/s with retention, five duties of 16 parts, and 16 shards in a part. A record goes to 1.36 duties, and makes [0.31 changes](entries.md#the-delta) in each.
+
+| One shard | |
+|---|--:|
+| Entries, rows and file | 213 million, about 1.5 million, 1 GB |
+| Changes a second | 660 |
+| Changes at a rewrite under today's rule, after 2.2 hours | 5.3 million |
+| Changes after six hours, when erasure demands a rewrite anyway | 14 million |
+
+## The choice
+
+A shard gets **one layer** between its file and its deltas. It holds the same edits as a delta, but sorted, packed and immutable, and it is saved just as it lies in memory.
+
+```
+file + layer + active  --freeze-->  file + layer + frozen + active  --pack----->  file + new layer + active
+                                                                    --rewrite-->  new file + active
+```
+
+**A saved layer is only a cache.** The log is still kept back to the shard's file. So a layer that is lost, damaged or in doubt is deleted, and costs a replay. It needs no repair, replicas need not pack at the same epochs, and no stored format changes.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Layers in a shard | One, merged again each time | Several, merged by size | A lookup pays for each layer. The price is that a change is merged about nine times |
+| When to pack | When a layer is to be saved, and when memory is short | Always | Packing more than doubles the cost of a change. A graph that fits in memory should not pay that |
+| Where | Beside the epochs, as a rewrite runs | Inside an epoch | The largest merge takes 0.6 s (M), and a whole team would wait |
+| A row's key | All 50 bits | Only the bits below its bucket's | It costs 3 bytes a row. But untouched rows are then copied as they are, and a hub's slice, whose key lies outside the shard's range, needs no special case |
+| Cells | One width for each row | Gaps, or Elias-Fano | Rows have 1 to 10 cells, too few for gaps to save much, and a fixed width can be bisected |
+| The index | Built at each load | Saved | The same walk checks every row's bounds, and the index is no part of the format |
+| Checksums | One for all rows | One for each page | It is read whole, and never repaired |
+
+When memory is short, a node first packs the shard with the most loose changes, if those are at least an eighth of its packed ones. Only then does it rewrite. If a rewrite comes due while a shard is being packed, the next epoch waits for the packing, so replicas still rewrite at the same epochs.
+
+## The format
+
+A layer is saved as `layers/SHARD-FILE_EPOCH-EPOCH`, behind the same padded [label](file-labels.md) as a shard file. It is written as a draft, and gets its name once both it and the log through its epoch are synced. One whose epoch is not after its file's, as in a rewind, is never saved.
+Numbers are little-endian. The first page of 4,096 bytes is the header.
+
+| Offset | Bytes | Field |
+|--:|--:|---|
+| 0 | 4 | The CRC-32C of the page's other bytes, XORed with `FileIdentity.salt(-1)` of the shard's file. That ties it to the seed, duty, shard and file |
+| 4 | 4 | `LAYR` |
+| 8 | 4 | The version, 1 |
+| 12 | 4 | The base date, in minutes since 1970 |
+| 16 | 3 × 8 | The shard file's epoch, entries and checksum |
+| 40 | 3 × 8 | The layer's epoch, and the shard's entries and checksum at its end |
+| 64 | 8 | The logged changes that it stands for, so that a restart does not move the next rewrite |
+| 72 | 4 | The number of rows |
+| 76 | 4 | Their bytes, under 2 GiB |
+| 80 | 4 | The CRC-32C of those bytes. Zeros fill the page |
+
+The rows follow in the order of their keys, without gaps, and zeros fill the last page. Bits are counted from the least.
+
+```
+row   = head (8 bytes) | count | cells | zero bits up to a whole byte
+head  = key (bits 0-49) | n (50-55) | c (56-61) | has ages (62) | 0
+count = cells (1 byte, 1 to 127) | gains less losses (1 byte, signed)
+        or, for a longer row: two bytes of zero | the same two numbers, 4 bytes each
+cell  = neighbour (n bits) | code (c bits)                        ascending by neighbour
+code  = age (8 bits, only if the row has ages) | FLIPS | SETS_DATE | date (the rest)
+date  = 0 for none; otherwise, with d = date - base date, 1 + 2d if d >= 0, and -2d if d < 0
+```
+
+The widths n and c are the least that fit all of the row's cells. A code is an [edit](entries.md#the-delta): its age bits are XORed into the entry's age, and its two flags say what else happened.
+
+| `FLIPS` | `SETS_DATE` | The entry |
+|---|---|---|
+| 1 | 1 | Came |
+| 1 | 0 | Went |
+| 0 | 1 | Went, and came back |
+| 0 | 0 | Only has another age |
+
+For example, key 5 gains 4790000001 with age 9 and a date one minute before the base, and 4790000002 with no value. Then n is 33, c is 12, and the row is `050000000000844c 02 02 8199811d13563033b023c000`.
+
+A load checks both CRCs, the file that the layer continues, the bounds and order of the rows, and that gains less losses lead to the stated number of entries. It cannot check the stated *checksum*, since a renewal does not hold the old age.
+The log's next record checks that number, and the next rewrite checks the edits against it. If that fails, the layer is deleted and the log is replayed.
+
+## Measured
+
+One shard, on one thread, with an empty file so that only the layers are timed. Its changes are made up to resemble the real ones: log-normal rows, telephone numbers of five regions, and 15 renewals to 8 arrivals and 8 departures.
+The young shard has 100,000 rows, and only arrivals. Each cell gives **the delta alone / packed at an eighth**, both in the patched code.
+
+The two took turns three times, and these are the medians of processor time. **The machine was shared and very busy**, and single turns differed up to threefold. The bytes are exact.
+
+| Changes | 1.3 million | 5.3 million | 14 million | Young, 2.5 million |
+|---|--:|--:|--:|--:|
+| Bytes of memory a change, averaged over the filling | 31.4 / 16.0 | 22.1 / 12.1 | 16.2 / 10.2 | 14.5 / 7.6 |
+| Bytes a change in the log / in a saved layer | 13.3 / 11.6 | 13.3 / 8.9 | 13.3 / 8.0 | 11.2 / 5.8 |
+| Decoding, applying and packing, ns a change | 238 / 656 | 267 / 627 | 236 / 576 | 221 / 642 |
+| **Starting: replaying the log / loading the layer, ns a change** | 238 / 11 | 267 / 6 | 236 / 3 | 221 / 6 |
+| Looking an entry up, ns | 150 / 223 | 192 / 256 | 272 / 299 | 344 / 446 |
+| Reading a whole row, ns | 141 / 223 | 183 / 266 | 199 / 307 | 276 / 658 |
+
+Loading is from memory, and includes the CRC and the index. Packing at a quarter instead took 11.0 bytes and 504 ns at 14 million. A node has hundreds of shards, so its small deltas will be colder than this one's.
+
+**A wrong guess.** We expected a third of the memory, as a first prototype had measured, for about 100 ns a change. It is a half to two thirds, for 350 ns. That prototype was compared with deltas that kept ages apart, and a delta also gets denser as it fills.
+On the real graph, packing thus adds 0.2 µs to a duty's record, lookups included. The six-hour cycle that it helps to afford saves 0.5 µs of rewriting (M, in that prototype). On a young graph in memory it only costs time.
+So **the layer's main gain is the start, which is 20 to 80 times cheaper**, and that is why a shard is packed only on demand.
+
+## The roofline
+
+| For one change | Least | Now | The least is |
+|---|--:|--:|---|
+| Bytes saved | About 5 | 8.0 | 3.1 for a telephone number among its row's, an age, and a share of the key |
+| Applying, ns | 40 | 230 | Decoding, and two overlapped accesses |
+| Packing, ns | 20 | 350 | Nine merges that read and write 9 bytes at 8 GB/s |
+| Loading, ns | 3 | 3, and the disk's 3 | 8 bytes from a drive that gives 2.7 GB/s |
+
+The overlapped accesses of 14 ns and the 8 GB/s are from an earlier measurement of this kind of machine. A profile of the packing had no single hot spot: a quarter was fetching the delta's rows in the order of their keys, a fifth walking the heads for the index, and the rest sorting, joining, coding and mapping memory.
+The index could be built during the merge. Also, each epoch's changes are sorted already, so merging them directly would spare a replica that only stores the hash table altogether.
+
+## Spreading the rewrites
+
+Shards grow alike, and their thresholds differ by only a half. So after a founding or a restore, all first rewrites fall in the last third of a cycle. The rewrites that erasure demands do not bunch, because each shard has a phase of its own in the six hours.
+
+So that phase should serve for both. Halve the six hours again and again, and give a shard a *turn* wherever the epoch meets its phase in one of those periods. At a turn, take the longest such period.
+The shard is rewritten if, at its rate since its file, it would pass its threshold within that period, and has reached a quarter of it. Under a steady load each shard then settles on one period, with phases spread evenly over it. The rule still looks only at the log. It has not been tried.
