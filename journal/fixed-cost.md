@@ -1,0 +1,58 @@
+# What an idle cluster costs
+
+Ten idle nodes take about two cores, and the target is one. **This work saved a tenth, so the target is missed.**
+
+## Where it goes
+
+These are the threads of ten idle nodes with two parts, from `/proc`, on six crowded cores. The compiler's 0.4 cores are left out.
+
+| Threads | Cores | Times scheduled a second |
+|---|--:|--:|
+| The carrier of all tasks | 0.78 | 4,200 |
+| gRPC's network | 0.43 | 4,100 |
+| Tunnels | 0.27 | 2,300 |
+| Alarms | 0.12 | 1,900 |
+| ZooKeeper, BookKeeper and the rest | 0.6 | 7,500 |
+
+A flight recording of two nodes showed about 300 waits a second on each that ended by their timer. Nearly all were polls: followers, elections, logs, and feeds that waited 250 ms for an epoch of 250 ms.
+Of the samples in Java code, 11% were in sending replies and 6% in choosing routes. No one place is large. Our reading is that the cost lies in waking threads whose caches are cold.
+
+## What was tried
+
+1. **Timers ring together** (`jvm.Alarms`). A wait of 50 ms or more ends on a tick of 25 ms, so one wake-up serves many polls, and a sleep no longer ends with an exception.
+   Lanes seal with `sleepExactly`, since a late seal delays every answer.
+2. **Fewer reviews.** A feed that keeps pace reviews its route once a second, and its first wait lasts 750 ms.
+3. **One packet.** A reply is handed to its connection's thread without waking it. The sender lets the other tasks run, and then wakes the thread once.
+
+Each cluster had ten nodes, four parts and eight cores of its own, and was measured for 20 s, from 40 s after its start. The first two rows ran side by side, in turn with the last two.
+
+| | Idle cores, without the compiler | Thousands of times scheduled a second |
+|---|---|---|
+| Before | 2.11, 2.14, 2.79† | 22.6, 22.6, 20.7† |
+| With 1 | **1.91, 1.90**, 2.59† | 18.2, 17.8, 17.6† |
+| With 1 and 2 | 1.94, 2.16, 1.85 | 17.9, 17.9, 17.6 |
+| With all three | 2.05, 2.12, 1.86 | 16.9, 16.7, 16.6 |
+
+A third cluster took 200,000 records/s on the other 16 cores (`bin/suite --rate 200k --seconds 40 paced`), and all its answers were right.
+
+| | Cores | p99 from record to answer, s |
+|---|---|---|
+| Before | 8.0, 7.8, † | 1.22, 1.19, 70.5† |
+| With all three | 7.7, 7.5, 7.6 | 1.13, 1.07, 1.18 |
+
+† In this run the loaded cluster all but stopped: T became 54 s old, on 2.9 busy cores. The virtual machine waited 32 s for its host's processors, against 1 to 8 s in the other runs, and the idle clusters were slow too.
+So the host is the likely cause, but the logs were not kept. Every cluster in both tables had [the rule for late sites](late-sites.md), which is not in the product either.
+
+Only the first change is merged. It costs up to 25 ms on every poll and timeout, such as a replica's look at who leads. The simulation does not model the ticks, though it draws polls of up to 150 ms.
+The other two showed no gain beyond the noise, and are [patches](../experiments/feeds/README.md). We had expected 0.08 cores from the second and 0.15 from the third.
+
+## One stream for all feeds
+
+It was not built. HTTP/2 already carries all streams between two nodes on one connection, each with its own flow control. A stream of our own would add only that messages of the same moment share a write and a wake-up,
+and the third change is the cheap way to have that. It removed about 1,000 of 18,000 wake-ups. The likely reason is that the feeds between two nodes do not move at the same moment, because each lane's seal arrives after its own delay.
+
+So a shared stream would gain only if it also held messages back, which makes answers older. The next things to try are these:
+
+- Hold back only the news that an epoch is empty, and send that for all of a peer's feeds in one message. The news is true whenever it arrives, so it needs no order with the feeds' own streams.
+- Let followers, elections and logs wait for a signal, and not poll. They make half of the timers.
+- Seal less often while no lane has records. Every other cost here follows the epochs.
