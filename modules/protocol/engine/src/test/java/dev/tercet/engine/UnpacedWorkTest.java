@@ -29,8 +29,8 @@ class UnpacedWorkTest {
     private static final long FIRST = 100_000_000_000L;
     private static final int BATCH_RECORDS = 500;
 
-    private final Cluster cluster = new Cluster(5, Topologies.of(3, 1, Cluster.FEW_SHARDS));
-    private final World world = cluster.world;
+    private Cluster cluster = new Cluster(5, Topologies.of(3, 1, Cluster.FEW_SHARDS));
+    private World world = cluster.world;
     private final Random random = new Random(1);
     private int refusals;
     private int acknowledgements;
@@ -237,13 +237,19 @@ class UnpacedWorkTest {
                 .isLessThan(FRESH_MILLIS);
     }
 
+    /** The bug needs unlucky timing, so one seed that passes does not show that it is gone. */
     @Test
     @KnownBug(page = "slow-batch-in-every-lane", failsWith = "the age of T after the retirement")
     void itStaysFreshIfTheFloodOfLargeBatchesGoesOn() {
-        int seconds = retireInAFloodAndAwaitFreshT(2);
-        assertThat(offerBesideATrickle(2, 35 - seconds))
-                .as("the age of T after the retirement")
-                .isLessThan(FRESH_MILLIS);
+        for (long seed = 5; seed < 17; seed++) {
+            cluster.close();
+            cluster = new Cluster(seed, cluster.topology);
+            world = cluster.world;
+            int seconds = retireInAFloodAndAwaitFreshT(2);
+            assertThat(offerBesideATrickle(2, 35 - seconds))
+                    .as("the age of T after the retirement, with seed %d", seed)
+                    .isLessThan(FRESH_MILLIS);
+        }
     }
 
     @Test
