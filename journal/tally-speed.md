@@ -58,6 +58,18 @@ Steps 1 to 7 change no byte that is stored or sent. Two more changes do not show
   That is 5,378 with two parts, and 449 with thirty. The answer stays exact: if some tally's list ends before the merged one does, all are asked again in full, which costs one more round within the site.
 - **Twice as many credits are unpacked at once,** since their rows take 12 bytes instead of 32. An epoch that brings a tally over 2 MB is decoded half as often.
 
+## In a cluster
+
+`bin/suite --depth sample --seconds 35 paced` sends `carrier` at 2M records/s to ten nodes on 32 cores, and measures the last 20 s. The builds took turns, and the sampled recount found every answer right.
+
+| | µs a record | Busy cores | p99 from record to answer, s |
+|---|--:|--:|--:|
+| Before, `da7e8296` | 11.9, 11.7, 10.9 | 23.8, 22.6, 21.8 | 2.57, 5.03, 1.29 |
+| With all of the above, `9d656381` | 10.0, 9.7, 10.5 | 20.0, 19.3, 20.9 | 1.21, 1.23, 1.21 |
+
+The medians differ by 1.7 µs, and the last pair by only 0.4. The benchmark of rows predicts about 1.0. The host took much processor time from the second run of the older build, so its 5 s say nothing about the code.
+The graph is young in so short a run. The peak rate, the settled graph and spilled tables were not timed.
+
 ## What failed
 
 - **"A short loop is enough to overlap the misses."** After step 2 a record still took 27 to 35 ns to fetch, where C took 12. A read through a page table, a bounds check and a segment has some nine branches, and we think that
