@@ -115,7 +115,7 @@ So **the layer's main gain is the start, which is 20 to 80 times cheaper**, and 
 | Packing, ns | 20 | 350 | Nine merges that read and write 9 bytes at 8 GB/s |
 | Loading, ns | 3 | 3, and the disk's 3 | 8 bytes from a drive that gives 2.7 GB/s |
 
-The overlapped accesses of 14 ns and the 8 GB/s are from an earlier measurement of this kind of machine. A profile of the packing had no single hot spot: a quarter was fetching the delta's rows in the order of their keys, a fifth walking the heads for the index, and the rest sorting, joining, coding and mapping memory.
+The overlapped accesses of 14 ns and the 8 GB/s are from an earlier measurement of this kind of machine. A profile of the packing had no single hot spot: a third was fetching the delta's rows in the order of their keys, a fifth walking the heads for the index, and the rest sorting, joining, coding and mapping memory.
 The index could be built during the merge. Also, each epoch's changes are sorted already, so merging them directly would spare a replica that only stores the hash table altogether.
 
 ## Spreading the rewrites
