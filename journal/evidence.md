@@ -3,6 +3,26 @@
 What has been checked, how, and with what result. [Guarantees](../docs/guarantees.md) lists the promises, and
 [performance](past-runs.md) has the figures for speed.
 
+## Format 9 on one machine, on 8 January 2027
+
+A model that wrote none of the product's code made these runs. Producers and analysts ran at every node of a local cluster while faults were dealt, and a separate program recounted the graph from their record and judged it against each promise.
+That program is not in this source tree. Each seed was new, and no run was repeated. The cores were shared with other work, and were 87 to 98% busy.
+
+| Faults | Seed | Commit | Sites, nodes | Records/s | Answers recounted | Oldest T with all sites present | Promises broken |
+|---|--:|---|---|--:|--:|--:|---|
+| `random`: overlapping kills, pauses and cuts | 90811 | `61f520a4` | 5, 10 | 40,000 | 13,986 | 10.1 s | none |
+| `forgetting+replay+backup`: retention of 45 s and erased hubs; a site down for a minute and killed twice as it replays; two backups and a restore | 90812 | `48f80a3f` | 5, 10 | 30,000 | 21,238 | 8.7 s | none |
+| `forgetting+blackout+disks+backup`: as above without the replay; all nodes killed twice; empty and old disks | 90813 | `ff956bf0` | 3, 6 | 10,000 | 13,632 | 14.2 s | none |
+
+Only the last run had the final code, with the tally's faster loops and the timers that ring together. It had three sites, and listed no ring. The judge does not check `not_after`, dates of first calls, the Kafka source or tokens.
+
+**Upgrade.** Three nodes of `7af7dd32` ran with retention on, a hub and two erasures, and were killed just after an acknowledgement. They were started again as `61f520a4` in one run, and as `ff956bf0` in another.
+A backup from before the upgrade and one from after it were then restored. At 28 watermarks the counts of the graph and of every subscriber matched a recount of the exported edges, and no edge had left early or stayed too long.
+Old edges had no date, and new ones had the minute of their stamp. A restored edge was allowed a second slack. Format 5 was not tried on real processes.
+
+**Files.** Ten awkward files of calls were ingested into a real cluster of `ff956bf0`. Nine gave their right counts, and one with stray quotes was refused with its cause, after its first record had been saved.
+Of 51 files given to `tercet count`, 14 gave the right count and 35 were refused. [Two are still miscounted](bugs/count-took-names-for-a-header.md).
+
 ## Faults at the full rate
 
 These runs are of `0ac607c5`. Twenty nodes of 4 cores ran at five sites, without TLS, behind the reference network's delays and caps, with an MTU of 1500, 0.1% loss and 10 ms of jitter.
