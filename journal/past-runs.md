@@ -3,6 +3,16 @@
 This page keeps the runs from `95b56b5` to `7af7dd32`, the bad ones too, newest first. [Performance](../docs/performance.md) has the present figures, and the version in memory, `80fd9a5`, has [a page of its own](first-performance.md).
 "Now" and "target" are those of each run's time. The workload `aged` and the class `Preload` have since given way to [`settled`](settled.md), so those commands need a checkout of `7af7dd32`.
 
+## The two yardsticks on a young graph
+
+They took turns on one machine of 32 cores. Every count that was checked was right.
+
+| Run | Figure | `80fd9a5` | `7af7dd32` |
+|---|---|--:|--:|
+| `young`, but with 140M records | M records/s | 2.92, 4.62, 4.25 | 2.56, 3.24, 3.13 |
+| | Copies of a record between sites; broadcasting is 4 | 1.30, 1.28, 1.29 | 2.78, 3.05, 2.28 |
+| | Bytes of memory for an edge | 64, 64, 64 | 204, 203, 208 |
+
 ## From 10 machines to 40
 
 `carrier` at `7af7dd32`, on virtual machines of eight cores, with the reference delays and caps, packets of up to 60,000 bytes, and no loss or TLS. Each row is one step of about 40 s, and the last of its run without refusals. Every count that was checked was right.
