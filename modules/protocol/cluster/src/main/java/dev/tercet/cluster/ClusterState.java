@@ -90,12 +90,18 @@ public final class ClusterState {
      */
     public Rules pastRules(long epoch) {
         long first = Math.max(epoch, record.firstEpoch());
-        changed.await(() -> rulesAt(first).isPresent() || first < progress.archived(), lateMillis);
+        changed.await(() -> rulesAt(first).isPresent() || mayHaveDroppedRulesOf(first), lateMillis);
         return rulesAt(first)
                 .orElseThrow(() -> new TercetException(
-                        first < progress.archived() ? ErrorCode.HISTORY_GONE : ErrorCode.NOT_READY,
+                        mayHaveDroppedRulesOf(first) ? ErrorCode.HISTORY_GONE : ErrorCode.NOT_READY,
                         self + " does not know the plan of epoch " + epoch))
                 .rules();
+    }
+
+    /** Progress can arrive before the record that has its rules, as after a pause. Those rules are late, and not gone. */
+    private boolean mayHaveDroppedRulesOf(long epoch) {
+        return epoch < progress.archived()
+                && record.newestRules().number() >= progress.schedule().newest();
     }
 
     /** That of the {@link #pastRules}. */
