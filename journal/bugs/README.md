@@ -243,6 +243,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Alerts and questions
 
+- [A node that had been paused said that the past was gone](late-rules-were-called-gone.md)
 - [Evidence gave the arrival of a record as the time of the call](arrival-shown-as-first-call.md)
 - [A loader that restarted hid other producers' rings](backfill-hid-rings.md)
 - [A note was confirmed and not saved](confirmed-note-dropped.md)
@@ -394,6 +395,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Status, local clusters and the tests
 
+- [The simulation blamed the cluster for two things that it did itself](two-wrong-judges-of-the-simulation.md)
 - [`tercet plan` overstated how long the machines last](plan-overstated-how-long-machines-last.md)
 - [A node that started under load could hang for good](deadlock-while-starting.md)
 - [An empty replica hid what T was waiting for](empty-replica-hid-a-wait.md)

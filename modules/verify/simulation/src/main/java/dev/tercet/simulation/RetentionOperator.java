@@ -60,17 +60,26 @@ final class RetentionOperator {
         });
     }
 
-    /** An operator is needed only if no machine that is up has had power for longer than T has stood still. */
+    /** An operator is needed only if no machine that is up can have seen all the time pass for which T has stood still. */
     private void acceptUnseenStop() {
         List<Machine> running =
                 cluster.world.machines().stream().filter(Machine::isRunning).toList();
         long witnessMillis = horizonMillis - ANCHOR_MILLIS;
-        if (!running.isEmpty() && running.stream().allMatch(machine -> machine.poweredSinceMillis() > witnessMillis)) {
+        if (!running.isEmpty()
+                && running.stream()
+                        .allMatch(machine ->
+                                machine.poweredSinceMillis() > witnessMillis || isNewWithoutAnchor(machine))) {
             cluster.ask(cluster.pick(running), engine -> {
                 engine.privacy().acceptLeap();
                 return true;
             });
         }
+    }
+
+    /** A machine that was added while T stood still has never been able to note its clock. */
+    private boolean isNewWithoutAnchor(Machine machine) {
+        return cluster.scenario.topology().node(machine.name()).isEmpty()
+                && cluster.world.document("time-at-" + machine.name()).version() == Registry.ABSENT;
     }
 
     /** A setting is published seconds before it starts, so none that an answer depends on is missed. */
