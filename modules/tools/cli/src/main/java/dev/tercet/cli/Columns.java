@@ -50,9 +50,12 @@ record Columns(int first, int second) {
         List<String> bare = header.stream()
                 .map(name -> FILLER.matcher(name.toLowerCase(Locale.ROOT)).replaceAll(""))
                 .toList();
+        boolean hasOtherPair =
+                header.stream().filter(name -> !isAttribute(name)).count() >= 4;
         List<Columns> pairs = USUAL_NAMES.stream()
                 // Among other columns, from and to may be times, and a wrong guess in an ingest cannot be undone.
                 .filter(pair -> layout.isEdgeList() || header.size() == 2 || pair.startsWith("call"))
+                .filter(pair -> !(hasOtherPair && pair.equals("from to")))
                 .flatMap(pair -> named(Arrays.asList(pair.split(" ")), bare).stream())
                 .toList();
         return pairs.size() == 1 ? Optional.of(pairs.getFirst()) : Optional.empty();

@@ -30,6 +30,9 @@ final class GraphIds implements Ids {
 
     private final ObjectIntHashMap<String> indexes = new ObjectIntHashMap<>();
     private final List<String> names = new ArrayList<>();
+    /** By the number of digits in an id, how long such ids have been with their leading zeros, or 0. */
+    private final int[] widths = new int[Long.toUnsignedString(-1).length() + 1];
+
     private final boolean asWritten;
     private boolean hasNames;
     private boolean hasIntegers;
@@ -67,8 +70,25 @@ final class GraphIds implements Ids {
                         text, "expected an integer as an id; --region reads telephone numbers" + AS_WRITTEN);
             }
         }
+        requireOneSpelling(text);
         hasIntegers = true;
         return id;
+    }
+
+    /** If ids are padded in different ways, then 01 and 1 may be one vertex or two. */
+    private void requireOneSpelling(String text) throws Rejected {
+        if (!Character.isDigit(text.charAt(0))) {
+            return;
+        }
+        int digits = text.length();
+        while (digits > 1 && text.charAt(text.length() - digits) == '0') {
+            digits--;
+        }
+        if (widths[digits] != 0 && widths[digits] != text.length()) {
+            throw new Rejected(
+                    "this id has other leading zeros than an earlier one, so they may or may not matter" + AS_WRITTEN);
+        }
+        widths[digits] = text.length();
     }
 
     /** The id as the file has it: a number or a string. */

@@ -136,6 +136,22 @@ class CountFormatsTest {
     }
 
     @Test
+    void leadingZerosThatMayOrMayNotMatterAreRefused() throws IOException {
+        assertRight(rows("00%d,00%d"));
+        String mixed = rows("%d,%d").replace("5", "01");
+        assertRefused("leading zeros", mixed);
+        assertRight(mixed, "--any-id");
+    }
+
+    @Test
+    void fromAndToBesideTwoOtherColumnsMayBeTimes() throws IOException {
+        String times = "from,to,who,whom\n" + rows("%3$d,1%3$d,%1$d,%2$d");
+        assertRefused("--columns", times);
+        assertRight(times, "--columns=who,whom");
+        assertRight("from,to,weight,time\n" + rows("%d,%d,1,%d"));
+    }
+
+    @Test
     void whatGraphLibrariesWriteIsRead() throws IOException {
         assertRight("%%MatrixMarket matrix coordinate pattern symmetric\n% note\n5 5 8\n" + rows("%d %d"));
         assertRight("% sym weighted\n% 8 5 5\n" + rows("%d %d 1\t%d"));
