@@ -26,7 +26,10 @@ This is one run of `.ci/run` at `3f7f680a`, in a clean clone on 32 virtual cores
 | `seeds` | 1:44 | 42:15 | 26,964 | 39 |
 | `clusters` | 1:47 | 28:17 | 23,853 | 38 |
 
-The last row leaves out the nodes that tests start through the command line, which we put at 2,500 s. So the work is about 59,000 s, or 31 minutes of 32 cores, and **we expect 33 minutes on a machine that does nothing else. That has not been measured.**
+The last row leaves out the nodes that tests start through the command line, which we put at 2,500 s. So the work is about 59,000 s, or 31 minutes of 32 cores, and we expected 33 minutes on a machine that does nothing else.
+
+**A second run, at `d8051cd4`, took 32:06,** with about two cores of other work. It ran 2,078 tests, and counted 54,469 s. The real clusters ended at 27:33, and the seeds last.
+Two of its seeds failed, for [a bug](bugs/late-rules-were-called-gone.md) and [a wrong judge](bugs/two-wrong-judges-of-the-simulation.md), and neither through the schedule. Three passing runs in a row have not been made.
 The schedule has little left to give. From here on, every 1,900 processor seconds of new tests cost a minute.
 
 All 38 tests with real clusters passed. With all sites present, T was at most 10.2 s old, against a limit of 15 s, and against 8.5 s in an earlier run that had [the stages in turn](evidence.md#how-long-the-tests-take).
