@@ -1,7 +1,16 @@
 # Past runs
 
-This page keeps the runs from `95b56b5` to `7af7dd32`, the bad ones too, newest first. [Performance](../docs/performance.md) has the present figures, and the version in memory, `80fd9a5`, has [a page of its own](first-performance.md).
+This page keeps the runs from `95b56b5` to `773ffc12`, the bad ones too, newest first. [Performance](../docs/performance.md) has the present figures, and the version in memory, `80fd9a5`, has [a page of its own](first-performance.md).
 "Now" and "target" are those of each run's time. The workload `aged` and the class `Preload` have since given way to [`settled`](settled.md), so those commands need a checkout of `7af7dd32`.
+
+## A settled graph, before its dates were preloaded
+
+These are single runs of `TMPDIR=/dev/shm bin/suite settled --capacity 750k`, in turn, on one machine of 32 cores.
+
+| Build | M records/s | µs a record | Bytes a record: between sites, rewritten | Deltas, MB | Bytes an edge: memory, shard files | Edges that arrived, departed | Window |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `7af7dd32` | 0.91 | 25.5 | 32, 325 | 1,052 | 10.7, 50.7 | 6.2M, 5.9M | 12.4 h |
+| `773ffc12`, with entries of format 9 but no dates preloaded | 1.39 | 17.1 | 28, 246 | 1,054 | 10.6, 50.6 | 8.6M, 5.9M | 12.4 h |
 
 ## The two yardsticks on a young graph
 
