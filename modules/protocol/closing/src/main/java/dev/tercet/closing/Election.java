@@ -3,6 +3,7 @@ package dev.tercet.closing;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
+import dev.tercet.cluster.Lead;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Backoff;
@@ -86,7 +87,7 @@ final class Election {
         int home = state.record().layout().plan().home(part.duty());
         List<From<GraphReport>> atHome = home == state.site() || team.isEmpty() ? List.of() : teamAt(home);
         long now = scheduler.monotonicMillis();
-        if (atHome.stream().noneMatch(leader -> leader.report().isDiskBound())) {
+        if (atHome.stream().noneMatch(leader -> leader.report().lead().role() == Lead.Role.BOTH_SITES)) {
             keptUpMillis = now;
             return false;
         }

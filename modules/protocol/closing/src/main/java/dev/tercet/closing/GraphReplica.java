@@ -4,6 +4,7 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.GraphReport.State;
 import dev.tercet.cluster.HostedParts;
+import dev.tercet.cluster.Lead;
 import dev.tercet.feed.FeedId;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
@@ -118,7 +119,11 @@ final class GraphReplica implements HostedParts.Replica {
                 store.diskBytes(),
                 store.missingBytes(),
                 leader.work(),
-                diskLoad.isDiskBound());
+                team.isEmpty() ? Lead.NONE : leader.stopwatch().lead(role()));
+    }
+
+    private Lead.Role role() {
+        return diskLoad.isDiskBound() ? Lead.Role.BOTH_SITES : Lead.Role.OWN_SITE;
     }
 
     private void leadOrFollow() {

@@ -1,16 +1,21 @@
 package dev.tercet.closing;
 
+import dev.tercet.cluster.Lead;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Stage;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Knows which {@link Stage} one leader is in, and adds up its time in each. */
 final class Stopwatch {
+    private static final Set<Stage> OWN_WORK = EnumSet.of(Stage.COMPUTING, Stage.APPLYING, Stage.LOGGING);
+
     private final Scheduler scheduler;
     private final Counters counters;
     private final long memoryMillis;
@@ -22,6 +27,8 @@ final class Stopwatch {
     private @Nullable Stage stage;
 
     private long sinceMillis;
+    private long busyMillis;
+    private long ownMillis;
 
     Stopwatch(Platform platform) {
         this.scheduler = platform.scheduler();
@@ -33,6 +40,8 @@ final class Stopwatch {
         long now = scheduler.monotonicMillis();
         if (stage != null) {
             counters.spend(stage, now - sinceMillis);
+            busyMillis += stage == Stage.IDLE ? 0 : now - sinceMillis;
+            ownMillis += OWN_WORK.contains(stage) ? now - sinceMillis : 0;
             double kept = (double) memoryMillis / (memoryMillis + now - sinceMillis);
             recentMillis[stage.ordinal()] += now - sinceMillis;
             for (int i = 0; i < recentMillis.length; i++) {
@@ -41,6 +50,12 @@ final class Stopwatch {
         }
         stage = next;
         sinceMillis = now;
+    }
+
+    /** The times so far, for the report of a leader in that role. */
+    Lead lead(Lead.Role role) {
+        enter(stage);
+        return new Lead(role, busyMillis, ownMillis);
     }
 
     /** How its recent time divides among the stages. Empty while the replica does not lead. */

@@ -10,7 +10,6 @@ import dev.tercet.model.Part;
  * @param credited its credit log reaches this epoch
  * @param durable its files and change log are on disk through this epoch; 0 while any shard is missing
  * @param missingBytes what it still has to copy from other replicas
- * @param isDiskBound it has lately led, and read many pages that its cache had no room for
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record GraphReport(
@@ -23,7 +22,7 @@ public record GraphReport(
         long diskBytes,
         long missingBytes,
         long work,
-        boolean isDiskBound) {
+        Lead lead) {
     @JsonFormat(shape = JsonFormat.Shape.NUMBER)
     public enum State {
         /** Some shard is still being loaded, copied or repaired. */
@@ -35,7 +34,7 @@ public record GraphReport(
         DISAGREEING
     }
 
-    /** For a replica that is not disk-bound. */
+    /** For a replica that does not lead. */
     public GraphReport(
             Part part,
             State state,
@@ -46,7 +45,7 @@ public record GraphReport(
             long diskBytes,
             long missingBytes,
             long work) {
-        this(part, state, logged, credited, durable, memoryBytes, diskBytes, missingBytes, work, false);
+        this(part, state, logged, credited, durable, memoryBytes, diskBytes, missingBytes, work, Lead.NONE);
     }
 
     public long applied() {

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 record PackedReport(String node, int boot, long sequence, int recordVersion, byte[] replicas, byte[] rest) {
     private static final List<GraphReport.State> STATES = List.of(GraphReport.State.values());
+    private static final List<Lead.Role> ROLES = List.of(Lead.Role.values());
 
     static PackedReport of(Report report, int recordVersion) {
         Packer packer = new Packer();
@@ -63,7 +64,10 @@ record PackedReport(String node, int boot, long sequence, int recordVersion, byt
                     .varint(graph.diskBytes())
                     .varint(graph.missingBytes())
                     .varint(graph.work())
-                    .varint(graph.isDiskBound() ? 1 : 0);
+                    .varint(ROLES.indexOf(graph.lead().role()));
+            if (graph.lead().leads()) {
+                out.varint(graph.lead().busyMillis()).varint(graph.lead().ownMillis());
+            }
         }
 
         void tally(TallyReport tally) {
@@ -132,7 +136,12 @@ record PackedReport(String node, int boot, long sequence, int recordVersion, byt
                     in.varint(),
                     in.varint(),
                     in.varint(),
-                    in.varint() != 0);
+                    lead());
+        }
+
+        private Lead lead() {
+            Lead.Role role = ROLES.get(atMost(ROLES.size() - 1));
+            return role == Lead.Role.NONE ? Lead.NONE : new Lead(role, in.varint(), in.varint());
         }
 
         TallyReport tally() {

@@ -38,6 +38,7 @@ public final class Peers {
     private final Pauses pauses;
     private final Map<String, Heard> heard = new TreeMap<>();
     private final Map<Integer, HeardSummary> summaries = new TreeMap<>();
+    private final Map<String, Fitness> unfit = new TreeMap<>();
     private long listeningSinceMillis;
     private long lastTickMillis;
     private long abandonedUntilMillis = Long.MIN_VALUE;
@@ -93,6 +94,11 @@ public final class Peers {
             return true;
         }
         return last != null && isAlive(last);
+    }
+
+    /** As of the node's last report. */
+    public Fitness fitness(String node) {
+        return unfit.getOrDefault(node, Fitness.FIT);
     }
 
     /** Whether the node's last report went by at least this version of the cluster record. */
@@ -201,9 +207,13 @@ public final class Peers {
                 .reduce(state.progress().watermark(), Math::max);
     }
 
-    /** From the part's live replicas. */
+    /** From the part's live replicas, in the order in which they should lead: the layout's, but the fitter first. */
     public List<From<GraphReport>> graphs(Part part) {
-        return fromReplicas(part, Report::graphs, GraphReport::part);
+        List<From<GraphReport>> graphs = fromReplicas(part, Report::graphs, GraphReport::part);
+        if (!unfit.isEmpty()) {
+            graphs.sort(Comparator.comparing(graph -> fitness(graph.node())));
+        }
+        return graphs;
     }
 
     /** From the part's live replicas. */
@@ -250,6 +260,7 @@ public final class Peers {
         Report report = packed.unpack();
         int site = last == null ? state.record().topology().siteOf(report.node()) : last.site;
         heard.put(report.node(), new Heard(packed, report, site, scheduler.monotonicMillis()));
+        unfit.compute(report.node(), (_, _) -> report.fitness() == Fitness.FIT ? null : report.fitness());
         Report.SiteSummary summary = report.siteSummary();
         if (summary != null) {
             summaries.put(site, new HeardSummary(summary, scheduler.monotonicMillis()));

@@ -35,7 +35,8 @@ public record Report(
         @Nullable SiteSummary siteSummary,
         @Nullable String version,
         Usage usage,
-        long heapBytes) {
+        long heapBytes,
+        Fitness fitness) {
 
     /** @param roundTripsMillis by site; negative while the direct link is down */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -71,6 +72,7 @@ public record Report(
                 siteSummary,
                 version,
                 usage,
-                heapBytes);
+                heapBytes,
+                fitness);
     }
 }

@@ -26,6 +26,7 @@ public final class Reporter {
     private Supplier<List<GraphReport>> graphs = List::of;
     private Supplier<List<TallyReport>> tallies = List::of;
     private Supplier<Usage> usage = () -> Usage.NONE;
+    private Supplier<Fitness> fitness = () -> Fitness.FIT;
     private long sequence;
     private long diskFreeBytes = Long.MAX_VALUE;
 
@@ -57,6 +58,10 @@ public final class Reporter {
 
     public void usage(Supplier<Usage> supplier) {
         usage = supplier;
+    }
+
+    public void fitness(Supplier<Fitness> supplier) {
+        fitness = supplier;
     }
 
     /** Lets gossip pass the news on at once. */
@@ -117,6 +122,7 @@ public final class Reporter {
                 siteSummary,
                 Build.VERSION,
                 usage.get(),
-                platform.heapBytes());
+                platform.heapBytes(),
+                fitness.get());
     }
 }

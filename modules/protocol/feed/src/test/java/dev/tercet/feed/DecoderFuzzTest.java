@@ -3,6 +3,7 @@ package dev.tercet.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.cluster.ClockState;
+import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.LaneWait;
@@ -74,7 +75,8 @@ class DecoderFuzzTest {
                         new Report.SiteSummary(List.of("a-2"), List.of(0, 40)),
                         "1.2",
                         Usage.NONE,
-                        5));
+                        5,
+                        Fitness.FIT));
         for (Object message : messages) {
             byte[] bytes = Wire.encode(message);
             assertThat(Wire.decode(bytes, message.getClass()))

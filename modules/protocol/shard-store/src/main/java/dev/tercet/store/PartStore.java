@@ -212,12 +212,15 @@ public final class PartStore implements AutoCloseable {
      * Logs what is staged, perhaps nothing, as this epoch, and the epochs between the position and it as empty. What the
      * log already has is compared instead, and a difference halts the node. It may wait for a rewrite to free memory.
      *
+     * @return the bytes that the epoch's changes take in the log
      * @throws TercetException DISK_FULL, after which the caller seeks and tries again
      */
-    public void commit(long epoch) {
+    public int commit(long epoch) {
         Replica replica = whole();
         List<Changes> staged = replica.shards.staged();
-        commit(replica, epoch, staged.isEmpty() ? new byte[0] : scheduler.offload(() -> ChangeCodec.encode(staged)));
+        byte[] payload = staged.isEmpty() ? new byte[0] : scheduler.offload(() -> ChangeCodec.encode(staged));
+        commit(replica, epoch, payload);
+        return payload.length;
     }
 
     /** Seeks to the end of the log, and then copies and applies the epochs of other replicas for as long as it is told. */
