@@ -194,6 +194,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A change of triples held T back on a graph beyond memory](copy-beyond-memory-held-t-back.md)
 - [A dead node was never replaced if its neighbour stood still now and then](dead-node-beside-a-pausing-neighbour.md)
 - [One node's death soon after an outage stops T](death-at-a-lone-shadow.md)
+- [A site that stood by trailed its home by over a second](standby-followed-itself.md)
 - [A move took away a site's ability to count](duty-left-part-by-part.md)
 - [A change of plan ran out of heap on one quiet hub](hub-copied-in-one-step.md)
 - [A node halted when another site lost a node](index-into-a-shrunk-site.md)

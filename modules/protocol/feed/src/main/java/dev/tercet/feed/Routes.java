@@ -89,7 +89,7 @@ final class Routes {
 
     /** Whether a source at the site in use is known to be well ahead of the cursor. */
     boolean isBehind(Route route) {
-        return sources.isBehind(cursor, Sources.head(at(route.fromSite, sources.all())));
+        return sources.isBehind(cursor, Sources.head(Sources.at(route.fromSite, sources.all())));
     }
 
     /** Whether the route leads to a replica that has nothing after the cursor, while another replica has. */
@@ -126,7 +126,7 @@ final class Routes {
     private Stream<Candidate> candidates() {
         List<Source> all = sources.all();
         return sources.currentSites(all, siteInUse, cursor).stream()
-                .flatMap(site -> waysFrom(site, at(site, all)))
+                .flatMap(site -> waysFrom(site, Sources.at(site, all)))
                 .sorted(Comparator.comparing(candidate -> candidate.route.role == Pull.Role.RELAY));
     }
 
@@ -174,9 +174,5 @@ final class Routes {
                         nodes.stream().filter(node -> peers.isAlive(node) && links.isHardToReach(node)))
                 .limit(MAX_NODES_TRIED)
                 .map(node -> new Route(node, site, role, fromSite));
-    }
-
-    private static List<Source> at(int site, List<Source> sources) {
-        return sources.stream().filter(source -> source.site() == site).toList();
     }
 }

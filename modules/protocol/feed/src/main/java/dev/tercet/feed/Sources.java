@@ -4,6 +4,7 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LaneReport;
+import dev.tercet.cluster.Lead;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
@@ -23,8 +24,11 @@ import java.util.stream.Stream;
 
 /** The nodes that make or copy one feed, as far as gossip tells. A lane has one, and a part has several at two sites. */
 final class Sources {
-    /** @param head the newest epoch that it has reported */
-    record Source(String node, int site, long head) {}
+    /**
+     * @param head the newest epoch that it has reported
+     * @param role none for a lane
+     */
+    record Source(String node, int site, long head, Lead.Role role) {}
 
     private final Scheduler scheduler;
     private final FeedTuning tuning;
@@ -65,7 +69,7 @@ final class Sources {
     /**
      * The sites whose sources are not behind, nearest first. So that a reader does not switch back and forth, the site
      * in use may trail twice as far as another, or any distance while it is ahead of the reader, and one that has lately
-     * trailed comes last.
+     * trailed comes last. So does one that has the feed only at second hand.
      *
      * @param siteInUse {@link FeedSource#NO_SITE} for whichever other site a gateway has chosen
      */
@@ -89,6 +93,7 @@ final class Sources {
                 .sorted(Comparator.comparing((Integer site) -> leader.isEmpty()
                                 && !isInUse.test(site)
                                 && now < shunnedUntilMillis.getOrDefault(site, now))
+                        .thenComparing(site -> isSecondHand(site, sources, leader))
                         .thenComparingDouble(site -> topology.roundTripMs(state.site(), site)))
                 .toList();
     }
@@ -111,6 +116,21 @@ final class Sources {
 
     static long head(List<Source> sources) {
         return sources.stream().mapToLong(Source::head).max().orElse(0);
+    }
+
+    static List<Source> at(int site, List<Source> sources) {
+        return sources.stream().filter(source -> source.site == site).toList();
+    }
+
+    /**
+     * Whether the site copies what the reader can get sooner. This site's replicas copy from the first of them, and
+     * another site copies from a leader that computes for both.
+     */
+    private boolean isSecondHand(int site, List<Source> sources, Optional<String> firstHere) {
+        return site == state.site()
+                ? firstHere.filter(state.self()::equals).isPresent()
+                        && at(site, sources).stream().allMatch(source -> source.role == Lead.Role.NONE)
+                : sources.stream().anyMatch(source -> source.site != site && source.role == Lead.Role.BOTH_SITES);
     }
 
     /**
@@ -144,18 +164,21 @@ final class Sources {
                 ? List.of()
                 : peers.waitingToLead(site, index);
         return waiting.isEmpty()
-                ? leader.stream().map(lane -> source(lane.node(), lane.report().sealed()))
-                : waiting.stream().map(node -> source(node, 0));
+                ? leader.stream().map(lane -> source(lane.node(), lane.report().sealed(), Lead.Role.NONE))
+                : waiting.stream().map(node -> source(node, 0, Lead.Role.NONE));
     }
 
     private Stream<Source> replicas(ToLongFunction<GraphReport> head) {
         return peers.graphs(want.feed().part()).stream()
                 .sorted(Comparator.comparing(graph -> graph.report().state() != GraphReport.State.READY))
-                .map(graph -> source(graph.node(), head.applyAsLong(graph.report())));
+                .map(graph -> source(
+                        graph.node(),
+                        head.applyAsLong(graph.report()),
+                        graph.report().lead().role()));
     }
 
     /** A lane is served from another site than its own while that one is away. */
-    private Source source(String node, long head) {
-        return new Source(node, state.record().topology().siteOf(node), head);
+    private Source source(String node, long head, Lead.Role role) {
+        return new Source(node, state.record().topology().siteOf(node), head, role);
     }
 }
