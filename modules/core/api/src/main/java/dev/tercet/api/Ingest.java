@@ -21,10 +21,18 @@ public interface Ingest {
      * @param token the id of the token that sent it, or empty for a batch that came by no token
      * @param notAfter the latest stamp that this attempt may give it
      * @param calledAt when its calls were made. One that is later than its stamp counts as the stamp, and 0 is unknown
+     * @param isBackfill whether its edges are to raise no alert, whatever their date
      */
-    record Batch(@Nullable String producer, long sequence, Edges records, String token, long notAfter, long calledAt) {
+    record Batch(
+            @Nullable String producer,
+            long sequence,
+            Edges records,
+            String token,
+            long notAfter,
+            long calledAt,
+            boolean isBackfill) {
         public Batch(@Nullable String producer, long sequence, Edges records, String token) {
-            this(producer, sequence, records, token, ANY_TIME, ANY_TIME);
+            this(producer, sequence, records, token, ANY_TIME, ANY_TIME, false);
         }
 
         public Batch(@Nullable String producer, long sequence, Edges records) {
@@ -32,11 +40,15 @@ public interface Ingest {
         }
 
         public Batch withNotAfter(long stamp) {
-            return new Batch(producer, sequence, records, token, stamp, calledAt);
+            return new Batch(producer, sequence, records, token, stamp, calledAt, isBackfill);
         }
 
         public Batch withCalledAt(long stamp) {
-            return new Batch(producer, sequence, records, token, notAfter, stamp);
+            return new Batch(producer, sequence, records, token, notAfter, stamp, isBackfill);
+        }
+
+        public Batch asBackfill() {
+            return new Batch(producer, sequence, records, token, notAfter, calledAt, true);
         }
     }
 

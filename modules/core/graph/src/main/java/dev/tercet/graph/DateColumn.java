@@ -62,8 +62,8 @@ final class DateColumn {
         }
         for (int i = 0; i < dates.size; i++) {
             int date = Value.date(dates.values[i]);
-            int day = date / Dates.MINUTES_A_DAY;
-            if (date != day * Dates.MINUTES_A_DAY) {
+            int day = date / Dates.DAY;
+            if (date != day * Dates.DAY) {
                 Wire.addBits(bits, at + codeBits, date - range.leastMinute);
                 at += minuteBits;
             } else {
@@ -115,8 +115,8 @@ final class DateColumn {
             longestRow = Math.max(longestRow, had + to - from);
             for (int i = from; i < to; i++) {
                 int date = Value.date(values[i]);
-                int day = date / Dates.MINUTES_A_DAY;
-                if (date != day * Dates.MINUTES_A_DAY) {
+                int day = date / Dates.DAY;
+                if (date != day * Dates.DAY) {
                     minutes++;
                     leastMinute = Math.min(leastMinute, date);
                     greatestMinute = Math.max(greatestMinute, date);
@@ -199,7 +199,7 @@ final class DateColumn {
             int code = take(codeBits);
             int date = code == MINUTE
                     ? leastMinute + take(minuteBits)
-                    : code == UNKNOWN ? Dates.NONE : (leastDay + code - FIRST_DAY) * Dates.MINUTES_A_DAY;
+                    : code == UNKNOWN ? Dates.NONE : (leastDay + code - FIRST_DAY) * Dates.DAY;
             return date & Integer.MAX_VALUE;
         }
 

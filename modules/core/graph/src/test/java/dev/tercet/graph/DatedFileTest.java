@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files of many pages whose entries have dates. */
 class DatedFileTest {
-    private static final int NOW = 30_000_700;
+    private static final int NOW = 30_000_700 * Dates.MINUTE;
     private static final Dates KEPT = Dates.keptAt(Dates.stampOf(NOW));
     private static final Duty DUTY = new Duty(Samples.HOMES, Samples.plan(new Random(0), 1), 0);
 
@@ -25,7 +25,7 @@ class DatedFileTest {
     /** A twelfth of the edges is new each day, as at a carrier with 100 billion edges and 100,000 new ones a second. */
     @Test
     void datesTakeUnderOneSeventhOfAFileAndComeBackAsTheyWent() {
-        long[] values = values(() -> NOW - (int) (random.nextExponential() * 12 * Dates.MINUTES_A_DAY));
+        long[] values = values(() -> NOW - (int) (random.nextExponential() * 12 * Dates.DAY));
         long[] onlyAges = Arrays.stream(values).map(Value::age).toArray();
         ShardFile dated = write(values);
 
@@ -52,7 +52,7 @@ class DatedFileTest {
         try (PageCache cache = new PageCache(disk, Samples.LARGE_CACHE);
                 Shard shard = new Shard(write(values), cache)) {
             shard.freeze(Samples.IDENTITY.epoch());
-            ShardFile later = disk.rewrite(shard, Dates.keptAt(Dates.stampOf(NOW + 92 * Dates.MINUTES_A_DAY)));
+            ShardFile later = disk.rewrite(shard, Dates.keptAt(Dates.stampOf(NOW + 92 * Dates.DAY)));
 
             assertThat(disk.pagesOf(later)).containsExactlyElementsOf(disk.pagesOf(plain));
         }

@@ -3,8 +3,9 @@ package dev.tercet.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How well the dates of edges are known at some moment. A <i>date</i> is the minute, counted from 1970, in which an edge's
- * first call was made. It <i>fades</i>: first to the start of its day in UTC, and then to {@link #NONE}. Fading at one
+ * How well the dates of edges are known at some moment. A <i>date</i> is twice the minute, counted from 1970, in which an
+ * edge's first call was made, plus one if the call is <i>live</i>. Only live calls raise alerts, and those of a backfill
+ * are not. A date <i>fades</i>, and is then no longer live: first to the start of its day in UTC, and then to {@link #NONE}. Fading at one
  * moment and again at a later one gives the same as fading only at the later one.
  *
  * @param minutesFrom the earliest date that keeps its minute
@@ -14,7 +15,10 @@ public record Dates(int minutesFrom, int daysFrom) {
     /** The date of an edge that is too old, or of which nothing is known. It is earlier than any other. */
     public static final int NONE = 0;
 
-    public static final int MINUTES_A_DAY = 1_440;
+    /** By how much the dates of two minutes in a row differ. */
+    public static final int MINUTE = 2;
+
+    public static final int DAY = 1_440 * MINUTE;
 
     /** Besides today. */
     public static final int DAYS_WITH_MINUTES = 1;
@@ -31,7 +35,7 @@ public record Dates(int minutesFrom, int daysFrom) {
     /** What an answer at this watermark shows. */
     public static Dates shownAt(long stamp) {
         int today = dayOf(of(stamp));
-        return new Dates(today - DAYS_WITH_MINUTES * MINUTES_A_DAY, today - DAYS_KNOWN * MINUTES_A_DAY);
+        return new Dates(today - DAYS_WITH_MINUTES * DAY, today - DAYS_KNOWN * DAY);
     }
 
     /** What a file or a change of this stamp keeps. */
@@ -39,17 +43,32 @@ public record Dates(int minutesFrom, int daysFrom) {
         return shownAt(stamp - KEPT_LONGER_MILLIS);
     }
 
+    /** The date of a call that is not live. */
     public static int of(long stamp) {
-        return Math.clamp(stamp / MINUTE_MILLIS, NONE, Integer.MAX_VALUE);
+        return MINUTE * Math.clamp(stamp / MINUTE_MILLIS, NONE, Integer.MAX_VALUE / MINUTE);
+    }
+
+    /** The date of a live call in the same minute. */
+    public static int live(int date) {
+        return date == NONE ? NONE : date | 1;
+    }
+
+    public static boolean isLive(int date) {
+        return (date & 1) != 0;
+    }
+
+    /** The same date, or the stamp's minute if that is earlier. It stays as live as it was. */
+    public static int notAfter(int date, long stamp) {
+        return Math.min(date, isLive(date) ? live(of(stamp)) : of(stamp));
     }
 
     public static long stampOf(int date) {
-        return date * MINUTE_MILLIS;
+        return date / MINUTE * MINUTE_MILLIS;
     }
 
     /** The first minute of the date's day. */
     public static int dayOf(int date) {
-        return date - date % MINUTES_A_DAY;
+        return date - date % DAY;
     }
 
     public int fade(int date) {

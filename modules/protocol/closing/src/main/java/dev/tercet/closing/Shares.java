@@ -30,7 +30,7 @@ final class Shares implements Arrivals {
             }
             load += in.varint();
             while (in.hasMore()) {
-                runs.add(new Run((int) Math.min(in.varint(), Dates.of(stamp)), in.varint(), in.slice(in.varint())));
+                runs.add(new Run(Dates.notAfter((int) in.varint(), stamp), in.varint(), in.slice(in.varint())));
             }
         }
         runs.sort(Comparator.comparingInt(Run::date));

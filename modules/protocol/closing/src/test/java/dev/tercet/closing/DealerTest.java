@@ -118,7 +118,7 @@ class DealerTest {
     void passesTakeTheRecordsOfAllLanesByDateAndNoCallIsLaterThanItsStamp() {
         int now = 30_000_000;
         int part = grouping.groupOf(1_000_001);
-        List<Integer> dates = List.of(EdgeCodec.AT_STAMP, now - 5, now + 7, Dates.NONE, now - 9, now - 5);
+        List<Integer> dates = List.of(EdgeCodec.AT_STAMP, now - 5, now + 8, Dates.NONE, now - 9, now - 5);
         List<byte[]> batches = IntStream.range(0, dates.size())
                 .mapToObj(i -> codec.encode(Edges.wrap(1_000_001, 1_000_002 + i), dates.get(i)))
                 .toList();
@@ -130,7 +130,7 @@ class DealerTest {
             List<List<Long>> taken = new ArrayList<>();
             dealt.forEach(0, (_, larger, date) -> taken.add(List.of(larger - 1_000_002, (long) date)));
 
-            assertThat(List.of(dealt.earliestDate(), dealt.latestDate())).containsExactly(Dates.NONE, now);
+            assertThat(List.of(dealt.earliestDate(), dealt.latestDate())).containsExactly(Dates.NONE, Dates.live(now));
             assertThat(taken)
                     .isEqualTo(
                             some != part
@@ -141,7 +141,7 @@ class DealerTest {
                                             List.of(1L, now - 5L),
                                             List.of(5L, now - 5L),
                                             List.of(2L, (long) now),
-                                            List.of(0L, (long) now)));
+                                            List.of(0L, (long) Dates.live(now))));
         }
     }
 

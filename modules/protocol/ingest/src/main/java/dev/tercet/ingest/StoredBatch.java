@@ -41,12 +41,13 @@ record StoredBatch(@Nullable BatchId id, long sequence, long contentHash, int re
         BatchId id = batch.producer() == null ? null : BatchId.of(batch.producer(), batch.sequence());
         long contentHash = id == null ? 0 : hash(batch.records(), seed);
         long sequence = id == null ? BatchId.NO_SEQUENCE : batch.sequence();
+        int date = Dates.of(batch.calledAt());
         return of(
                         id,
                         sequence,
                         contentHash,
                         batch.records().size(),
-                        codec.encode(batch.records(), Dates.of(batch.calledAt())))
+                        codec.encode(batch.records(), batch.isBackfill() ? date : Dates.live(date)))
                 .from(BatchId.senderOf(batch.token()));
     }
 

@@ -90,7 +90,8 @@ final class IngestEndpoints {
                     format.read(exchange.body(), share::take),
                     exchange.token().id(),
                     notAfter,
-                    calledAt);
+                    calledAt,
+                    isBackfill);
             long readNanos = System.nanoTime();
             LongSupplier spentMillis = () -> (checkedInNanos + System.nanoTime() - readNanos) / 1_000_000;
             // After a pause, this node reads batches that their producers have given up and looked up since.

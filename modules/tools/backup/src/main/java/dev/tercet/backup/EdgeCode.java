@@ -14,7 +14,7 @@ import java.util.TreeSet;
  * date   = 0 for none; 1 + its day modulo 120, once it has no minute; or 121 + its minute modulo 8,071
  * </pre>
  *
- * Before format 5 of backups there were no dates, and the whole of the larger number was in the second.
+ * No date comes back live. Before format 5 of backups there were no dates, and the whole of the larger number was in the second.
  *
  * @param retentionS 0 for a backup without ages
  * @param dateBits {@link #DATE_BITS}, or 0 for a backup without dates
@@ -62,12 +62,12 @@ record EdgeCode(long watermark, long retentionS, int dateBits) {
     int date(long second) {
         int code = (int) second & (1 << dateBits) - 1;
         int now = Dates.of(watermark);
-        int today = now / Dates.MINUTES_A_DAY;
+        int today = now / Dates.DAY;
         return code == 0
                 ? Dates.NONE
                 : code <= DAYS
-                        ? (today - Math.floorMod(today - (code - 1), DAYS)) * Dates.MINUTES_A_DAY
-                        : now - Math.floorMod(now - (code - 1 - DAYS), MINUTES);
+                        ? (today - Math.floorMod(today - (code - 1), DAYS)) * Dates.DAY
+                        : now - Math.floorMod(now / Dates.MINUTE - (code - 1 - DAYS), MINUTES) * Dates.MINUTE;
     }
 
     /**
@@ -119,7 +119,7 @@ record EdgeCode(long watermark, long retentionS, int dateBits) {
         int date = dateBits == 0 ? Dates.NONE : Dates.shownAt(watermark).fade(unfaded);
         return date == Dates.NONE
                 ? 0
-                : date == Dates.dayOf(date) ? 1 + date / Dates.MINUTES_A_DAY % DAYS : 1 + DAYS + date % MINUTES;
+                : date == Dates.dayOf(date) ? 1 + date / Dates.DAY % DAYS : 1 + DAYS + date / Dates.MINUTE % MINUTES;
     }
 
     private int topBits() {

@@ -131,7 +131,7 @@ final class SettledFounding implements FirstGraph {
     /** Dates take room in the files, so three edges in four are young enough to have one. None is recent enough for an alert. */
     private int firstCall(long key, long neighbour) {
         int daysAgo = 1 + Math.floorMod(Numbers.hash(neighbour, key), Dates.DAYS_KNOWN * 4 / 3);
-        return Dates.of(stamp) - daysAgo * Dates.MINUTES_A_DAY;
+        return Dates.of(stamp) - daysAgo * Dates.DAY;
     }
 
     private boolean isSliced(int place) {
