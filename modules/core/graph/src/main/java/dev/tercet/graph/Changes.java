@@ -208,7 +208,7 @@ public final class Changes {
         return duty;
     }
 
-    long checksumBefore() {
+    public long checksumBefore() {
         return checksumBefore;
     }
 

@@ -54,12 +54,14 @@ public enum Counter {
     SHARD_REWRITES("Shard files that were merged with their changes into new ones"),
     SHARD_REWINDS("Times that a replica undid epochs in memory, to compute them again"),
     SHARD_COPIES("Shard files that were copied from another replica"),
+    SHARD_TAKES("Shard files that a storing replica took from the hot one at its site, instead of rewriting its own"),
     SHARD_SALVAGES("Damaged shard files that were mended with the entries of a file from another epoch"),
     PAGE_REPAIRS("Damaged shard files that were mended with pages of an identical file"),
 
     // The graph's leaders.
     GRAPH_LEADER_STARTS("Times that a replica of the graph began to lead, or went on with other team mates"),
     GRAPH_STANDBYS("Times that a replica left the computing to its duty's home site, to spare the disks"),
+    GRAPH_WAKINGS("Times that a replica of the graph that only stored began to load its shards"),
     HUB_CHANGES("Epochs in which a leader found a new hub, sliced its row, or joined it again"),
     GRAPH_REWINDS("Times that a leader went back to an earlier epoch, for a team mate that was behind"),
 

@@ -18,6 +18,7 @@ import dev.tercet.store.PartStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,10 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * LOADING      some shard is not loaded yet, or is being repaired
- * CATCHING_UP  it is too far behind to lead, or its last attempt has just failed
+ * STORING      it only keeps its disk complete, since {@link Waking} does not want it hot
+ * WAKING       it is loading its shards from a disk that is complete
+ * CATCHING_UP  it is too far behind to lead
+ * RESTING      its last attempt has just failed
  * READY        it leads, or could
  * DISAGREEING  its entries differ from another replica's
  * </pre>
@@ -48,6 +52,7 @@ final class GraphReplica implements HostedParts.Replica {
     private final CostKeeper costKeeper;
     private final Election election;
     private final Readiness readiness;
+    private final Waking waking;
     private final DiskLoad diskLoad;
     private State reported = State.LOADING;
     private boolean isResting;
@@ -71,6 +76,7 @@ final class GraphReplica implements HostedParts.Replica {
         this.leader = new Leader(node, part, scope, store, credits);
         this.costKeeper = new CostKeeper(node, part, folder, leader.cost());
         this.election = new Election(platform, state, node.peers(), part);
+        this.waking = new Waking(node, part, store);
         this.readiness = new Readiness(scheduler, platform.tuning().closing());
         this.diskLoad = new DiskLoad(scheduler, platform.tuning().closing());
     }
@@ -83,10 +89,13 @@ final class GraphReplica implements HostedParts.Replica {
         scope.spawn("cost of " + folder, costKeeper::run);
         while (!creditFiles.isDamaged()) {
             try {
-                if (!store.isWhole()) {
+                if (!waking.isAwake()) {
+                    follow(store::store, () -> !waking.isAwake());
+                } else if (!store.isWhole()) {
                     store.makeWhole();
+                } else {
+                    leadOrFollow();
                 }
-                leadOrFollow();
             } catch (TercetException e) {
                 rest(e);
             }
@@ -129,16 +138,17 @@ final class GraphReplica implements HostedParts.Replica {
     private void leadOrFollow() {
         costKeeper.noteNewRole();
         if (team.isEmpty()) {
-            follow();
+            follow(store::follow, () -> team.isEmpty() && waking.isAwake());
         } else {
             platform.counters().increment(Counter.GRAPH_LEADER_STARTS);
             leader.run(team);
         }
     }
 
-    private void follow() {
+    /** Copies the credits, and has the store copy the changes, for as long as the role lasts. */
+    private void follow(Consumer<BooleanSupplier> copyChanges, BooleanSupplier lasts) {
         CompletableFuture<Void> failed = new CompletableFuture<>();
-        BooleanSupplier goOn = () -> team.isEmpty() && !failed.isDone() && !creditFiles.isDamaged();
+        BooleanSupplier goOn = () -> lasts.getAsBoolean() && !failed.isDone() && !creditFiles.isDamaged();
         CompletableFuture<Void> copied = new CompletableFuture<>();
         scope.spawn("follow credits of " + folder, () -> {
             try {
@@ -151,7 +161,7 @@ final class GraphReplica implements HostedParts.Replica {
             copied.complete(null);
         });
         try {
-            store.follow(goOn);
+            copyChanges.accept(goOn);
         } finally {
             // Only one task at a time may append credits, so this one must have ended before any other role begins.
             failed.complete(null);
@@ -174,6 +184,7 @@ final class GraphReplica implements HostedParts.Replica {
 
     private void keepChoosingRole() {
         while (true) {
+            waking.review(reported, election.behindMillis(store.logged()));
             reported = currentState();
             List<String> elected = reported == State.READY ? election.team() : List.of();
             boolean leads = !elected.isEmpty() && elected.get(part.index()).equals(state.self());
@@ -198,15 +209,24 @@ final class GraphReplica implements HostedParts.Replica {
         if (store.disagrees()) {
             return State.DISAGREEING;
         }
-        if (!store.isWhole()) {
+        if (!store.isSound()) {
             return State.LOADING;
+        }
+        if (isResting) {
+            return State.RESTING;
+        }
+        if (!waking.isAwake()) {
+            return State.STORING;
+        }
+        if (!store.isWhole()) {
+            return State.WAKING;
         }
         long applied = Math.min(store.logged(), credits.through());
         boolean isNear = readiness.isReady(
                 election.behindMillis(applied),
                 election.behindMillis(store.logged()),
                 reported == State.READY ? !election.shouldGiveWay() : !election.hasOtherReadyReplicaHere());
-        boolean canCompute = applied >= state.progress().archived() && !isResting && !creditFiles.isDamaged();
+        boolean canCompute = applied >= state.progress().archived() && !creditFiles.isDamaged();
         // A node that has just started has not heard yet how far the others are. One that was ready stays so.
         boolean knowsOthers = reported == State.READY || node.peers().isSettled();
         return isNear && canCompute && knowsOthers ? State.READY : State.CATCHING_UP;

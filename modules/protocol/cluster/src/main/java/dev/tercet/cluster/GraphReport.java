@@ -31,7 +31,18 @@ public record GraphReport(
         CATCHING_UP,
         READY,
         /** Its entries differ from another replica's, which puts the whole cluster in dispute. */
-        DISAGREEING
+        DISAGREEING,
+        /** It is a complete copy on disk, and keeps up with the log, but has no shards in memory. */
+        STORING,
+        /** It is a complete copy on disk, and is loading its shards. */
+        WAKING,
+        /** Its last attempt to lead, follow or store has just failed, as when its disk is full. */
+        RESTING;
+
+        /** Whether its shards are in memory, so that it can be asked about them. */
+        public boolean isHot() {
+            return this == CATCHING_UP || this == READY;
+        }
     }
 
     /** For a replica that does not lead. */

@@ -39,12 +39,12 @@ public final class Nearest {
         }));
     }
 
-    /** The first replica at a site leads there, so a follower is preferred. */
+    /** The first replica at a site leads there, so a follower is preferred if it is hot. */
     public List<Hedge.Target> graphs(Part part, long epoch) {
         long enough = epoch - state.record().epochs(behindMillis);
         List<String> reached = peers.graphs(part).stream()
-                .filter(replica -> replica.report().state() != GraphReport.State.LOADING
-                        && replica.report().logged() >= enough)
+                .filter(replica ->
+                        replica.report().state().isHot() && replica.report().logged() >= enough)
                 .map(From::node)
                 .toList();
         return sorted(rank(part, state.record().replicas(part).reversed(), reached));

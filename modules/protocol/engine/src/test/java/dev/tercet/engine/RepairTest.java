@@ -150,8 +150,9 @@ class RepairTest {
     void aRetiredSiteThatHasTheLastCopyCanBeRestored(Kind kind) {
         growCold(kind);
         world.machines(SHADOW).forEach(Machine::losePower);
-        world.machines(HOME).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
         cluster.operate(operations -> operations.retire("c"));
+        // Just before the restart, since a hot replica that noticed the damage would mend it from memory.
+        world.machines(HOME).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
         world.machines(HOME).forEach(cluster::start);
         world.runFor(10_000 + SCRUB_MILLIS);
         assertThat(cluster.status().redundant()).isFalse();

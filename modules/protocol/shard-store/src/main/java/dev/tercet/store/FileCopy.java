@@ -4,7 +4,6 @@ import static dev.tercet.graph.PageReader.PAGE_BYTES;
 
 import dev.tercet.graph.FileIdentity;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.Counter;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
@@ -42,8 +41,8 @@ final class FileCopy {
      *
      * @param progress is told how many bytes are left
      */
-    boolean run(LongConsumer progress) {
-        String path = replica.files.path(target.shard(), target.epoch(), ShardFolder.COPY);
+    boolean run(String suffix, LongConsumer progress) {
+        String path = replica.files.path(target.shard(), target.epoch(), suffix);
         int handle = scheduler.offload(() -> replica.pages.open(path));
         try {
             Disk.File draft = replica.pages.file(handle);
@@ -61,8 +60,12 @@ final class FileCopy {
         } finally {
             scheduler.offload(() -> replica.pages.close(handle));
         }
-        node.platform.counters().increment(own.isPresent() ? Counter.PAGE_REPAIRS : Counter.SHARD_COPIES);
         return true;
+    }
+
+    /** Whether this node has the same file, with some damage. */
+    boolean isRepair() {
+        return own.isPresent();
     }
 
     /** Keeps the draft's pages up to the first that a crash has torn, and returns their number. */

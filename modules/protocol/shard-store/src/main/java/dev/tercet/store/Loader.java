@@ -1,6 +1,5 @@
 package dev.tercet.store;
 
-import dev.tercet.feed.Patch;
 import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +37,7 @@ final class Loader {
                     if (cut.isPresent()) {
                         return cut;
                     }
-                    copy(follower.next());
+                    replica.copy(follower.next());
                 }
                 return Optional.empty();
             } catch (Mismatch mismatch) {
@@ -49,14 +48,6 @@ final class Loader {
                 replica.mender.wake();
             }
             node.platform.scheduler().sleep(node.tuning.interruptedMillis);
-        }
-    }
-
-    private void copy(Patch patch) {
-        if (patch.after() > log.through()) {
-            replica.skipTo(patch.after());
-        } else if (patch.chunk().through() > log.through()) {
-            log.append(patch.chunk());
         }
     }
 

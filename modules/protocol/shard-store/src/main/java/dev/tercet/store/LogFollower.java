@@ -125,11 +125,15 @@ final class LogFollower implements AutoCloseable {
             Patch salvaged = after < node.membership.state().progress().archived() ? replica.patch(rest) : Patch.NONE;
             return salvaged.fits(rest) ? salvaged : Patch.NONE;
         }
+        if (after >= node.membership.state().progress().archived() && replica.others.isBeingComputedHere(after + 1)) {
+            // Fetching it would cost the link changes that this site is about to make, just when it is overloaded.
+            return Patch.NONE;
+        }
         Patch patch = replica.others.patch(rest);
         if (patch.fits(rest)) {
             return patch;
         }
-        if (replica.isWhole() && after >= node.membership.state().progress().archived()) {
+        if (replica.isSound() && after >= node.membership.state().progress().archived()) {
             // The lanes still have these epochs. Until a copy of the files ended, their source would be the last copy.
             return Patch.NONE;
         }

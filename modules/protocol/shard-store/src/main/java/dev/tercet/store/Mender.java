@@ -5,6 +5,7 @@ import static dev.tercet.graph.PageReader.PAGE_BYTES;
 import dev.tercet.feed.Gap;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
 import java.util.ArrayList;
@@ -210,9 +211,10 @@ final class Mender {
                 .map(Inventory::node)
                 .toList();
         FileCopy copy = new FileCopy(replica, node, target, sources);
-        if (!node.copies.get(() -> copy.run(bytes -> missingBytes.put(old.shard, bytes)))) {
+        if (!node.copies.get(() -> copy.run(ShardFolder.COPY, bytes -> missingBytes.put(old.shard, bytes)))) {
             return false;
         }
+        node.platform.counters().increment(copy.isRepair() ? Counter.PAGE_REPAIRS : Counter.SHARD_COPIES);
         // Otherwise a power cut could leave a file that the log does not reach.
         log.syncThrough(target.epoch());
         try {

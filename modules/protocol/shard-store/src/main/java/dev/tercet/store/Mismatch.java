@@ -7,7 +7,7 @@ import dev.tercet.model.TercetException;
 final class Mismatch extends RuntimeException {
     final int shard;
 
-    private Mismatch(int shard, TercetException cause) {
+    Mismatch(int shard, TercetException cause) {
         super(cause.getMessage(), cause);
         this.shard = shard;
     }

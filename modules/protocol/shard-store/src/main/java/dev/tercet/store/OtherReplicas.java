@@ -2,6 +2,7 @@ package dev.tercet.store;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CopyThrottle;
+import dev.tercet.cluster.From;
 import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Gap;
 import dev.tercet.feed.Patch;
@@ -57,6 +58,25 @@ final class OtherReplicas {
                 .map(node -> membership.crossSite().call(node, Calls.INVENTORY, part, tuning.silenceMillis))
                 .toList();
         return replies.stream().map(this::await).flatMap(Optional::stream).toList();
+    }
+
+    /** What the hot replica at this site has, if there is one and it answers. */
+    Optional<Inventory> twin() {
+        return membership.peers().graphs(part).stream()
+                .filter(other -> other.report().state().isHot())
+                .map(From::node)
+                .filter(node -> !node.equals(state.self()) && !isRemote(node))
+                .findFirst()
+                .flatMap(node -> ask(node, Calls.INVENTORY, part));
+    }
+
+    /** Whether another replica at this site leads, and has yet to reach the epoch. */
+    boolean isBeingComputedHere(long epoch) {
+        return membership.peers().graphs(part).stream()
+                .anyMatch(other -> !other.node().equals(state.self())
+                        && !isRemote(other.node())
+                        && other.report().lead().leads()
+                        && other.report().logged() < epoch);
     }
 
     /** Whether none is missing from the survey. */

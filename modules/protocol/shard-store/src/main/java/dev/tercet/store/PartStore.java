@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * and one epoch, the <i>position</i>. It syncs, rewrites, trims, scrubs and repairs by itself.
  *
  * <p>One task of its scope makes all the calls that change it. Whenever one of them fails with CORRUPT, or the store is
- * not whole, that task calls {@link #makeWhole}. Any task may {@link #read}, {@link #scan} and ask for figures.
+ * not whole, that task calls {@link #makeWhole}, or {@link #store} if the shards are not needed in memory. Any task may {@link #read}, {@link #scan} and ask for figures.
  */
 public final class PartStore implements AutoCloseable {
     /** What was read while the shards stood at the end of {@code position}, with the staged changes on top. */
@@ -76,6 +76,21 @@ public final class PartStore implements AutoCloseable {
         return opened != null && opened.isWhole();
     }
 
+    /** Whether it is whole, or could be made so with nobody's help. */
+    public boolean isSound() {
+        return opened != null && opened.isSound();
+    }
+
+    /** Whether it stores, and has taken its twin's files, so that it would soon be whole. */
+    public boolean hasRecentFiles() {
+        return opened != null && opened.mirror.isCurrent();
+    }
+
+    /** Whether it should be whole for its own upkeep, or for the repair of another replica. */
+    public boolean needsItsShards() {
+        return opened != null && opened.needsItsShards();
+    }
+
     /** Whether its entries have lately been found to differ from another replica's. Nobody can tell which is right. */
     public boolean disagrees() {
         return opened != null && opened.comparer.disagrees();
@@ -92,7 +107,7 @@ public final class PartStore implements AutoCloseable {
 
     /** The disk holds every shard through this epoch. It is 0 while any is missing or damaged. */
     public long durable() {
-        return opened != null && opened.isWhole() && opened.isCompleteOnDisk() && !disagrees()
+        return opened != null && opened.isSound() && opened.isCompleteOnDisk() && !disagrees()
                 ? opened.log.durable()
                 : 0;
     }
@@ -139,8 +154,11 @@ public final class PartStore implements AutoCloseable {
         group = null;
         long beganMillis = scheduler.monotonicMillis();
         while (true) {
-            Replica replica = opened == null ? new Replica(node, shape, scope.child(), folder, pages) : opened;
-            opened = replica;
+            Replica replica = open();
+            if (replica.isStoring()) {
+                node.platform.counters().increment(Counter.GRAPH_WAKINGS);
+                replica.endStoring();
+            }
             Optional<Long> cut = new Loader(replica, node).run();
             if (cut.isEmpty()) {
                 long tookMillis = scheduler.monotonicMillis() - beganMillis;
@@ -149,12 +167,22 @@ public final class PartStore implements AutoCloseable {
                 }
                 return;
             }
-            LOG.warn("{}: no replica has what follows epoch {}, so it will be computed again", folder, cut.get());
-            replica.scope.close();
-            scheduler.await(replica.scope.ended());
-            close();
-            opened = null;
-            scheduler.offload(() -> ChangeLog.cut(node.platform.disk(), folder + Replica.CHANGES, cut.get()));
+            cut(replica, cut.get());
+        }
+    }
+
+    /**
+     * Gives up the shards in memory, and keeps the disk complete and current for as long as it is told. The store stays
+     * {@linkplain #isSound sound}, and is not whole until the next {@link #makeWhole}.
+     */
+    public void store(BooleanSupplier goOn) {
+        if (isWhole()) {
+            seek(logged());
+        }
+        group = null;
+        while (goOn.getAsBoolean()) {
+            Replica replica = open();
+            guarded(replica, () -> new Storer(replica, node).run(goOn)).ifPresent(epoch -> cut(replica, epoch));
         }
     }
 
@@ -309,6 +337,21 @@ public final class PartStore implements AutoCloseable {
         return scope.isClosed();
     }
 
+    private Replica open() {
+        Replica replica = opened == null ? new Replica(node, shape, scope.child(), folder, pages) : opened;
+        opened = replica;
+        return replica;
+    }
+
+    private void cut(Replica replica, long epoch) {
+        LOG.warn("{}: no replica has what follows epoch {}, so it will be computed again", folder, epoch);
+        replica.scope.close();
+        scheduler.await(replica.scope.ended());
+        close();
+        opened = null;
+        scheduler.offload(() -> ChangeLog.cut(node.platform.disk(), folder + Replica.CHANGES, epoch));
+    }
+
     /** The log may have been trimmed while the shards were rewound. Their files stand within it, so they are loaded again. */
     private void redoOrReload(Replica replica, Replayer replayer, long epoch) {
         try {
@@ -391,11 +434,13 @@ public final class PartStore implements AutoCloseable {
             throw incomplete(replica, damage);
         } catch (Mismatch mismatch) {
             replica.shards.all().forEach(loaded -> loaded.isSuspect = true);
+            replica.forgetSums();
+            long epoch = replica.isStoring() ? logged() : position();
             // Once may be a fault of the memory. After a reload it is the disk or the other replica.
-            if (mismatchedAt == position()) {
+            if (mismatchedAt == epoch) {
                 replica.comparer.noteDifference(String.valueOf(mismatch.getMessage()));
             }
-            mismatchedAt = position();
+            mismatchedAt = epoch;
             throw incomplete(replica, mismatch);
         }
     }

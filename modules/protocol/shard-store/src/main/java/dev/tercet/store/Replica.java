@@ -11,6 +11,7 @@ import dev.tercet.platform.Scope;
 import dev.tercet.platform.Scrubber;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,11 @@ final class Replica {
     final Rewriter rewriter;
     final Mender mender;
     final Comparer comparer;
+    final Mirror mirror;
+
+    /** Null while the shards are whole in memory, and from a repair until the summing has begun again. */
+    @Nullable
+    RunningSums sums;
 
     /** The largest long while it does not follow. */
     long followingSinceMillis = Long.MAX_VALUE;
@@ -42,6 +48,11 @@ final class Replica {
     /** Every shard is loaded, and all stand at one epoch. */
     private boolean isWhole;
 
+    private boolean isStoring;
+    /** The sums have reached the end of the log, and move with it. */
+    private boolean isSummed;
+
+    private long askedUntilMillis = Long.MIN_VALUE;
     private String damage = "";
     private String obstacle = "";
 
@@ -62,6 +73,8 @@ final class Replica {
         comparer = new Comparer(platform, others, shape.part());
         rewriter = new Rewriter(this, node);
         mender = new Mender(this, node);
+        mirror = new Mirror(
+                this, node, rule, rewriteEpochs() * state.record().settings().epochMs());
         scrub = node.membership.scrubber().register(scope, folder, this::scrub);
         files.all().stream()
                 .filter(file -> file.isDamaged)
@@ -73,6 +86,7 @@ final class Replica {
         scope.spawn("compare " + folder, comparer::run);
         scope.spawn("rewrite " + folder, rewriter::run);
         scope.spawn("mend " + folder, mender::run);
+        scope.spawn("mirror " + folder, mirror::run);
         scope.spawn("upkeep " + folder, this::keepUp);
     }
 
@@ -80,9 +94,71 @@ final class Replica {
         return isWhole;
     }
 
+    /** It keeps no shards in memory, and is not loading them. */
+    boolean isStoring() {
+        return isStoring;
+    }
+
+    boolean isSummed() {
+        return isSummed;
+    }
+
+    /** Whether its files and its log are known to fit together, since they have been loaded or summed. */
+    boolean isSound() {
+        return isWhole || isSummed && isCompleteOnDisk();
+    }
+
+    /** Shards that are whole must stand at the end of the log, with nothing staged. They hand over their checksums. */
+    void beginStoring() {
+        shards.locked(() -> {
+            if (isWhole) {
+                noteSums(RunningSums.ofShards(shards.all()));
+            }
+            isWhole = false;
+            isStoring = true;
+        });
+    }
+
+    void endStoring() {
+        isStoring = false;
+    }
+
+    void noteSums(RunningSums next) {
+        sums = next;
+        isSummed = next.through() == log.through();
+    }
+
+    void forgetSums() {
+        sums = null;
+        isSummed = false;
+    }
+
+    /** Another replica can be mended only with a newer file than anybody has. */
+    void noteRewriteAsked() {
+        askedUntilMillis = node.platform.scheduler().monotonicMillis() + node.tuning.lingerMillis;
+    }
+
+    /** Whether a file is due that only its own shards can give. */
+    boolean needsItsShards() {
+        return mirror.hasFailed()
+                || isWhole && !isCompleteOnDisk()
+                || node.platform.scheduler().monotonicMillis() < askedUntilMillis;
+    }
+
+    /** Logs another replica's epochs unchecked. They are checked when the shards are loaded or summed. */
+    void copy(Patch patch) {
+        if (patch.after() > log.through()) {
+            skipTo(patch.after());
+        } else if (patch.chunk().through() > log.through()) {
+            forgetSums();
+            log.append(patch.chunk());
+        }
+    }
+
     /** Needs the lock of the shards. */
     void markWhole() {
         isWhole = true;
+        forgetSums();
         comparer.restart(log.through(), shards.checksum());
     }
 
@@ -124,6 +200,7 @@ final class Replica {
     void skipTo(long epoch) {
         LOG.info("{}: no replica has the epochs after {} any more, so it takes their files", folder, log.through());
         isWhole = false;
+        forgetSums();
         scrub.checkAgain("it is being copied");
         log.skipTo(epoch);
         mender.wake();
@@ -151,6 +228,7 @@ final class Replica {
     void unload(int shard) {
         shards.locked(() -> {
             markIncomplete();
+            forgetSums();
             shards.drop(shard);
         });
     }
@@ -242,7 +320,9 @@ final class Replica {
 
     private void requireComplete() {
         requireUndisputed();
-        if (!isWhole || !isCompleteOnDisk() || log.through() < state.progress().archived()) {
+        if (!isSound()
+                || !isCompleteOnDisk()
+                || log.through() < state.progress().archived()) {
             throw new TercetException(ErrorCode.NOT_READY, "it is still being loaded, copied or repaired");
         }
     }

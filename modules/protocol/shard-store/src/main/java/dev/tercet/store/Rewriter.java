@@ -200,7 +200,7 @@ final class Rewriter {
     }
 
     /** A draft that cannot be finished would only take the room of the voter, the bookie and the logs, again and again. */
-    private void requireRoom(long draftBytes) {
+    void requireRoom(long draftBytes) {
         long neededBytes = node.draftBytes + Math.min(draftBytes, node.tuning.spareDiskBytes);
         long freeBytes = scheduler.offload(node.platform.disk()::freeBytes);
         if (freeBytes < neededBytes) {

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardFolder {
     static final String REWRITE = ".new";
     static final String COPY = ".copy";
+    static final String TAKE = ".take";
     static final String SALVAGE = ".salvage";
     static final String SPILL = ".spill";
 
@@ -76,7 +78,7 @@ final class ShardFolder {
                                 .orElseGet(() -> emptyAtOrigin(shard));
                 leftovers.remove(file.name());
                 current.put(shard, file);
-                for (String suffix : List.of(REWRITE, SALVAGE, SPILL)) {
+                for (String suffix : List.of(REWRITE, TAKE, SALVAGE, SPILL)) {
                     epochsOf(names, shard, suffix).forEach(epoch -> disk.delete(path(shard, epoch, suffix)));
                 }
             }
@@ -138,10 +140,18 @@ final class ShardFolder {
      * @throws TercetException CORRUPT if the draft does not read back
      */
     Optional<StoredFile> place(StoredFile old, long epoch, String suffix) {
+        return place(old, epoch, suffix, _ -> true);
+    }
+
+    /** The same for a draft whose content has yet to be accepted. */
+    Optional<StoredFile> place(StoredFile old, long epoch, String suffix, Predicate<StoredFile> isAccepted) {
         StoredFile draft = scheduler.offload(() -> open(old.shard, epoch, suffix));
         try {
             if (!check(draft, _ -> {})) {
                 throw new TercetException(ErrorCode.CORRUPT, path(old.shard, epoch, suffix) + " does not read back");
+            }
+            if (!isAccepted.test(draft)) {
+                throw new TercetException(ErrorCode.CORRUPT, path(old.shard, epoch, suffix) + " does not fit the log");
             }
             return naming.get(() -> {
                 if (!current(old.shard).equals(old)) {

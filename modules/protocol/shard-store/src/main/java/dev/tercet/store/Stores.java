@@ -36,6 +36,8 @@ public final class Stores {
     final SpillRoom spillRoom;
     final Permits rewrites;
     final Permits copies;
+    /** Apart from the copies, which may be waiting for a narrow link. */
+    final Permits takes;
     /** What the rewrites and spills that are under way may write in all. */
     long draftBytes;
 
@@ -50,6 +52,7 @@ public final class Stores {
         spillRoom = new SpillRoom(this, platform, this::replicas);
         rewrites = new Permits(platform.scheduler(), Math.max(1, platform.threads() / tuning.threadsPerRewrite));
         copies = new Permits(platform.scheduler(), tuning.concurrentCopies);
+        takes = new Permits(platform.scheduler(), tuning.concurrentCopies);
         Network network = membership.network();
         network.serve(Calls.INVENTORY, part -> serve(part, Replica::inventory));
         network.serve(
@@ -157,6 +160,7 @@ public final class Stores {
     }
 
     private static boolean rewrite(Replica replica, Calls.File wanted) {
+        replica.noteRewriteAsked();
         LoadedShard loaded = replica.shards.find(wanted.shard());
         if (loaded == null || loaded.file.isDamaged || loaded.epoch < wanted.epoch()) {
             return false;

@@ -29,6 +29,8 @@ class SimulationTest {
             Counter.SHARD_REWRITES,
             Counter.SHARD_REWINDS,
             Counter.SHARD_COPIES,
+            Counter.SHARD_TAKES,
+            Counter.GRAPH_WAKINGS,
             Counter.PAGE_REPAIRS,
             Counter.SHARD_SALVAGES,
             Counter.LOG_FILES_REPAIRED,

@@ -35,6 +35,15 @@ public final class ClosingTuning extends DerivedSection {
     /** It goes on for this long, and then for twice as long if the home site is stuck again. */
     public final long helpMillis = deadlines.freshMillis;
 
+    /** A hot replica that is no longer wanted stays so for this many times as long as its waking took. */
+    public final int awakePerWaking = 10;
+
+    /** That is at least this long, which outlasts a team's new start. */
+    public final long leastAwakeMillis = deadlines.refusalMillis;
+
+    /** It is at most this long, since a waking may also have waited for a repair. */
+    public final long mostAwakeMillis = 4 * deadlines.freshMillis;
+
     /** Status shows where about this much of a leader's latest time has gone. */
     public final long recentStagesMillis = 10_000;
 

@@ -134,6 +134,12 @@ public final class StoreTuning extends DerivedSection {
     /** How soon a follower notices that it should stop. */
     public final long followLookMillis = 50;
 
+    /** How often a storing replica asks its twin for new files. What changes meanwhile adds to its waking. */
+    public final long mirrorMillis = vary(2_000, 1_000, 2_500);
+
+    /** It wakes and writes its own files once it has failed to take one for this long. */
+    public final long mirrorPatienceMillis = deadlines.freshMillis;
+
     /** How often replicas compare their content. */
     public final long compareMillis = shrink(10_000, 3_000);
 

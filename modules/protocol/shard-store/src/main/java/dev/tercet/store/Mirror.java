@@ -1,0 +1,167 @@
+package dev.tercet.store;
+
+import dev.tercet.graph.PageReader;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Scheduler;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a storing replica each file that its <i>twin</i>, the hot replica at its site, has written. That lets its log be
+ * trimmed, rids it of erased numbers, and leaves it little more to replay than the twin would have after a restart.
+ */
+final class Mirror {
+    private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+
+    private final Replica replica;
+    private final Stores node;
+    private final Scheduler scheduler;
+    private final RewriteRule rule;
+    private final long patienceMillis;
+    /** The shards that are due for something which could not be taken, and since when. */
+    private final Map<Integer, Long> lackingSinceMillis = new TreeMap<>();
+
+    private boolean isCurrent;
+
+    Mirror(Replica replica, Stores node, RewriteRule rule, long rewriteMillis) {
+        this.replica = replica;
+        this.node = node;
+        this.scheduler = node.platform.scheduler();
+        this.rule = rule;
+        this.patienceMillis = Math.min(node.tuning.mirrorPatienceMillis, rewriteMillis / 2);
+    }
+
+    /** Whether it has been through all shards with a log that was as long as the twin's. */
+    boolean isCurrent() {
+        return isCurrent;
+    }
+
+    /** Whether the replica had better wake, and write its files itself. */
+    boolean hasFailed() {
+        return lackingSinceMillis.values().stream()
+                .anyMatch(since -> scheduler.monotonicMillis() - since > patienceMillis);
+    }
+
+    void run() {
+        while (true) {
+            scheduler.sleep(node.tuning.mirrorMillis);
+            if (mayTake()) {
+                takeAll();
+            } else {
+                isCurrent = false;
+                lackingSinceMillis.clear();
+            }
+        }
+    }
+
+    private boolean mayTake() {
+        return replica.isStoring()
+                && replica.isSummed()
+                && replica.isCompleteOnDisk()
+                && replica.shards.all().isEmpty();
+    }
+
+    private void takeAll() {
+        Optional<Inventory> twin = replica.others.twin();
+        long askedMillis = scheduler.monotonicMillis();
+        long lateEpochs = node.membership.state().record().epochs(node.tuning.quietMillis);
+        boolean isNear = twin.filter(other -> other.logged() <= replica.log.through() + lateEpochs)
+                .isPresent();
+        for (int shard : replica.shape.shards()) {
+            if (scheduler.monotonicMillis() - askedMillis > node.tuning.retryMillis) {
+                twin = replica.others.twin();
+                askedMillis = scheduler.monotonicMillis();
+            }
+            if (twin.isPresent() && take(shard, twin.get()) && !isPastSchedule(shard)) {
+                lackingSinceMillis.remove(shard);
+            } else {
+                lackingSinceMillis.putIfAbsent(shard, scheduler.monotonicMillis());
+            }
+        }
+        isCurrent = isNear;
+    }
+
+    private boolean isPastSchedule(int shard) {
+        return rule.lastScheduled(shard, replica.log.through()) > replica.files.current(shard).epoch;
+    }
+
+    /** Returns false if the twin has something newer that could not be taken. */
+    private boolean take(int shard, Inventory twin) {
+        StoredFile old = replica.files.current(shard);
+        Inventory.File newer = twin.file(shard)
+                .filter(file -> file.epoch() > old.epoch && file.epoch() <= replica.log.through())
+                .orElse(null);
+        try {
+            return newer == null
+                    || newer.isIntact() && node.takes.get(() -> mayTake() && takeFile(old, newer, twin.node()));
+        } catch (TercetException e) {
+            LOG.warn("{}: could not take shard {} from {}: {}", replica.folder, shard, twin.node(), e.getMessage());
+            return false;
+        }
+    }
+
+    private boolean takeFile(StoredFile old, Inventory.File newer, String twin) {
+        ShardFolder files = replica.files;
+        long bytes = (long) newer.pages() * PageReader.PAGE_BYTES;
+        boolean isTaken;
+        node.draftBytes += bytes;
+        try {
+            replica.rewriter.requireRoom(bytes);
+            isTaken = new FileCopy(replica, node, newer, List.of(twin)).run(ShardFolder.TAKE, _ -> {})
+                    && place(old, newer.epoch());
+        } catch (TercetException e) {
+            files.deleteDrafts(old.shard, ShardFolder.TAKE, List.of());
+            throw e;
+        } finally {
+            node.draftBytes -= bytes;
+        }
+        if (isTaken) {
+            node.platform.counters().increment(Counter.SHARD_TAKES);
+            files.deleteLeftover(old.name());
+            files.closeUnused();
+        } else {
+            files.deleteDrafts(old.shard, ShardFolder.TAKE, List.of());
+        }
+        return isTaken;
+    }
+
+    /** A waking loads its files under the same lock, so it never loads one that is being replaced. */
+    private boolean place(StoredFile old, long epoch) {
+        // Otherwise a power cut could leave a file that the log does not reach.
+        replica.log.syncThrough(epoch);
+        return replica.shards.locked(() -> mayTake()
+                && replica.files
+                        .place(
+                                old,
+                                epoch,
+                                ShardFolder.TAKE,
+                                draft -> leadsToTheSums(RunningSums.ofFiles(List.of(draft))))
+                        .isPresent());
+    }
+
+    /** Whether this replica's own log leads from the twin's content to what it has summed from its own old file. */
+    private boolean leadsToTheSums(RunningSums taken) {
+        RunningSums own = replica.sums;
+        if (own == null) {
+            return false;
+        }
+        RunningSums[] reached = {taken};
+        try {
+            replica.log.forEach(
+                    taken.through(),
+                    own.through(),
+                    items -> scheduler.offload(() -> items.forEach(item -> reached[0] = reached[0].plus(item))));
+        } catch (Mismatch mismatch) {
+            return false;
+        }
+        return own.byShard()
+                .entrySet()
+                .containsAll(
+                        reached[0].unchangedThrough(own.through()).byShard().entrySet());
+    }
+}
