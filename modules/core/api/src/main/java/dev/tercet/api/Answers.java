@@ -116,6 +116,19 @@ public interface Answers {
      */
     ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment);
 
+    /**
+     * Like an export of subscribers, but only of those whose counts have changed after a stamp, even if they have changed
+     * back. One who has left has zeros, and may be listed twice. Fails with HISTORY_GONE if the stamp is too old.
+     *
+     * @param since the same for every page
+     */
+    ExportPage changes(long since, int limit, @Nullable String cursor, Moment moment);
+
+    /** Numbers of one place are counted by the same nodes, so they are cheap to look up together. Any thread may ask. */
+    default int placeOf(long number) {
+        return 0;
+    }
+
     /** The same questions for a client that may go, which ends their work. The asking thread looks now and then. */
     default Answers until(BooleanSupplier hasClientGone) {
         return this;

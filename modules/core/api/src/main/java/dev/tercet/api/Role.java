@@ -12,7 +12,9 @@ public enum Role {
     /** Asks questions. */
     ANALYST,
     /** Does all that, and changes the cluster. */
-    OPERATOR;
+    OPERATOR,
+    /** For another system: looks subscribers up, exports and follows changes, with no daily quota. It changes nothing. */
+    SERVICE;
 
     @JsonValue
     public String id() {

@@ -3,11 +3,13 @@ package dev.tercet.query;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
+import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
@@ -196,6 +198,20 @@ public final class Answerer implements Answers {
     public ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment) {
         requireWithin("limit", limit, 1, MAX_EXPORT_ROWS);
         return exporter.page(table, limit, cursor, moment);
+    }
+
+    @Override
+    public ExportPage changes(long since, int limit, @Nullable String cursor, Moment moment) {
+        requireWithin("limit", limit, 1, MAX_EXPORT_ROWS);
+        return exporter.changes(since, limit, cursor, moment);
+    }
+
+    /** The record never changes in place, and an older one gives the same part. */
+    @Override
+    public int placeOf(long number) {
+        ClusterRecord record = state.record();
+        Part part = record.layout().tallyOf(number, state.homes(), record.seed());
+        return part.duty() * record.layout().parts() + part.index();
     }
 
     private Mark roundedForGlobalCounts(Mark mark) {

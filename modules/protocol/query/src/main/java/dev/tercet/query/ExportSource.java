@@ -30,6 +30,9 @@ interface ExportSource {
     /** Rows of number, triangles and contacts, for those who have a contact. */
     Page subscribers(long epoch, long[] after, int limit);
 
+    /** The same for those who have changed after an earlier epoch, with zeros for those who have no contact left. */
+    Page changedSubscribers(long since, long epoch, long[] after, int limit);
+
     /** Rows of smaller and larger number. */
     Page edges(long epoch, long[] after, int limit);
 

@@ -48,6 +48,10 @@ final class Exporter {
         }
     }
 
+    private interface Reader {
+        ExportSource.Page read(Watermarks.Mark mark, long[] after, boolean isFirstPage);
+    }
+
     private final ExportHolds holds;
     private final Network network;
     private final Watermarks watermarks;
@@ -61,6 +65,29 @@ final class Exporter {
     }
 
     Answers.ExportPage page(ExportTable table, int limit, @Nullable String cursorText, Moment moment) {
+        return page(table, cursorText, moment, (mark, after, isFirst) -> {
+            hold(mark, isFirst);
+            return switch (table) {
+                case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, limit);
+                case EDGES -> source.edges(mark.epoch(), after, limit);
+                case AGES -> source.ages(mark.epoch(), after, limit);
+            };
+        });
+    }
+
+    /** The hold is on the earlier stamp, because a tally remembers who has left only as far back as its log goes. */
+    Answers.ExportPage changes(long since, int limit, @Nullable String cursorText, Moment moment) {
+        Watermarks.Mark from = watermarks.resolve(new Moment(moment.local(), 0, since, moment.timeoutMs()));
+        return page(ExportTable.SUBSCRIBERS, cursorText, moment, (mark, after, isFirst) -> {
+            if (mark.stamp() < since) {
+                throw new TercetException(ErrorCode.BAD_REQUEST, "since must not be later than " + mark.stamp());
+            }
+            hold(from, isFirst);
+            return source.changedSubscribers(from.epoch(), mark.epoch(), after, limit);
+        });
+    }
+
+    private Answers.ExportPage page(ExportTable table, @Nullable String cursorText, Moment moment, Reader reader) {
         Matcher share = SHARE.matcher(cursorText == null ? "0/1" : cursorText);
         Watermarks.Mark mark;
         long[] after;
@@ -77,12 +104,7 @@ final class Exporter {
             mark = resolve(cursor, moment);
             after = cursor.position;
         }
-        hold(mark, share.matches());
-        ExportSource.Page page = switch (table) {
-            case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, limit);
-            case EDGES -> source.edges(mark.epoch(), after, limit);
-            case AGES -> source.ages(mark.epoch(), after, limit);
-        };
+        ExportSource.Page page = reader.read(mark, after, share.matches());
         int width = table.columns().size();
         long[][] rows = new long[page.values().length / width][];
         Arrays.setAll(rows, row -> Arrays.copyOfRange(page.values(), row * width, (row + 1) * width));

@@ -61,6 +61,15 @@ final class PartScan implements ExportSource {
     }
 
     @Override
+    public Page changedSubscribers(long since, long epoch, long[] after, int limit) {
+        return page(after, SUBSCRIBER_FIELDS, (part, from) -> {
+            var scan = new TallyCalls.AskScan(part, epoch, from[0], from[1], limit);
+            TallyCalls.Scanned found = tallies.changes(new TallyCalls.AskChanges(scan, since));
+            return new Page(found.rows(), found.next());
+        });
+    }
+
+    @Override
     public Page edges(long epoch, long[] after, int limit) {
         if (after.length > MOVE_AT) {
             return changes(epoch, after, limit, false);

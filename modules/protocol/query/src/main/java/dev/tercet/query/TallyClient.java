@@ -80,6 +80,12 @@ final class TallyClient {
         return hedge.call(nearest.tallies(List.of(ask.part()), ask.epoch()), TallyCalls.SCAN, _ -> ask, withScans);
     }
 
+    TallyCalls.Scanned changes(TallyCalls.AskChanges ask) {
+        List<Hedge.Target> targets =
+                nearest.tallies(List.of(ask.scan().part()), ask.scan().epoch());
+        return hedge.call(targets, TallyCalls.CHANGES, _ -> ask, withScans);
+    }
+
     /** A quick call to a node that has this tally. */
     <Q, R> R lookUp(Part part, Epochs epochs, Rpc<Q, R> rpc, Q ask) {
         return hedge.call(nearest.tallies(List.of(part), epochs.lastRequired()), rpc, _ -> ask, withLookups);

@@ -41,6 +41,7 @@ final class Session {
     private final Lookup lookup;
     private final Ranker ranker;
     private final TableScan tableScan;
+    private final ChangeScan changeScan;
     private final TableScrub tableScrub;
     private final HistoryScrub historyScrub;
     private final Scrubber.Item scrubbed;
@@ -70,6 +71,7 @@ final class Session {
         lookup = new Lookup(platform, budget, store);
         ranker = new Ranker(platform, budget, store);
         tableScan = new TableScan(platform, budget, store);
+        changeScan = new ChangeScan(platform, budget, store);
         tableScrub = new TableScrub(platform, store, others);
         historyScrub = new HistoryScrub(store, others, () -> identity.retention(watermark.getAsLong()), counters);
         scrubbed = scrubber.register(scope, identity.folder(), this::scrub);
@@ -127,6 +129,13 @@ final class Session {
         return query(() -> {
             awaitApplied(TallyCalls.Epochs.all(List.of(ask.epoch())));
             return tableScan.page(ask);
+        });
+    }
+
+    TallyCalls.Scanned changes(TallyCalls.AskChanges ask) {
+        return query(() -> {
+            awaitApplied(TallyCalls.Epochs.all(List.of(ask.scan().epoch())));
+            return changeScan.page(ask);
         });
     }
 

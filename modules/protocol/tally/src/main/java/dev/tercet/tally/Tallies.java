@@ -34,6 +34,7 @@ public final class Tallies {
         network.serve(TallyCalls.SUBSCRIBERS, ask -> session(ask.part()).subscribers(ask));
         network.serve(TallyCalls.SURGES, ask -> session(ask.part()).surges(ask));
         network.serve(TallyCalls.SCAN, ask -> session(ask.part()).scan(ask));
+        network.serve(TallyCalls.CHANGES, ask -> session(ask.scan().part()).changes(ask));
         network.serveStream(ReplicaCopy.ENTRIES, (ask, out) -> donor(ask.part()).sendEntries(ask, out));
         network.serveStream(ReplicaCopy.SECTION, (ask, out) -> donor(ask.part()).sendSection(ask, out));
         network.serve(ReplicaCopy.INVENTORY, part -> donor(part).inventories());

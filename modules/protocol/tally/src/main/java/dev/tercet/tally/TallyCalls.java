@@ -42,6 +42,9 @@ public final class TallyCalls {
     /** For the subscribers from an id of a shard on. All replicas give a subscriber the same id. */
     public record AskScan(Part part, long epoch, long shard, long id, int limit) {}
 
+    /** The same for those who have changed after an earlier epoch. One who has no contact left is listed with zeros. */
+    public record AskChanges(AskScan scan, long since) {}
+
     /**
      * @param rows number, triangles and contacts, for those who had a contact at the epoch
      * @param next the shard and id to go on from; null at the end
@@ -49,6 +52,7 @@ public final class TallyCalls {
     public record Scanned(long[] rows, long @Nullable [] next) {}
 
     public static final Rpc<AskScan, Scanned> SCAN = new Rpc<>("tally.scan", AskScan.class, Scanned.class);
+    public static final Rpc<AskChanges, Scanned> CHANGES = new Rpc<>("tally.changes", AskChanges.class, Scanned.class);
     public static final Rpc<AskGlobal, Global> GLOBAL = new Rpc<>("tally.global", AskGlobal.class, Global.class);
     public static final Rpc<AskSubscribers, Subscribers> SUBSCRIBERS =
             new Rpc<>("tally.subscribers", AskSubscribers.class, Subscribers.class);

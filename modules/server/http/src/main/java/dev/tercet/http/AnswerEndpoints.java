@@ -36,15 +36,17 @@ final class AnswerEndpoints {
     }
 
     private final Answers answers;
-    private final AuditLog audit;
+    private final ReadAudit audit;
     private final Quota questions;
     private final Quota waits;
     private final TurnQuota searches;
     private final TurnQuota lookUps;
+    private final SharedLookUps shared;
 
-    AnswerEndpoints(Answers answers, AuditLog audit, Metrics metrics, Limits limits) {
+    AnswerEndpoints(Answers answers, ReadAudit audit, Metrics metrics, Limits limits) {
         this.answers = answers;
         this.audit = audit;
+        this.shared = new SharedLookUps(answers::placeOf, answers::subscribers, SharedLookUps::pause);
         this.questions = metrics.quota("questions", limits.questions());
         this.waits = metrics.quota("waits", limits.questions());
         this.searches = new TurnQuota("searches", metrics.quota("searches", limits.searches()), SEARCHES_PER_ANALYST);
@@ -60,28 +62,39 @@ final class AnswerEndpoints {
                         .taking("limit", "cursor"),
                 route("/v1/subscribers/{number}/contacts", search(this::contacts))
                         .taking("limit", "cursor"),
-                route("/v1/surges", search(this::surges)).taking("window_s", "limit", "max_contacts"),
-                route("/v1/rings", search(this::rings)).taking("window_s", "limit"),
+                route("/v1/surges", search(this::surges), Role.ANALYST).taking("window_s", "limit", "max_contacts"),
+                route("/v1/rings", search(this::rings), Role.ANALYST).taking("window_s", "limit"),
                 route("/v1/history", this::history).taking("number", "window_s", "points"),
-                export(ExportTable.SUBSCRIBERS),
-                export(ExportTable.EDGES),
+                route("/v1/changes", search(this::changes), Role.SERVICE).taking("since", "limit", "cursor"),
+                export(ExportTable.SUBSCRIBERS, Role.SERVICE),
+                export(ExportTable.EDGES, Role.SERVICE),
                 export(ExportTable.AGES));
     }
 
     private Route route(String template, Question question) {
-        return Route.get(template, exchange -> exchange.reply(ask(exchange, question)), Role.ANALYST)
+        return route(template, question, Role.ANALYST, Role.SERVICE);
+    }
+
+    private Route route(String template, Question question, Role... roles) {
+        return Route.get(template, exchange -> exchange.reply(ask(exchange, question)), roles)
                 .taking("consistency", "min_watermark", "timeout_ms", "at");
     }
 
-    /** For operators alone, since it would let an analyst round the audit log's daily quota of look-ups. */
-    private Route export(ExportTable table) {
+    /** Not for analysts, since it would let them round the audit log's daily quota of look-ups. */
+    private Route export(ExportTable table, Role... roles) {
         Question page = (exchange, given, moment) -> {
             int limit = given.count("limit", Answers.MAX_EXPORT_ROWS, Answers.MAX_EXPORT_ROWS);
-            audit.record(exchange.token(), exchange.client(), "export", table.id());
+            audit.exportPage(exchange, table.id());
             return answers(exchange).export(table, limit, given.text("cursor"), moment);
         };
-        return Route.get("/v1/export/" + table.id(), exchange -> exchange.reply(ask(exchange, search(page))))
-                .taking("consistency", "min_watermark", "timeout_ms", "at", "limit", "cursor");
+        return route("/v1/export/" + table.id(), search(page), roles).taking("limit", "cursor");
+    }
+
+    private Object changes(Exchange exchange, Parameters given, Moment moment) {
+        long since = given.integer("since", 0, Long.MAX_VALUE);
+        int limit = given.count("limit", Answers.MAX_EXPORT_ROWS, Answers.MAX_EXPORT_ROWS);
+        audit.exportPage(exchange, "changes");
+        return answers(exchange).changes(since, limit, given.text("cursor"), moment);
     }
 
     private Question search(Question question) {
@@ -118,9 +131,13 @@ final class AnswerEndpoints {
     /** One number's present counts cost no more than the global count does, and take no turn. */
     private Answers.Subscribers lookUp(Exchange exchange, List<Long> numbers, Moment moment) {
         Supplier<Answers.Subscribers> question = () -> answers(exchange).subscribers(numbers, moment);
-        return numbers.size() == 1 && moment.at() == null
-                ? cheapest(question)
-                : inTurn(exchange, numbers.size(), moment, question);
+        if (numbers.size() > 1 || moment.at() != null) {
+            return inTurn(exchange, numbers.size(), moment, question);
+        }
+        return cheapest(
+                exchange.token().role() == Role.SERVICE
+                        ? () -> shared.lookUp(numbers.getFirst(), moment).orElseGet(question)
+                        : question);
     }
 
     /** Nobody can ask for less. So if even this is too much work, it is the cluster that is behind. */
@@ -250,7 +267,7 @@ final class AnswerEndpoints {
     }
 
     private void record(Exchange exchange, String action, List<Long> numbers) {
-        audit.lookUp(exchange.token(), exchange.client(), action, numbers);
+        audit.lookUp(exchange, action, numbers);
     }
 
     private static int windowS(Parameters given) {

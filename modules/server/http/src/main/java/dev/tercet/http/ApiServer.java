@@ -84,10 +84,11 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(
                 new IngestEndpoints(backend.ingest(), backend.alerts(), quota, status, auditCounts, metrics, limits)
                         .routes());
-        routes.addAll(new AnswerEndpoints(backend.answers(), audit, metrics, limits).routes());
+        ReadAudit reads = new ReadAudit(audit, auditCounts);
+        routes.addAll(new AnswerEndpoints(backend.answers(), reads, metrics, limits).routes());
         routes.add(WrittenNumber.route());
         routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());
-        routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
+        routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, reads, metrics, limits).route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
         routes.addAll(new PrivacyEndpoints(backend.privacy(), backend.alerts(), audit).routes());
         routes.addAll(new TokenEndpoints(backend.operations(), gate, audit, metrics).routes());

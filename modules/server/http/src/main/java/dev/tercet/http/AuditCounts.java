@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Audits the events that are too frequent for a line each: batches, and requests that were denied. The first event of a
+ * Audits the events that are too frequent for a line each: batches, a service's reads, and denied requests. The first event of a
  * kind is written at once, and those that follow are counted and written as one line a minute. Each token has its own
  * limited number of kinds, and so have all anonymous callers together, so a flood writes little and hides nobody else.
  */
@@ -19,7 +19,7 @@ final class AuditCounts {
 
     private record Kind(String client, String action, String route) {}
 
-    /** @param records in the batches that were acknowledged or may have been saved; null for other requests */
+    /** @param records in the batches that were acknowledged or may have been saved, or the numbers that were read; null for other requests */
     private record Count(
             String route, long requests, @Nullable Long records) {
         Count plus(Count other) {
@@ -50,6 +50,11 @@ final class AuditCounts {
     /** A backfill keeps edges from raising alerts, so it matters who sent one. */
     void backfilled(Token token, String client, long records) {
         add(token, new Kind(client, "backfill", IngestEndpoints.EDGES), records);
+    }
+
+    /** @param numbers how many subscribers were asked about or shown; null for a page of an export */
+    void read(Token token, String client, String action, @Nullable Long numbers) {
+        add(token, new Kind(client, "read", action), numbers);
     }
 
     /** To be called every {@link #FLUSH_MS}, and at the end. */

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 
 /**
  * @param template a path in which {@code {name}} stands for one segment
@@ -46,11 +45,22 @@ record Route(
         return new Route(method, template, needsToken, roles, all, endpoint);
     }
 
+    /** Each request is held against every route, so this allocates nothing. */
     boolean matches(String[] segments) {
-        String[] wanted = template.split("/", -1);
-        return wanted.length == segments.length
-                && IntStream.range(0, wanted.length)
-                        .allMatch(i -> wanted[i].startsWith("{") || wanted[i].equals(segments[i]));
+        int start = 0;
+        for (String segment : segments) {
+            if (start > template.length()) {
+                return false;
+            }
+            int slash = template.indexOf('/', start);
+            int end = slash < 0 ? template.length() : slash;
+            if (!template.startsWith("{", start)
+                    && !(end - start == segment.length() && template.startsWith(segment, start))) {
+                return false;
+            }
+            start = end + 1;
+        }
+        return start > template.length();
     }
 
     /** Segments are decoded only after the split, so a producer's name may hold a slash. */

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * of their budgets for reads. Its others wait here, where they delay nobody else.
  */
 final class TurnQuota {
-    /** An operator's token may stand for many users, as it does in a load test. */
+    /** A service's token stands for many users, and so does an operator's in a load test. */
     private static final int ANALYSTS_PER_OPERATOR = 4;
 
     interface Turn<T, E extends Exception> {
@@ -36,7 +36,7 @@ final class TurnQuota {
     /** @param waitMs how long it may wait for its turn */
     <T, E extends Exception> T run(Exchange exchange, int weight, long waitMs, Turn<T, E> question) throws E {
         Token token = exchange.token();
-        int limit = weightPerAnalyst * (token.role() == Role.OPERATOR ? ANALYSTS_PER_OPERATOR : 1);
+        int limit = weightPerAnalyst * (token.role() == Role.ANALYST ? 1 : ANALYSTS_PER_OPERATOR);
         int taken = Math.min(weight, limit);
         Semaphore turns = running.computeIfAbsent(token.id(), _ -> new Semaphore(limit, true));
         try (Quota.Share _ = admitted.take(token.id(), 1)) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * longer step in place of a queue.
  */
 final class WatchEndpoint {
-    private static final Set<Role> ROLES = Set.of(Role.ANALYST);
+    private static final Set<Role> ROLES = Set.of(Role.ANALYST, Role.SERVICE);
     /** A watch looks its subscribers up at every advance of T, so it takes one more place for this many of them. */
     private static final int NUMBERS_PER_WATCHER = 50;
 
@@ -39,7 +39,7 @@ final class WatchEndpoint {
     private final Ticker ticker;
     private final RecentStatus status;
     private final Gate gate;
-    private final AuditLog audit;
+    private final ReadAudit audit;
     private final Quota watchers;
     private final long frozenMs;
 
@@ -48,7 +48,7 @@ final class WatchEndpoint {
             Ticker ticker,
             RecentStatus status,
             Gate gate,
-            AuditLog audit,
+            ReadAudit audit,
             Metrics metrics,
             Limits limits) {
         this.answers = answers;
@@ -61,7 +61,7 @@ final class WatchEndpoint {
     }
 
     Route route() {
-        return Route.get("/v1/watch", this::watch, Role.ANALYST)
+        return Route.get("/v1/watch", this::watch, Role.ANALYST, Role.SERVICE)
                 .taking("numbers", "consistency", "min_watermark", "timeout_ms");
     }
 
@@ -73,7 +73,7 @@ final class WatchEndpoint {
                 ? null
                 : Parameters.parse("Last-Event-ID", lastId, 0, Long.MAX_VALUE);
         try (Quota.Share _ = watchers.take(exchange.token().id(), 1 + numbers.size() / NUMBERS_PER_WATCHER)) {
-            audit.lookUp(exchange.token(), exchange.client(), "watch", numbers);
+            audit.lookUp(exchange, "watch", numbers);
             // The ticker's last count may be older than an answer that the client has had, so the first is asked for
             // anew. Without a quorum it may be older too, so it is local only if the client has asked for that.
             Ticker.Reading<Answers.Count> first =

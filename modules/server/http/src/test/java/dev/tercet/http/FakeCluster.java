@@ -177,6 +177,12 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
+    public ExportPage changes(long since, int limit, String cursor, Moment moment) {
+        return new ExportPage(
+                resolve(moment), ExportTable.SUBSCRIBERS.columns(), new long[][] {{71, since, limit}}, null);
+    }
+
+    @Override
     public synchronized Status status() {
         return new Status(
                 watermark,

@@ -112,7 +112,7 @@ class OpenApiTest extends Served {
 
     private Wiretap.Reply ask(Route route, String token, String moreQuery) throws IOException {
         String path = route.template().replace("{site}", "oslo").replaceAll("\\{\\w+}", "7")
-                + Stream.of("text", "numbers", "producer", "sequence", "retention_s", "through")
+                + Stream.of("text", "numbers", "producer", "sequence", "retention_s", "through", "since")
                         .filter(route.parameters()::contains)
                         .map(name -> name + "=7")
                         .collect(Collectors.joining("&", "?", moreQuery));

@@ -53,4 +53,14 @@ record BridgedAnswers(Bridge bridge, BooleanSupplier hasClientGone) implements A
     public ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment) {
         return bridge.call(hasClientGone, backend -> backend.answers().export(table, limit, cursor, moment));
     }
+
+    @Override
+    public ExportPage changes(long since, int limit, @Nullable String cursor, Moment moment) {
+        return bridge.call(hasClientGone, backend -> backend.answers().changes(since, limit, cursor, moment));
+    }
+
+    @Override
+    public int placeOf(long number) {
+        return bridge.onThisThread().answers().placeOf(number);
+    }
 }

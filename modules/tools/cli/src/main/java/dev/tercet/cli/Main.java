@@ -23,6 +23,7 @@ import picocli.CommandLine.HelpCommand;
             WebhookCommand.class,
             WatchCommand.class,
             ExportCommand.class,
+            ChangesCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             EraseCommand.class,

@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -21,8 +24,16 @@ final class Output {
     private boolean json;
 
     void print(Object result, Supplier<String> forPeople) {
+        printAll(List.of(result), _ -> forPeople.get());
+    }
+
+    /** Prints a line for each in one write, so that other threads' lines do not come between. */
+    synchronized <T> void printAll(List<T> results, Function<T, String> forPeople) {
         PrintWriter out = spec.commandLine().getOut();
-        out.println(json ? toJson(result) : forPeople.get().stripTrailing());
+        out.print(results.stream()
+                .map(result ->
+                        (json ? toJson(result) : forPeople.apply(result).stripTrailing()) + System.lineSeparator())
+                .collect(Collectors.joining()));
         if (out.checkError() || System.out.checkError()) {
             throw new UncheckedIOException(new IOException("standard output is closed"));
         }

@@ -47,7 +47,7 @@ final class TokenCommand {
                 names = "--role",
                 required = true,
                 paramLabel = "ROLE",
-                description = "ingest, backfill, analyst or operator.")
+                description = "ingest, backfill, analyst, service or operator.")
         private Role role;
 
         @Option(
@@ -70,7 +70,7 @@ final class TokenCommand {
         TokenIssuer.Issued sign(@Nullable Path cluster, @Nullable Long mark) throws IOException {
             refuseIf(days < 1 || days > MAX_DAYS, "a token lasts from 1 to " + MAX_DAYS + " days");
             refuseIf(
-                    recordsPerDay != null && (recordsPerDay < 1 || role == Role.ANALYST),
+                    recordsPerDay != null && (recordsPerDay < 1 || role == Role.ANALYST || role == Role.SERVICE),
                     "--records-per-day is 1 or more, and is for a token that may ingest");
             Long quota = recordsPerDay == null && (role == Role.INGEST || role == Role.BACKFILL)
                     ? Long.valueOf(DEFAULT_RECORDS_PER_DAY)

@@ -99,6 +99,13 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return ask(target, moment, ExportPage.class, ExportPage::watermark);
     }
 
+    @Override
+    public ExportPage changes(long since, int limit, @Nullable String cursor, Moment moment) {
+        String target =
+                "/v1/changes?since=" + since + "&limit=" + limit + (cursor == null ? "" : "&cursor=" + encoded(cursor));
+        return ask(target, moment, ExportPage.class, ExportPage::watermark);
+    }
+
     /** @param cursor null for the first page */
     public Alerts.Page alerts(Alerts.Filter filter, int limit, @Nullable String cursor) {
         String target = "/v1/alerts?since=" + filter.since() + "&limit=" + limit + "&state="

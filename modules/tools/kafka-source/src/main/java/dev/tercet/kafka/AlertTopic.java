@@ -148,7 +148,7 @@ public final class AlertTopic implements AutoCloseable {
         return isForeign && !inherited.contains(id) ? UNKNOWN : id;
     }
 
-    private static TercetException failure(Exception e) {
+    static TercetException failure(Exception e) {
         return new TercetException(
                 ErrorCode.NO_REPLY, "Kafka: " + (e.getCause() == null ? e : e.getCause()).getMessage());
     }

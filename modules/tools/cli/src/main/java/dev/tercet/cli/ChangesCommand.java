@@ -1,0 +1,184 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
+import dev.tercet.client.ChangeFeed;
+import dev.tercet.client.NodeClient;
+import dev.tercet.client.TercetClient;
+import dev.tercet.kafka.ChangeTopic;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "changes",
+        description = "Give every subscriber's counts once, and from then on those that have changed.")
+final class ChangesCommand implements Callable<Void> {
+    private static final Duration FOR_EVER = Duration.ofDays(365_000);
+    private static final int MAX_SHARES = 256;
+
+    private record Row(long subscriber, long triangles, long contacts) {}
+
+    private record Mark(long watermark) {}
+
+    @Option(
+            names = "--every",
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
+            description = "From the start of one round to that of the next. Default: 1m.")
+    private int everyS = 60;
+
+    @Option(
+            names = "--after",
+            paramLabel = "STAMP",
+            description = "Resume from a watermark that this cluster's feed has given. A topic has its own.")
+    private @Nullable Long after;
+
+    @Option(names = "--once", description = "End after one round.")
+    private boolean once;
+
+    @Option(
+            names = "--shares",
+            paramLabel = "N",
+            description = "How many pages to read at once. Default: ${DEFAULT-VALUE}.")
+    private int shares = 16;
+
+    @Option(
+            names = "--to-kafka",
+            paramLabel = "TOPIC",
+            description = "Write to this compacted topic, resuming after the last watermark in it.")
+    private @Nullable String topic;
+
+    @Option(names = "--bootstrap-server", paramLabel = "HOST:PORT", description = "Brokers, separated by commas.")
+    private @Nullable String brokers;
+
+    @Option(names = "--kafka-config", paramLabel = "FILE", description = "Kafka client properties.")
+    private @Nullable Path config;
+
+    @Mixin
+    private Target target;
+
+    @Mixin
+    private Output output;
+
+    private interface Round {
+        /** @param since null for a snapshot */
+        void run(@Nullable Long since, long watermark);
+    }
+
+    @Override
+    public Void call() throws IOException, InterruptedException {
+        if (everyS < 1 || shares < 1 || shares > MAX_SHARES || (after != null && after < 0)) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "--every is 1s or more, --shares is from 1 to " + MAX_SHARES + ", and --after is not negative");
+        } else if ((topic == null) != (brokers == null)) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "--to-kafka and --bootstrap-server go together");
+        }
+        // A mistyped address fails here. From then on, the feed outwaits any outage.
+        Operations.Identity cluster = target.client().identity();
+        ChangeFeed feed = new ChangeFeed(target.clients(shares, FOR_EVER));
+        if (topic == null || brokers == null) {
+            follow(cluster, after, (since, watermark) -> print(feed, since, watermark));
+            return null;
+        }
+        try (ChangeTopic sink =
+                new ChangeTopic(KafkaCommand.settings(config, Map.of("bootstrap.servers", brokers)), topic, cluster)) {
+            // Going on from a later stamp than the topic's own would leave a gap in it.
+            Long since = Stream.concat(sink.watermark().stream().boxed(), Stream.ofNullable(after))
+                    .min(Long::compare)
+                    .orElse(null);
+            follow(cluster, since, (from, watermark) -> publish(feed, sink, from, watermark));
+        }
+        return null;
+    }
+
+    private void follow(Operations.Identity cluster, @Nullable Long first, Round round) throws InterruptedException {
+        TercetClient client = target.client(FOR_EVER);
+        if (first != null || topic != null) {
+            client.advanceTo(confirmedWatermark(client, first == null ? 0 : first));
+        }
+        for (Long since = first; ; ) {
+            long startNanos = System.nanoTime();
+            long watermark = client.count(Moment.LATEST).watermark();
+            if (!client.identity().name().equals(cluster.name())) {
+                throw new TercetException(
+                        ErrorCode.CONFLICT,
+                        "another cluster now answers at this address, so the feed must begin again with a snapshot");
+            }
+            round.run(since, watermark);
+            output.print(new Mark(watermark), () -> "Complete at " + Words.watermark(watermark));
+            if (once) {
+                return;
+            }
+            since = watermark;
+            Thread.sleep(Duration.ofSeconds(everyS).minusNanos(System.nanoTime() - startNanos));
+        }
+    }
+
+    /** A local answer will not do, since it may be older than the rows of a round that was cut short. */
+    private static long confirmedWatermark(TercetClient client, long least) {
+        for (Iterator<NodeClient> nodes = client.nodes().iterator(); ; ) {
+            try {
+                return nodes.next().count(Moment.atLeast(least)).watermark();
+            } catch (TercetException e) {
+                if (!nodes.hasNext() || e.code() == ErrorCode.WATERMARK_BEHIND) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** A snapshot does not say who has left, so only the reader can decide to begin again, by emptying its store. */
+    private void print(ChangeFeed feed, @Nullable Long since, long watermark) {
+        Consumer<long[][]> sink = rows -> output.printAll(
+                Arrays.stream(rows).map(row -> new Row(row[0], row[1], row[2])).toList(),
+                row -> row.subscriber + "," + row.triangles + "," + row.contacts);
+        if (since == null) {
+            feed.snapshot(watermark, sink);
+        } else if (!catchUp(feed, since, watermark, sink)) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE,
+                    tooFarBehind(since)
+                            + "; discard the rows that you have, and start from a new snapshot by leaving out --after");
+        }
+    }
+
+    private void publish(ChangeFeed feed, ChangeTopic sink, @Nullable Long since, long watermark) {
+        if (since == null || !catchUp(feed, since, watermark, sink::send)) {
+            if (since != null) {
+                output.note("Starting from a new snapshot, because " + tooFarBehind(since) + ".");
+            }
+            sink.overwrite(rows -> feed.snapshot(watermark, rows));
+        }
+        sink.endRound(watermark);
+    }
+
+    private static boolean catchUp(ChangeFeed feed, long since, long watermark, Consumer<long[][]> sink) {
+        try {
+            feed.changes(since, watermark, sink);
+            return true;
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.HISTORY_GONE) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static String tooFarBehind(long since) {
+        return "the feed is too far behind: the cluster no longer has the changes after " + since;
+    }
+}
