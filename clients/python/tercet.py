@@ -79,6 +79,7 @@ class _Held:
 
     stamp: int
     body: bytes
+    about: dict[str, object]
     since: float
 
 
@@ -117,16 +118,21 @@ class Client:
         urls = [node["url"] for node in cluster["nodes"] if node["site"] == site]
         return cls(urls, cluster.get("token"), cluster.get("ca"), **options)
 
-    def ingest(self, records, columns=None, batch=100_000, international=False):
+    def ingest(self, records, columns=None, batch=100_000, international=False, called_at: object = None, backfill: bool = False):
         """Sends a frame, or a list of pairs, and returns the highest stamp. Sending it twice changes no count.
 
         `columns` names the caller's and the callee's, unless there are only two. Nothing is sent if any number is invalid.
         The numbers of a frame, an array or any other table need a +, unless `international` vouches that each has its
         country code. Bare digits may be a national number, and a leading 0 is lost when a column is read as integers.
         Only plain pairs are international by definition.
+
+        `called_at` is when the calls were made: a time with a zone, milliseconds since 1970, or the name of a column of
+        either. Rows are then sent, and counted in `saved_rows`, in the order of their minutes. A `backfill` raises no alert.
         """
         records = list(records) if isinstance(records, collections.abc.Iterator) else records
         frame = pd.DataFrame(records)
+        if isinstance(called_at, str):
+            called_at, frame = frame[called_at], frame.drop(columns=called_at)
         frame = frame if columns is None else frame[list(columns)]
         if frame.empty:
             return 0
@@ -138,12 +144,20 @@ class Client:
                 raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
         if batch < 1:
             raise ValueError("a batch holds at least one record")
+        minutes = None if called_at is None else _minutes(pd.Series(called_at, index=frame.index))
+        if minutes is not None:
+            order = np.argsort(minutes, kind="stable")
+            pairs, minutes = pairs[order], minutes[order]
         stamps = []
         start = 0
         while start < len(pairs):
             some = pairs[start : start + batch]
+            about: dict[str, object] = {"backfill": "true"} if backfill else {}
+            if minutes is not None:
+                about["called_at"] = int(minutes[start])
+                some = some[: np.searchsorted(minutes[start:], minutes[start], side="right")]
             try:
-                stamps.append(self._save(some))
+                stamps.append(self._save(some, about))
                 start += len(some)
             except _TooLarge:
                 batch = (len(some) + 1) // 2
@@ -268,7 +282,7 @@ class Client:
                 return None if error.temporary else batch.stamp
         pairs = np.frombuffer(batch.body, "<i8").reshape(-1, 2)
         try:
-            stamp = self._save_in_pieces(pairs, sequence, self.patience_s if is_denied else 0)
+            stamp = self._save_in_pieces(pairs, batch.about, sequence, self.patience_s if is_denied else 0)
         except TercetError as error:
             if not is_denied:
                 return None if error.temporary else batch.stamp
@@ -279,11 +293,11 @@ class Client:
             self._release(sequence)
         return stamp
 
-    def _save_in_pieces(self, pairs: np.ndarray, sequence: int | None, patience_s: float) -> int:
+    def _save_in_pieces(self, pairs: np.ndarray, about: dict[str, object], sequence: int | None, patience_s: float) -> int:
         try:
-            return self._save(pairs, sequence, patience_s)
+            return self._save(pairs, about, sequence, patience_s)
         except _TooLarge:
-            return max(self._save_in_pieces(half, None, patience_s) for half in np.array_split(pairs, 2))
+            return max(self._save_in_pieces(half, about, None, patience_s) for half in np.array_split(pairs, 2))
 
     def _release(self, sequence: int) -> None:
         if sequence in self._held:
@@ -306,7 +320,7 @@ class Client:
         offset_ms = stamp - time.monotonic() * 1000
         self._offset_ms = offset_ms if self._offset_ms is None else max(self._offset_ms, offset_ms)
 
-    def _save(self, pairs, sequence=None, patience_s=None):
+    def _save(self, pairs, about, sequence=None, patience_s=None):
         sequence = next(self._sequences) if sequence is None else sequence
         body = pairs.tobytes()
         in_doubt = False
@@ -316,7 +330,8 @@ class Client:
             nonlocal in_doubt, doubtful_through
             not_after = self._not_after()
             try:
-                return self._request(url + "/v1/edges", {"producer": self._producer, "sequence": sequence, "not_after": not_after}, body)
+                name = {"producer": self._producer, "sequence": sequence}
+                return self._request(url + "/v1/edges", {**name, **about, "not_after": not_after}, body)
             except TercetError as error:
                 if error.may_be_saved:
                     in_doubt = True
@@ -341,7 +356,7 @@ class Client:
         self.watermark = max(self.watermark, stamp)
         self._hear(stamp)
         self._release(sequence)
-        self._held[sequence] = _Held(stamp, body, time.monotonic())
+        self._held[sequence] = _Held(stamp, body, about, time.monotonic())
         self._held_bytes += len(body)
         return stamp
 
@@ -464,6 +479,19 @@ def _problem(reply):
 
 def _are_plain_pairs(records):
     return isinstance(records, (list, tuple, set)) and all(type(row) in (list, tuple) and len(row) == 2 for row in records)
+
+
+def _minutes(times: pd.Series) -> np.ndarray:
+    """The start of each time's minute, in milliseconds since 1970."""
+    if times.isna().any():
+        raise ValueError("the time of a call is missing")
+    if isinstance(times.dtype, pd.DatetimeTZDtype):
+        times = (times - pd.Timestamp(0, tz="UTC")) // pd.Timedelta(milliseconds=1)
+    elif not pd.api.types.is_numeric_dtype(times):
+        raise ValueError("called_at takes times with a zone; make them with pandas.to_datetime and tz_localize")
+    if not times.between(10**11, 10**13).all():
+        raise ValueError("called_at is not in milliseconds since 1970, or is a placeholder")
+    return times.to_numpy("int64") // 60_000 * 60_000
 
 
 def _numbers(column):

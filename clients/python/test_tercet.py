@@ -59,6 +59,20 @@ class StandInTest(unittest.TestCase):
         self.assertEqual(tercet.Client(urls).count()["watermark"], 500)
         self.assertEqual(tercet.Client(urls).ingest([(1, 2)]), 700)
 
+    def test_calls_are_sent_by_the_minute_and_a_time_without_a_zone_is_refused(self):
+        sent = []
+        client = tercet.Client([self.serve(lambda path: (sent.append(urllib.parse.parse_qs(path)), (200, {"stamp": 700}))[1])])
+        at = pd.to_datetime(["2026-03-04 16:07:01", "2026-03-04 16:06:07", "2026-03-04 16:07:59"])
+        calls = pd.DataFrame({"a": [1, 2, 3], "at": at, "b": [4, 5, 6]})
+        with self.assertRaisesRegex(ValueError, "zone"):
+            client.ingest(calls, international=True, called_at="at")
+        with self.assertRaisesRegex(ValueError, "milliseconds"):
+            client.ingest([(1, 2)], called_at=1772636767)
+        client.ingest(calls.assign(at=at.tz_localize("Europe/Oslo")), international=True, called_at="at")
+        client.ingest([(1, 2)], called_at=1772636767000, backfill=True)
+        self.assertEqual([query["called_at"] for query in sent], [["1772636760000"], ["1772636820000"], ["1772636760000"]])
+        self.assertEqual([query.get("backfill") for query in sent], [None, None, ["true"]])
+
     def test_any_node_with_a_quorum_is_preferred_to_a_local_answer(self):
         no_quorum = (503, {"code": "no_quorum", "detail": "it is alone"})
         isolated = self.serve(lambda path: (200, {"watermark": 400}) if "consistency=local" in path else no_quorum)

@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.apache.avro.Conversions;
 import org.apache.avro.Schema;
 import org.apache.avro.SystemLimitException;
+import org.apache.avro.data.TimeConversions;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.BinaryDecoder;
@@ -31,6 +32,11 @@ final class AvroDecoder {
         // A database's NUMERIC column arrives as a decimal.
         GenericData model = new GenericData();
         model.addLogicalTypeConversion(new Conversions.DecimalConversion());
+        // As plain numbers, these would pass for times in UTC.
+        model.addLogicalTypeConversion(new TimeConversions.LocalTimestampMillisConversion());
+        model.addLogicalTypeConversion(new TimeConversions.LocalTimestampMicrosConversion());
+        model.addLogicalTypeConversion(new TimeConversions.LocalTimestampNanosConversion());
+        model.addLogicalTypeConversion(new TimeConversions.DateConversion());
         reader = new GenericDatumReader<>(writtenWith, writtenWith, model);
     }
 

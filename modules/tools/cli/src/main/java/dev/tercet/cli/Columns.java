@@ -37,9 +37,18 @@ record Columns(int first, int second) {
             "(?i).*(item|movie|film|product|business|book|paper|article|artist|song|track|page|tag|group|community).*");
 
     /** Names may differ in case, unless that leaves a choice. */
+    static Optional<Integer> placeOf(String name, List<String> header) {
+        return only(header, name::equals).or(() -> only(header, name::equalsIgnoreCase));
+    }
+
+    /** The end of a message that says what the header has instead. */
+    static String listing(List<String> header) {
+        return "; it has " + header.toString().replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+    }
+
     static Optional<Columns> named(List<String> names, List<String> header) {
         List<Integer> found = names.stream()
-                .flatMap(name -> only(header, name::equals).or(() -> only(header, name::equalsIgnoreCase)).stream())
+                .flatMap(name -> placeOf(name, header).stream())
                 .distinct()
                 .toList();
         return found.size() == 2 ? Optional.of(new Columns(found.getFirst(), found.getLast())) : Optional.empty();
@@ -73,7 +82,7 @@ record Columns(int first, int second) {
 
     /** Fails unless the layout or the header leaves no doubt. */
     static Columns of(InputFile file, Layout layout, List<String> header) {
-        String has = "; it has " + header.toString().replaceAll("[\\p{Cc}\\p{Cf}]", "?");
+        String has = listing(header);
         if (layout.columns().isEmpty()) {
             return usual(header, layout)
                     .or(() -> layout.isEdgeList() ? besideAttributes(header) : Optional.empty())

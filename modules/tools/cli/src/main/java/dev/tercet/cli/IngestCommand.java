@@ -43,12 +43,15 @@ final class IngestCommand implements Callable<Void> {
             description = "Batches under way at once. Default: ${DEFAULT-VALUE}.")
     private int inFlight = Producer.Options.DEFAULT.batchesInFlight();
 
-    // Turn this on when loading old records, so that their rings do not flood the analysts; the gain was not measured.
-    // It is off because it would hide the rings in live records (journal/alert-store.md).
     @Option(
-            names = "--backfill",
-            description = "These are old records, so they raise no alerts. Needs the role backfill or operator.")
-    private boolean backfill;
+            names = "--time-column",
+            paramLabel = "NAME",
+            description =
+                    "The column with the time of each call, or DATE,TIME. The records are then sorted before any is sent.")
+    private @Nullable String timeColumn;
+
+    @Mixin
+    private TimeOptions times;
 
     @Option(names = "--wait", description = "Return only once the records are counted, and show the count.")
     private boolean wait;
@@ -66,7 +69,7 @@ final class IngestCommand implements Callable<Void> {
 
     @Override
     public Void call() throws IOException {
-        TercetClient client = backfill ? target.client(TIMEOUT).forBackfill() : target.client(TIMEOUT);
+        TercetClient client = times.sender(target.client(TIMEOUT));
         if (wait) {
             requireMayWait(client);
         }
@@ -148,7 +151,15 @@ final class IngestCommand implements Callable<Void> {
             if (!quiet) {
                 progress.start();
             }
-            files.read(producer::add, rejects, () -> SiteCountries.of(client));
+            TimeColumn time = TimeColumn.of(timeColumn, times.reader());
+            if (time == null) {
+                files.read(producer::add, rejects, () -> SiteCountries.of(client));
+            } else {
+                try (CallsByMinute calls = new CallsByMinute(CallsByMinute.HELD_RECORDS, System.currentTimeMillis())) {
+                    files.read(calls, time, rejects, () -> SiteCountries.of(client));
+                    calls.sendTo(minute -> (first, second) -> producer.add(first, second, minute), producer::flush);
+                }
+            }
             if (wait) {
                 // The producer stays open meanwhile, so that it can send again what an outage loses.
                 awaitCount(client, producer.flush());

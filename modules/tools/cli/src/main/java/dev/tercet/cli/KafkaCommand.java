@@ -75,7 +75,7 @@ final class KafkaCommand implements Callable<Void> {
     public Void call() throws IOException {
         String dead = Objects.requireNonNullElse(deadLetterTopic, topics.getFirst() + ".dead");
         KafkaSource source = new KafkaSource(
-                target.client(),
+                messages.sender(target.client()),
                 new KafkaSource.Options(
                         topics,
                         messages.format(() -> SiteCountries.of(target.client(STATUS_TIMEOUT))),

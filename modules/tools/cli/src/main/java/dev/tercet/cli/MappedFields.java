@@ -31,8 +31,10 @@ final class MappedFields implements MessageFormat {
     private final Decoder decoder;
     private final List<String> fields;
     private final SubscriberReader numbers;
+    private final @Nullable TimeColumn time;
 
-    MappedFields(Decoder decoder, List<String> fields, SubscriberReader numbers) {
+    MappedFields(Decoder decoder, List<String> fields, SubscriberReader numbers, @Nullable TimeColumn time) {
+        this.time = time;
         this.decoder = decoder;
         this.fields = fields;
         this.numbers = numbers;
@@ -50,7 +52,12 @@ final class MappedFields implements MessageFormat {
     public void read(ConsumerRecord<byte[], byte[]> message, RecordSink sink) {
         try {
             Object object = decoder.decode(message);
-            sink.add(subscriber(object, fields.getFirst()), subscriber(object, fields.getLast()));
+            RecordSink dated = time == null
+                    ? sink
+                    : sink.at(time.read(time.names().stream()
+                            .map(name -> find(object, name))
+                            .toList()));
+            dated.add(subscriber(object, fields.getFirst()), subscriber(object, fields.getLast()));
         } catch (Rejected e) {
             throw new BadRecord(1, null, e.reason());
         }

@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import dev.tercet.api.BadRecord;
 import dev.tercet.api.RecordSink;
+import dev.tercet.client.TercetClient;
 import dev.tercet.kafka.MessageFormat;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -54,12 +55,26 @@ final class MessageOptions {
                     "For Avro messages that name their schema. It may hold USER:PASSWORD@, and end in /contexts/NAME.")
     private @Nullable URI schemaRegistry;
 
+    @Option(
+            names = "--time-field",
+            paramLabel = "FIELD",
+            description = "For JSON and Avro: the field with the time of the call, or DATE,TIME.")
+    private @Nullable String timeField;
+
     @Mixin
     private NumberOptions numbers;
+
+    @Mixin
+    private TimeOptions times;
+
+    TercetClient sender(TercetClient client) {
+        return times.sender(client);
+    }
 
     /** @param site is asked only if the options do not say how the fields' numbers are written */
     MessageFormat format(Supplier<SiteCountries> site) throws IOException {
         refuseIf(format == Format.TEXT && !fields.isEmpty(), "--fields needs --format json or avro");
+        refuseIf(format == Format.TEXT && timeField != null, "--time-field needs --format json or avro");
         refuseIf(
                 format != Format.TEXT
                         && (fields.size() != 2 || fields.getFirst().equals(fields.getLast())),
@@ -70,13 +85,14 @@ final class MessageOptions {
                         : avroSchema != null || (format == Format.TEXT && schemaRegistry != null),
                 "--format avro, and no other, needs either --avro-schema or --schema-registry");
         SubscriberReader reader = numbers.reader(format == Format.TEXT ? () -> SiteCountries.NONE : site);
+        TimeColumn time = TimeColumn.of(timeField, times.reader());
         return switch (format) {
             case TEXT -> (message, sink) -> readLines(message.value(), reader, sink);
             // JSON names its own fields, so it is read without its schema.
             case JSON ->
                 new MappedFields(
-                        message -> MappedFields.json(SchemaId.split(message).content()), fields, reader);
-            case AVRO -> new MappedFields(avro(), fields, reader);
+                        message -> MappedFields.json(SchemaId.split(message).content()), fields, reader, time);
+            case AVRO -> new MappedFields(avro(), fields, reader, time);
         };
     }
 

@@ -15,9 +15,11 @@ import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads two columns of a Parquet file. Rows are numbered from 1, and take the place of lines. */
+/** Reads the records of a Parquet file. Rows are numbered from 1, and take the place of lines. */
 final class ParquetRows {
     /** Hardwood would print notes about itself. The field keeps the logger, and so its level, from being collected. */
     private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
@@ -36,18 +38,35 @@ final class ParquetRows {
                     .toList();
             Columns found = Columns.of(file, layout, header);
             List<String> columns = List.of(header.get(found.first()), header.get(found.second()));
+            TimeColumn time = layout.time();
+            List<String> when = time == null
+                    ? List.of()
+                    : time.placesIn(file, header).stream().map(header::get).toList();
             double bytesPerRow = (double) bytes / parquet.getFileMetaData().numRows();
             try (RowReader rows = parquet.buildRowReader()
-                    .projection(projection(parquet.getFileSchema(), columns))
+                    .projection(projection(
+                            parquet.getFileSchema(),
+                            Stream.concat(columns.stream(), when.stream())
+                                    .distinct()
+                                    .toList()))
                     .build()) {
                 for (long row = 1; rows.hasNext(); row++) {
                     rows.next();
                     Object caller = rows.getValue(columns.get(0));
                     Object callee = rows.getValue(columns.get(1));
+                    List<Object> times = when.isEmpty()
+                            ? List.of()
+                            : when.stream().map(name -> rows.getValue(name)).toList();
                     try {
-                        records.add(caller, callee, "");
+                        records.add(caller, callee, "", times);
                     } catch (Rejected e) {
-                        rejects.add(file, row, e.reason(), shown(caller) + "," + shown(callee));
+                        rejects.add(
+                                file,
+                                row,
+                                e.reason(),
+                                Stream.concat(Stream.of(caller, callee), times.stream())
+                                        .map(ParquetRows::shown)
+                                        .collect(Collectors.joining(",")));
                     }
                     bytesRead.accept((long) (row * bytesPerRow) - (long) ((row - 1) * bytesPerRow));
                 }
@@ -71,6 +90,6 @@ final class ParquetRows {
                 || schema.getColumns().stream()
                         .anyMatch(field -> columns.contains(field.name())
                                 && !field.name().equals(field.fieldPath().topLevelName()));
-        return isAmbiguous ? ColumnProjection.all() : ColumnProjection.columns(columns.get(0), columns.get(1));
+        return isAmbiguous ? ColumnProjection.all() : ColumnProjection.columns(columns.toArray(String[]::new));
     }
 }

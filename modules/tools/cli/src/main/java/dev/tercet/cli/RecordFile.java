@@ -38,7 +38,7 @@ record RecordFile(InputFile file, @Nullable Format format, Layout layout, LongCo
      */
     void read(Ids inPairs, Supplier<Ids> inTable, RecordSink sink, Rejects rejects) throws IOException {
         if (format == null && !isBinary() && file.isParquet()) {
-            ParquetRows.read(file, layout, new Records(inTable.get(), sink), rejects, bytesRead);
+            ParquetRows.read(file, layout, new Records(inTable.get(), layout.time(), sink), rejects, bytesRead);
             return;
         }
         // A count is shown only once the whole file has been read, so it need not wait for the checksum.
@@ -51,7 +51,7 @@ record RecordFile(InputFile file, @Nullable Format format, Layout layout, LongCo
             } else {
                 Lines lines = new Lines(file, in);
                 Heading heading = Heading.read(file, layout, lines);
-                Records records = new Records(heading.columns() == null ? inPairs : inTable.get(), sink);
+                Records records = new Records(heading.columns() == null ? inPairs : inTable.get(), layout.time(), sink);
                 new TextRows(file, layout, lines, heading, records, rejects).read();
             }
         }

@@ -76,7 +76,7 @@ final class RecordFiles {
         refuseIf(
                 noHeader && (columns == null || !columnNames().stream().allMatch(at -> at.matches("[1-9][0-9]{0,5}"))),
                 "--no-header needs two positions from 1, as in --columns 2,3");
-        Layout layout = layout(false);
+        Layout layout = layout(false, null);
         numbers.reader(() -> SiteCountries.NONE);
         for (InputFile file : files()) {
             refuseIf(
@@ -99,8 +99,19 @@ final class RecordFiles {
 
     /** @param site is asked only if the options do not say how a table's numbers are written */
     void read(RecordSink sink, Rejects rejects, Supplier<SiteCountries> site) throws IOException {
+        read(sink, null, rejects, site);
+    }
+
+    /** The same, and with a column of times it gives each record to {@link RecordSink#at} its time. */
+    void read(RecordSink sink, @Nullable TimeColumn time, Rejects rejects, Supplier<SiteCountries> site)
+            throws IOException {
+        Layout layout = layout(false, time);
+        refuseIf(
+                time != null
+                        && files().stream().anyMatch(file -> open(file, layout).isBinary()),
+                "--time-column is not for binary files");
         read(
-                layout(false),
+                layout,
                 numbers.reader(() -> SiteCountries.NONE),
                 () -> numbers.reader(() -> askOnce(site)),
                 sink,
@@ -111,7 +122,7 @@ final class RecordFiles {
     LongFunction<Object> readGraph(RecordSink sink, Rejects rejects) throws IOException {
         GraphIds anyId = new GraphIds(numbers.isAnyId());
         Ids ids = numbers.saysHowNumbersAreWritten() ? numbers.reader(() -> SiteCountries.NONE) : anyId;
-        read(layout(true), ids, () -> ids, sink, rejects);
+        read(layout(true, null), ids, () -> ids, sink, rejects);
         return anyId::written;
     }
 
@@ -120,21 +131,28 @@ final class RecordFiles {
         for (InputFile file : files()) {
             long rejectedBefore = rejects.count();
             taken = 0;
-            open(file, layout)
-                    .read(
-                            inPairs,
-                            inTable,
-                            (first, second) -> {
-                                taken++;
-                                sink.add(first, second);
-                            },
-                            rejects);
+            open(file, layout).read(inPairs, inTable, counting(sink), rejects);
             long rejected = rejects.count() - rejectedBefore;
             if (rejected > taken && (taken == 0 || rejected >= MANY_LINES)) {
                 misread.add(file.label() + " had " + Words.number(rejected) + " of " + Words.number(taken + rejected)
                         + " lines rejected");
             }
         }
+    }
+
+    private RecordSink counting(RecordSink sink) {
+        return new RecordSink() {
+            @Override
+            public void add(long first, long second) {
+                taken++;
+                sink.add(first, second);
+            }
+
+            @Override
+            public RecordSink at(long calledAt) {
+                return counting(sink.at(calledAt));
+            }
+        };
     }
 
     /** A few bad lines are what {@code --rejects} is for. A file that is mostly bad is a failure of the job. */
@@ -178,7 +196,7 @@ final class RecordFiles {
         return new RecordFile(file, format, layout, bytesRead::addAndGet);
     }
 
-    private Layout layout(boolean isEdgeList) {
+    private Layout layout(boolean isEdgeList, @Nullable TimeColumn time) {
         Character between = switch (delimiter) {
             case null -> null;
             case "\\t", "tab" -> '\t';
@@ -190,7 +208,7 @@ final class RecordFiles {
                 yield delimiter.charAt(0);
             }
         };
-        return new Layout(columnNames(), noHeader, between, !noQuotes, isEdgeList);
+        return new Layout(columnNames(), noHeader, between, !noQuotes, isEdgeList, time);
     }
 
     private List<InputFile> files() {

@@ -56,6 +56,11 @@ final class TextRows {
 
     void read() throws IOException {
         Columns columns = heading.columns();
+        TimeColumn time = layout.time();
+        if (time != null && columns == null && heading.firstRow() != null) {
+            throw file.badRequest("has no header, so give positions, as in --no-header --columns 1,2 --time-column 3");
+        }
+        List<Integer> when = time == null || columns == null ? List.of() : time.placesIn(file, heading.names());
         String line = heading.firstRow() != null ? heading.firstRow() : lines.beginRow();
         for (; line != null; line = lines.beginRow()) {
             furtherLines.clear();
@@ -63,7 +68,7 @@ final class TextRows {
                 if (columns == null) {
                     addPair(line);
                 } else {
-                    addRow(line, columns);
+                    addRow(line, columns, when);
                 }
             } catch (Rejected e) {
                 furtherLines.addFirst(line);
@@ -100,7 +105,7 @@ final class TextRows {
         } else if (row.size() > 2) {
             throw new Rejected("the row has more than two fields; choose two with --no-header --columns 1,2");
         }
-        records.add(row.get(0), row.get(1), "");
+        records.add(row.get(0), row.get(1), "", List.of());
     }
 
     /** Spaces part the ids only in an edge list that began without commas, since they also part a number's digits or a name's words. */
@@ -126,7 +131,7 @@ final class TextRows {
         return isBlanks && mayHaveBlanks ? Fields.BLANKS : found == Fields.BLANKS ? ',' : found;
     }
 
-    private void addRow(String line, Columns columns) throws IOException, Rejected {
+    private void addRow(String line, Columns columns, List<Integer> when) throws IOException, Rejected {
         if (isCommentInTable(line, columns)) {
             return;
         }
@@ -143,7 +148,14 @@ final class TextRows {
             requireNoIdInHeader(row, columns);
         }
         records.add(
-                row.get(columns.first()), row.get(columns.second()), columns.contains(filled) ? "" : row.get(filled));
+                row.get(columns.first()),
+                row.get(columns.second()),
+                columns.contains(filled) ? "" : row.get(filled),
+                when.isEmpty()
+                        ? List.of()
+                        : when.stream()
+                                .map(at -> at < row.size() ? row.get(at) : "")
+                                .toList());
     }
 
     /** A first row such as {@code a b} or {@code user1,user2} passes for a header until one of its ids comes again. */
@@ -222,7 +234,7 @@ final class TextRows {
             throw new Rejected("the row has too few fields");
         } else if (names.isEmpty()) {
             width = width == 0 ? row.size() : width;
-            if (row.size() != width && columns.reach() > 2) {
+            if (row.size() != width && (columns.reach() > 2 || layout.time() != null)) {
                 throw new Rejected("the row does not have the first row's " + width + " fields");
             }
             return;

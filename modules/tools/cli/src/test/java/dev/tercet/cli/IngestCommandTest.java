@@ -9,8 +9,15 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +37,7 @@ class IngestCommandTest {
     private final AtomicLong saved = new AtomicLong();
     private volatile String replyToBatches = "{\"stamp\": 700}";
     private volatile boolean mayAskAtFirst = true;
+    private final Set<String> times = new ConcurrentSkipListSet<>();
     private HttpServer node;
 
     @BeforeEach
@@ -37,6 +45,10 @@ class IngestCommandTest {
         node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
             try (exchange) {
                 saved.addAndGet(exchange.getRequestBody().readAllBytes().length / (2 * Long.BYTES));
+                Pattern.compile("called_at=(\\d+)")
+                        .matcher(exchange.getRequestURI().toString())
+                        .results()
+                        .forEach(found -> times.add(found.group(1)));
                 boolean isRefused =
                         exchange.getRequestURI().getPath().equals("/v1/count") && (saved.get() > 0 || !mayAskAtFirst);
                 String json =
@@ -116,6 +128,24 @@ class IngestCommandTest {
         assertThat(run.exitCode()).isEqualTo(Exit.DENIED.code());
         assertThat(run.err()).contains("nothing was sent", "--wait");
         assertThat(saved).hasValue(0);
+    }
+
+    @Test
+    void callsGoWithTheirMinutesAndATimeInDoubtStopsThemAll() throws IOException {
+        Instant minute = Instant.now().truncatedTo(ChronoUnit.MINUTES);
+        Instant earlier = minute.minusSeconds(600);
+        Path calls = Files.writeString(
+                folder.resolve("calls.csv"),
+                "a,Start,b\n+4791234567," + minute.plusSeconds(7) + ",+4791234568\n+4791234567,"
+                        + LocalDateTime.ofInstant(earlier, ZoneOffset.ofHours(2)) + ",+4791234569\n");
+
+        assertThat(ingest(calls, "--time-column=start").err()).contains("line 3", "--time-zone");
+        assertThat(ingest(calls, "--time-column=end").err()).contains("one column named end");
+        assertThat(saved).hasValue(0);
+
+        assertThat(ingest(calls, "--time-column=start", "--time-zone=+02:00").exitCode())
+                .isZero();
+        assertThat(times).containsExactly(Long.toString(earlier.toEpochMilli()), Long.toString(minute.toEpochMilli()));
     }
 
     private Path file(int good, int bad) throws IOException {

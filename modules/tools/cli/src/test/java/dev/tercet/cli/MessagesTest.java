@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tercet.api.BadRecord;
+import dev.tercet.api.RecordSink;
 import dev.tercet.kafka.MessageFormat;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -202,6 +203,35 @@ class MessagesTest {
         return CommandLine.populateCommand(new KafkaCommand(), arguments)
                 .settings()
                 .get("group.id");
+    }
+
+    @Test
+    void aFieldGivesTheTimeOfTheCallUnlessItIsInDoubt() throws IOException {
+        MessageFormat json = format("--format=json", "--fields=a,b", "--time-field=call.start");
+        List<Long> times = new ArrayList<>();
+        RecordSink sink = new RecordSink() {
+            @Override
+            public void add(long first, long second) {}
+
+            @Override
+            public RecordSink at(long calledAt) {
+                times.add(calledAt);
+                return this;
+            }
+        };
+        String call = "{'a': '+4791234567', 'b': '+4791234568', 'call': {'start': WHEN}}".replace('\'', '"');
+        json.read(
+                new ConsumerRecord<>(
+                        "calls",
+                        0,
+                        0,
+                        null,
+                        call.replace("WHEN", "1772636767.5").getBytes(StandardCharsets.UTF_8)),
+                sink);
+
+        assertThat(times).containsExactly(1_772_636_767_000L);
+        assertThat(read(json, call.replace("WHEN", "'2026-03-04 16:06'"))).contains("--time-zone");
+        assertThat(read(json, call.replace("WHEN", "null"))).contains("missing");
     }
 
     static MessageFormat format(String... arguments) throws IOException {

@@ -269,7 +269,8 @@ class SchemaRegistryTest {
         return new MappedFields(
                 new RegistryDecoder(registry, () -> nanos),
                 List.of(fields.split(",")),
-                SubscriberReader.international(SiteCountries.NONE));
+                SubscriberReader.international(SiteCountries.NONE),
+                null);
     }
 
     private String read(String fields, ConsumerRecord<byte[], byte[]> message) {

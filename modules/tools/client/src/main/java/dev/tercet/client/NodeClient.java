@@ -87,11 +87,16 @@ public final class NodeClient extends Requests {
 
     /** The same, but the batch is refused with TOO_LATE rather than stamped later than {@code notAfter}. */
     public Attempt send(@Nullable String producer, long sequence, byte[] packed, long notAfter) {
+        return send(producer, sequence, packed, notAfter, Ingest.ANY_TIME);
+    }
+
+    Attempt send(@Nullable String producer, long sequence, byte[] packed, long notAfter, long calledAt) {
         if (pauses.isPaused()) {
             return new Attempt.Refused(0, ErrorCode.NO_REPLY, url + " seems to be paused", Duration.ZERO);
         }
         String parameters = (producer == null ? "" : "&producer=" + encoded(producer) + "&sequence=" + sequence)
                 + (isBackfill ? "&backfill=true" : "")
+                + (calledAt == Ingest.ANY_TIME ? "" : "&called_at=" + calledAt)
                 + (notAfter == Ingest.ANY_TIME ? "" : "&not_after=" + notAfter);
         HttpRequest.Builder request = request("/v1/edges" + parameters.replaceFirst("&", "?"), SEND_TIMEOUT)
                 .header("Content-Type", "application/octet-stream")

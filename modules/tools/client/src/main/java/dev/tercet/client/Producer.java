@@ -1,6 +1,7 @@
 package dev.tercet.client;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
@@ -44,7 +45,7 @@ public final class Producer implements AutoCloseable {
 
     /** Sends one batch, as {@link TercetClient#save} does. */
     interface Sender {
-        Ingest.Receipt save(String producer, long sequence, Edges records, Consumer<String> onRetry);
+        Ingest.Receipt save(String producer, long sequence, Edges records, long calledAt, Consumer<String> onRetry);
     }
 
     /** A producer that has failed has probably lost its site, so it does not wait for that again. */
@@ -65,6 +66,7 @@ public final class Producer implements AutoCloseable {
     private volatile @Nullable TercetException refusal;
     private volatile @Nullable TercetException doubt;
     private Edges pending = new Edges(0);
+    private long pendingCalledAt = Ingest.ANY_TIME;
     private long sequence;
 
     /** Losses are logged as warnings, through {@link System.Logger}. */
@@ -78,8 +80,8 @@ public final class Producer implements AutoCloseable {
     /** @param report see {@link HeldBatches#HeldBatches(TercetClient, Consumer)} */
     public Producer(TercetClient client, Options options, Consumer<String> report) {
         this(
-                (name, sequence, records, onRetry) ->
-                        client.save(name, sequence, records, onRetry, TercetClient.Splitting.IF_UNSAVED),
+                (name, sequence, records, calledAt, onRetry) ->
+                        client.save(name, sequence, records, calledAt, onRetry, TercetClient.Splitting.IF_UNSAVED),
                 new HeldBatches(client, report),
                 options);
     }
@@ -96,7 +98,15 @@ public final class Producer implements AutoCloseable {
         this.slots = new Semaphore(options.batchesInFlight);
     }
 
-    public synchronized void add(long first, long second) {
+    public void add(long first, long second) {
+        add(first, second, Ingest.ANY_TIME);
+    }
+
+    /**
+     * Adds a call that was made at this time, in milliseconds since 1970. A batch holds the calls of one minute, so add
+     * them in order. An edge keeps the time with which it is first saved, and batches in flight may overtake each other.
+     */
+    public synchronized void add(long first, long second, long calledAt) {
         if (failure() != null) {
             // This throws, once it is known what became of the batches that are still in flight.
             flush();
@@ -104,6 +114,11 @@ public final class Producer implements AutoCloseable {
         if (!Numbers.isValid(first) || !Numbers.isValid(second)) {
             throw new TercetException(
                     ErrorCode.BAD_RECORD, first + "," + second + " is not two numbers from 1 to " + Numbers.MAX);
+        }
+        long minute = calledAt == Ingest.ANY_TIME ? calledAt : Dates.stampOf(Dates.of(calledAt));
+        if (minute != pendingCalledAt) {
+            dispatchIfStill(sequence);
+            pendingCalledAt = minute;
         }
         pending.add(first, second);
         if (pending.size() >= options.batchRecords) {
@@ -160,8 +175,9 @@ public final class Producer implements AutoCloseable {
     private void dispatch() {
         Edges batch = pending;
         long batchSequence = sequence;
+        long calledAt = pendingCalledAt;
         Edges next = new Edges(batch.size());
-        Thread delivery = Thread.ofVirtual().name(name).unstarted(() -> deliver(batchSequence, batch));
+        Thread delivery = Thread.ofVirtual().name(name).unstarted(() -> deliver(batchSequence, batch, calledAt));
         slots.acquireUninterruptibly();
         pending = next;
         sequence++;
@@ -177,10 +193,10 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    private void deliver(long batchSequence, Edges batch) {
+    private void deliver(long batchSequence, Edges batch, long calledAt) {
         TercetException failure = died;
         try {
-            save(name, batchSequence, batch, false);
+            save(name, batchSequence, batch, calledAt, false);
             held.awaitRoom();
             failure = null;
         } catch (TercetException e) {
@@ -202,9 +218,9 @@ public final class Producer implements AutoCloseable {
      *
      * @param isResend whether its records have been counted as acknowledged already
      */
-    private long save(String producer, long batchSequence, Edges batch, boolean isResend) {
+    private long save(String producer, long batchSequence, Edges batch, long calledAt, boolean isResend) {
         try {
-            long stamp = sender.save(producer, batchSequence, batch, this::countRetry)
+            long stamp = sender.save(producer, batchSequence, batch, calledAt, this::countRetry)
                     .stamp();
             int records = isResend ? 0 : batch.size();
             int batches = isResend ? 0 : 1;
@@ -214,7 +230,7 @@ public final class Producer implements AutoCloseable {
                     producer,
                     batchSequence,
                     new Ingest.Receipt(stamp, batch.size()),
-                    () -> save(producer, batchSequence, batch, true));
+                    () -> save(producer, batchSequence, batch, calledAt, true));
             return stamp;
         } catch (TercetException e) {
             if (e.code() != ErrorCode.TOO_LARGE || batch.size() == 1) {
@@ -223,8 +239,13 @@ public final class Producer implements AutoCloseable {
             countRetry("a batch is being sent in pieces");
             int half = batch.size() / 2;
             return Math.max(
-                    save(name + "-pieces", pieces.getAndIncrement(), piece(batch, 0, half), isResend),
-                    save(name + "-pieces", pieces.getAndIncrement(), piece(batch, half, batch.size()), isResend));
+                    save(name + "-pieces", pieces.getAndIncrement(), piece(batch, 0, half), calledAt, isResend),
+                    save(
+                            name + "-pieces",
+                            pieces.getAndIncrement(),
+                            piece(batch, half, batch.size()),
+                            calledAt,
+                            isResend));
         }
     }
 

@@ -152,13 +152,27 @@ public final class TercetClient extends Requests {
     /** The same. If the caller can split it, a batch that the links are too narrow for fails at once, with TOO_LARGE. */
     public Receipt save(
             @Nullable String producer, long sequence, Edges records, Consumer<String> onRetry, Splitting splitting) {
+        return save(producer, sequence, records, Ingest.ANY_TIME, onRetry, splitting);
+    }
+
+    /**
+     * The same, for calls that were made at this time, in milliseconds since 1970. One that is over five minutes ago
+     * needs a token with the role backfill or operator.
+     */
+    public Receipt save(
+            @Nullable String producer,
+            long sequence,
+            Edges records,
+            long calledAt,
+            Consumer<String> onRetry,
+            Splitting splitting) {
         byte[] packed = NodeClient.pack(records);
         Backoff backoff = new Backoff(timeout);
         boolean inDoubt = false;
         while (true) {
             NodeClient node = homeNodes.fromCurrent().getFirst();
             long notAfter = limits.next();
-            Attempt attempt = node.send(producer, sequence, packed, notAfter);
+            Attempt attempt = node.send(producer, sequence, packed, notAfter, calledAt);
             if (attempt instanceof Attempt.Acknowledged(long stamp, int saved)) {
                 limits.heard(stamp);
                 return new Receipt(stamp, saved);

@@ -128,7 +128,7 @@ class HeldBatchesTest {
     /** It has room for just under ten batches. */
     private Producer flushed(Duration patience, Duration hold, int batches) {
         Producer producer = new Producer(
-                (name, sequence, records, _) -> {
+                (name, sequence, records, _, _) -> {
                     onSave.accept(records);
                     return saved.computeIfAbsent(
                             name + sequence, _ -> new Ingest.Receipt(clock.incrementAndGet(), records.size()));

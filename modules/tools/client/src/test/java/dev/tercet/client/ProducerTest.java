@@ -21,7 +21,7 @@ class ProducerTest {
     @Test
     void aBatchWhoseThreadDiedOfAnErrorFailsTheFlush() {
         Producer producer = new Producer(
-                (_, sequence, _, _) -> {
+                (_, sequence, _, _, _) -> {
                     if (sequence == 1) {
                         throw new OutOfMemoryError("planted by the test");
                     }
@@ -41,7 +41,7 @@ class ProducerTest {
     void aBatchThatIsTooCostlyIsSentInPieces() {
         Map<String, Edges> saved = new ConcurrentHashMap<>();
         Producer producer = new Producer(
-                (name, sequence, records, _) -> {
+                (name, sequence, records, _, _) -> {
                     if (records.size() > 3) {
                         throw new TercetException(ErrorCode.TOO_LARGE, "too costly");
                     }
@@ -64,7 +64,7 @@ class ProducerTest {
         CompletableFuture<Thread> first = new CompletableFuture<>();
         CompletableFuture<Void> bothSent = new CompletableFuture<>();
         Producer producer = new Producer(
-                (_, sequence, _, _) -> {
+                (_, sequence, _, _, _) -> {
                     if (sequence == 0) {
                         first.complete(Thread.currentThread());
                         bothSent.join();

@@ -39,20 +39,24 @@ final class ClusterDestination implements Destination {
     /** How many of a bundle's slices are sent at once, if they have to go one by one. */
     private static final int SLICES_AT_ONCE = 32;
 
-    private record Name(String producer, long sequence) {}
+    /** @param calledAt goes with whatever is saved under the name */
+    private record Name(String producer, long sequence, long calledAt) {}
 
-    /** @param first how many of the slice's records come before it */
-    private record Piece(Name name, Slice slice, long first, Edges records) {
-        static Piece of(Slice slice, long first, Edges records) {
-            return named(slice.producer() + "-" + first + "-" + records.size(), slice, first, records);
+    private record Piece(Name name, Slice slice, Batch batch) {
+        static Piece of(Slice slice, Batch batch) {
+            return named(
+                    slice.producer() + "-" + batch.first() + "-"
+                            + batch.records().size(),
+                    slice,
+                    batch);
         }
 
-        static Piece named(String producer, Slice slice, long first, Edges records) {
-            return new Piece(new Name(producer, slice.sequence()), slice, first, records);
+        static Piece named(String producer, Slice slice, Batch batch) {
+            return new Piece(new Name(producer, slice.sequence(), batch.calledAt()), slice, batch);
         }
 
         Piece part(int from, int to) {
-            return of(slice, first + from, range(records, from, to));
+            return of(slice, new Batch(batch.first() + from, range(batch.records(), from, to), batch.calledAt()));
         }
     }
 
@@ -71,8 +75,8 @@ final class ClusterDestination implements Destination {
     }
 
     @Override
-    public Saved save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
-        Saved saved = saveBatch(slice, first, batch, onRetry);
+    public Saved save(Slice slice, Batch batch, Consumer<String> onRetry) {
+        Saved saved = saveBatch(slice, batch, onRetry);
         held.awaitRoom();
         return saved;
     }
@@ -80,7 +84,10 @@ final class ClusterDestination implements Destination {
     @Override
     public Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry) {
         Slice any = shares.getFirst().slice();
-        Name name = new Name(any.producer(), any.bundle());
+        Name name = new Name(
+                any.producer(),
+                any.bundle(),
+                shares.getFirst().batches().getFirst().calledAt());
         if (isForgotten(name, shares.stream().map(Share::slice).toList())) {
             return Saved.nothing();
         }
@@ -145,32 +152,35 @@ final class ClusterDestination implements Destination {
     private Saved saveEach(List<Share> shares, Consumer<String> onRetry) {
         return Saved.all(shares.stream()
                 .gather(Gatherers.mapConcurrent(
-                        SLICES_AT_ONCE, share -> saveBatch(share.slice(), 0, share.records(), onRetry)))
+                        SLICES_AT_ONCE,
+                        share -> Saved.all(share.batches().stream()
+                                .map(batch -> saveBatch(share.slice(), batch, onRetry))
+                                .toList())))
                 .toList());
     }
 
-    private Saved saveBatch(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
-        Piece whole = first == 0 ? Piece.named(slice.producer(), slice, 0, batch) : Piece.of(slice, first, batch);
+    private Saved saveBatch(Slice slice, Batch batch, Consumer<String> onRetry) {
+        Piece whole = batch.first() == 0 ? Piece.named(slice.producer(), slice, batch) : Piece.of(slice, batch);
         if (isForgotten(whole.name, List.of(slice))) {
             return Saved.nothing();
         }
         Saved saved = saveInPieces(whole, onRetry);
         if (slice.wasAcknowledged() && saved.stamp() > slice.savedBy()) {
-            report.accept("the site lacked a batch of " + batch.size() + " records whose messages were acknowledged by "
-                    + slice.savedBy() + "; they are saved again, with the stamp " + saved.stamp());
+            report.accept("the site lacked a batch of " + batch.records().size()
+                    + " records whose messages were acknowledged by " + slice.savedBy()
+                    + "; they are saved again, with the stamp " + saved.stamp());
         }
         return saved;
     }
 
     private Saved saveInPieces(Piece piece, Consumer<String> onRetry) {
-        int size = piece.records.size();
-        Optional<Receipt> whole = sendWhole(piece.name, piece.records, onRetry);
+        int size = piece.batch.records().size();
+        Optional<Receipt> whole = sendWhole(piece.name, piece.batch.records(), onRetry);
         if (whole.isPresent()) {
             return hold(held, piece.name, whole.get(), () -> saveInPieces(piece, _ -> {}));
         } else if (size == 1) {
             // The messages were read differently before, as they are after a compaction or with other options.
-            return saveInPieces(
-                    Piece.named("kafka-" + UUID.randomUUID(), piece.slice, piece.first, piece.records), onRetry);
+            return saveInPieces(Piece.named("kafka-" + UUID.randomUUID(), piece.slice, piece.batch), onRetry);
         }
         onRetry.accept("a batch is being sent in pieces");
         Saved firstHalf = saveInPieces(piece.part(0, size / 2), onRetry);

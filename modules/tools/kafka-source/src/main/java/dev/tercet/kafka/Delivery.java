@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
@@ -66,19 +68,19 @@ final class Delivery {
         long records = 0;
         for (Partition.Cut cut : cuts) {
             boolean isNew = !cut.slice().wasAcknowledged();
-            Edges good = new Edges(cut.messages().size());
+            SortedMap<Long, Edges> byMinute = new TreeMap<>();
             for (Message message : cut.messages()) {
-                if (message instanceof Message.Good(var _, var parsed)) {
-                    good.addAll(parsed);
+                if (message instanceof Message.Good(var _, var parsed, long calledAt)) {
+                    byMinute.computeIfAbsent(calledAt, _ -> new Edges(0)).addAll(parsed);
+                    records += isNew ? parsed.size() : 0;
                 } else if (isNew && message instanceof Message.Bad(var original, var problem)) {
                     rejected.add(deadLetters.send(original, problem.getMessage()));
                     reasons.merge(problem.reason(), 1L, Long::sum);
                 }
             }
-            if (good.size() > 0) {
-                shares.add(new Destination.Share(cut.slice(), good));
+            if (!byMinute.isEmpty()) {
+                shares.add(new Destination.Share(cut.slice(), batchesOf(byMinute)));
             }
-            records += isNew ? good.size() : 0;
         }
         Destination.Saved saved;
         if (shares.isEmpty()) {
@@ -88,7 +90,7 @@ final class Delivery {
         } else {
             // Whoever finds the bundle saved will send no more of its messages, even if other options make them good.
             awaitAll(rejected);
-            saved = destination.saveBundle(shares, isWhole, why -> retryReason = why);
+            saved = destination.saveBundle(shares, isWhole && areOfOneMinute(shares), why -> retryReason = why);
             retryReason = null;
         }
         awaitAll(rejected);
@@ -102,14 +104,34 @@ final class Delivery {
         letters.clear();
     }
 
+    /** They depend only on the messages, so a replay gives each the same name. */
+    private static List<Destination.Batch> batchesOf(SortedMap<Long, Edges> byMinute) {
+        List<Destination.Batch> batches = new ArrayList<>();
+        long before = 0;
+        for (var minute : byMinute.entrySet()) {
+            Edges records = minute.getValue();
+            for (int first = 0; first < records.size(); first += BATCH_RECORDS) {
+                Edges some = ClusterDestination.range(records, first, Math.min(first + BATCH_RECORDS, records.size()));
+                batches.add(new Destination.Batch(before + first, some, minute.getKey()));
+            }
+            before += records.size();
+        }
+        return batches;
+    }
+
+    private static boolean areOfOneMinute(List<Destination.Share> shares) {
+        return shares.stream()
+                        .flatMap(share -> share.batches().stream())
+                        .map(Destination.Batch::calledAt)
+                        .distinct()
+                        .count()
+                == 1;
+    }
+
     private Destination.Saved saveInBatches(Destination.Share share) {
         List<Destination.Saved> saved = new ArrayList<>();
-        for (int first = 0; first < share.records().size(); first += BATCH_RECORDS) {
-            Edges batch = ClusterDestination.range(
-                    share.records(),
-                    first,
-                    Math.min(first + BATCH_RECORDS, share.records().size()));
-            saved.add(destination.save(share.slice(), first, batch, why -> retryReason = why));
+        for (Destination.Batch batch : share.batches()) {
+            saved.add(destination.save(share.slice(), batch, why -> retryReason = why));
             retryReason = null;
         }
         return Destination.Saved.all(saved);

@@ -23,21 +23,34 @@ interface Destination {
         }
     }
 
-    /** All the records of one slice in a bundle. There is at least one. */
-    record Share(Slice slice, Edges records) {}
+    /**
+     * Records of one slice whose calls were made in one minute.
+     *
+     * @param first how many of the slice's records come before it
+     * @param calledAt {@link Ingest#ANY_TIME} if the messages do not say
+     */
+    record Batch(long first, Edges records, long calledAt) {}
+
+    /** All the records of one slice, earliest first. There is at least one. */
+    record Share(Slice slice, List<Batch> batches) {
+        Edges records() {
+            Edges all = new Edges(0);
+            batches.forEach(batch -> all.addAll(batch.records()));
+            return all;
+        }
+    }
 
     /**
      * Returns once the batch is acknowledged, and fails only if retrying cannot help.
      *
-     * @param first how many of the slice's records come before the batch
      * @param onRetry is told why, whenever an attempt is not acknowledged
      */
-    Saved save(Slice slice, long first, Edges batch, Consumer<String> onRetry);
+    Saved save(Slice slice, Batch batch, Consumer<String> onRetry);
 
     /**
      * The same, for the slices of one bundle.
      *
-     * @param isWhole false if the bundle may have other slices, or may have been read differently
+     * @param isWhole false if the bundle may have other slices, may have been read differently, or has calls of several minutes
      */
     Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry);
 

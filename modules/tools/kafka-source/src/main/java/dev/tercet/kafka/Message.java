@@ -1,6 +1,9 @@
 package dev.tercet.kafka;
 
 import dev.tercet.api.BadRecord;
+import dev.tercet.api.Ingest;
+import dev.tercet.api.RecordSink;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -8,21 +11,36 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 sealed interface Message {
     ConsumerRecord<byte[], byte[]> original();
 
-    record Good(ConsumerRecord<byte[], byte[]> original, Edges records) implements Message {}
+    /** @param calledAt the start of the minute of its calls, or {@link Ingest#ANY_TIME} */
+    record Good(ConsumerRecord<byte[], byte[]> original, Edges records, long calledAt) implements Message {}
 
     record Bad(ConsumerRecord<byte[], byte[]> original, BadRecord problem) implements Message {}
 
     static Message read(ConsumerRecord<byte[], byte[]> original, MessageFormat format) {
         Edges records = new Edges(1);
+        var sink = new RecordSink() {
+            long minute = Ingest.ANY_TIME;
+
+            @Override
+            public void add(long first, long second) {
+                records.add(first, second);
+            }
+
+            @Override
+            public RecordSink at(long calledAt) {
+                minute = Dates.stampOf(Dates.of(calledAt));
+                return this;
+            }
+        };
         try {
             if (original.value() != null) {
-                format.read(original, records::add);
+                format.read(original, sink);
             }
         } catch (BadRecord e) {
             return new Bad(original, e);
         }
         return records.size() > 0
-                ? new Good(original, records)
+                ? new Good(original, records, sink.minute)
                 : new Bad(original, new BadRecord(1, null, "the message holds no record"));
     }
 }

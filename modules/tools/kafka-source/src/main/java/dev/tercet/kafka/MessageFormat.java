@@ -9,6 +9,7 @@ public interface MessageFormat {
     /**
      * Fails with a {@link BadRecord} if the message belongs with the dead letters. Its reason is counted, so it must not
      * quote the message. Any other failure ends the source, and the message is read again at the next start.
+     * All records of one message have one time.
      */
     void read(ConsumerRecord<byte[], byte[]> message, RecordSink sink);
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tercet.api.Ingest;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
 import java.io.IOException;
@@ -52,7 +53,7 @@ class ClusterDestinationTest {
 
     @Test
     void aBatchThatIsTooCostlyIsSentInPiecesEachAfterTheOneBeforeIsCounted() {
-        newSource().save(slice, 0, Edges.wrap(1, 2, 3, 4, 5, 6), _ -> {});
+        newSource().save(slice, batch(1, 2, 3, 4, 5, 6), _ -> {});
         assertThat(saved).containsExactly("1,2 at T = 0", "3,4 at T = 2", "5,6 at T = 4");
     }
 
@@ -60,36 +61,36 @@ class ClusterDestinationTest {
     @Timeout(20)
     void soIsOneThatTheLinksAreTooNarrowFor() {
         isLinkNarrow = true;
-        newSource().save(slice, 0, Edges.wrap(1, 2, 3, 4, 5, 6), _ -> {});
+        newSource().save(slice, batch(1, 2, 3, 4, 5, 6), _ -> {});
         assertThat(saved).hasSize(3);
     }
 
     @Test
     void aRetryIsNotSavedAsASecondBatch() {
         losesNextReply = true;
-        newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {});
+        newSource().save(slice, batch(1, 2), _ -> {});
         assertThat(saved).hasSize(1);
     }
 
     @Test
     void aReplayAfterACrashIsNotSavedAsASecondBatch() {
-        newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {});
-        newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {});
+        newSource().save(slice, batch(1, 2), _ -> {});
+        newSource().save(slice, batch(1, 2), _ -> {});
         assertThat(saved).as("the copies that were saved").hasSize(1);
     }
 
     @Test
     void aBatchThatWentInPiecesIsNotSavedWholeByAReplay() {
-        newSource().save(slice, 0, Edges.wrap(1, 2, 3, 4), _ -> {});
+        newSource().save(slice, batch(1, 2, 3, 4), _ -> {});
         mostRecords = 2;
-        newSource().save(slice, 0, Edges.wrap(1, 2, 3, 4), _ -> {});
+        newSource().save(slice, batch(1, 2, 3, 4), _ -> {});
         assertThat(saved).hasSize(2);
     }
 
     @Test
     void aReplayThatIsReadDifferentlyIsNotDropped() {
-        newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {});
-        newSource().save(slice, 0, Edges.wrap(3, 4), _ -> {});
+        newSource().save(slice, batch(1, 2), _ -> {});
+        newSource().save(slice, batch(3, 4), _ -> {});
         assertThat(saved).hasSize(2);
     }
 
@@ -97,8 +98,7 @@ class ClusterDestinationTest {
     void aReplayThatTheClusterCanNoLongerRecogniseEndsTheSource() {
         hasForgotten = true;
         Slice old = new Slice("kafka-1", 7, 3, 0);
-        assertThatThrownBy(() -> newSource().save(old, 0, Edges.wrap(1, 2), _ -> {}))
-                .hasMessageContaining("--to-current");
+        assertThatThrownBy(() -> newSource().save(old, batch(1, 2), _ -> {})).hasMessageContaining("--to-current");
         assertThat(saved).isEmpty();
     }
 
@@ -106,8 +106,7 @@ class ClusterDestinationTest {
     void oneThatWasAcknowledgedIsSkippedInstead() {
         hasForgotten = true;
         Slice old = new Slice("kafka-1", 7, 3, 0).acknowledged(2);
-        assertThat(newSource().save(old, 0, Edges.wrap(1, 2), _ -> {}).confirmed())
-                .isCompleted();
+        assertThat(newSource().save(old, batch(1, 2), _ -> {}).confirmed()).isCompleted();
         assertThat(saved).isEmpty();
     }
 
@@ -116,7 +115,7 @@ class ClusterDestinationTest {
     void aBatchThatTheSiteHasLostIsSavedAgainAndReportedBeforeItIsConfirmed() {
         mostRecords = 2;
         Destination source = newSource();
-        Destination.Saved first = source.save(slice, 0, Edges.wrap(1, 2, 3, 4), _ -> {});
+        Destination.Saved first = source.save(slice, batch(1, 2, 3, 4), _ -> {});
         putDisksBack();
         mostRecords = 1;
         source.confirmNow();
@@ -127,11 +126,11 @@ class ClusterDestinationTest {
 
     @Test
     void aReplayReportsOnlyWhatTheSiteHadLost() {
-        long stamp = newSource().save(slice, 0, Edges.wrap(1, 2), _ -> {}).stamp();
-        newSource().save(slice.acknowledged(stamp), 0, Edges.wrap(1, 2), _ -> {});
+        long stamp = newSource().save(slice, batch(1, 2), _ -> {}).stamp();
+        newSource().save(slice.acknowledged(stamp), batch(1, 2), _ -> {});
         assertThat(reports).isEmpty();
         putDisksBack();
-        newSource().save(slice.acknowledged(stamp), 0, Edges.wrap(1, 2), _ -> {});
+        newSource().save(slice.acknowledged(stamp), batch(1, 2), _ -> {});
         assertThat(saved).hasSize(1);
         assertThat(reports).first().asString().contains("saved again");
     }
@@ -175,10 +174,14 @@ class ClusterDestinationTest {
         assertThat(firstRecords()).containsExactlyInAnyOrder("1,9", "2,9", "3,9");
     }
 
+    private static Destination.Batch batch(long... ends) {
+        return new Destination.Batch(0, Edges.wrap(ends), Ingest.ANY_TIME);
+    }
+
     private List<Destination.Share> shares(int... places) {
         return IntStream.of(places)
                 .mapToObj(place -> new Destination.Share(
-                        new Slice("kafka-1", 7 + place, 1, slice.cutMillis(), place, 0), Edges.wrap(place, 9)))
+                        new Slice("kafka-1", 7 + place, 1, slice.cutMillis(), place, 0), List.of(batch(place, 9))))
                 .toList();
     }
 

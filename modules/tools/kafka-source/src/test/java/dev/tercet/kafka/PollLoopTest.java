@@ -103,6 +103,7 @@ class PollLoopTest {
     private final List<Slice> sent = new CopyOnWriteArrayList<>();
     private volatile CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
     private final Set<String> receipts = new HashSet<>();
+    private final List<Destination.Batch> datedBatches = new CopyOnWriteArrayList<>();
     private MessageFormat format = TEXT;
     private boolean allowsMostlyBad;
     private boolean topicIsMissing;
@@ -630,6 +631,22 @@ class PollLoopTest {
     }
 
     @Test
+    void callsOfSeveralMinutesGoInABatchForEachAndTheEarliestGoesFirst() throws InterruptedException {
+        format = (message, sink) ->
+                TEXT.read(message, sink.at(message.offset() == 1 ? 61_000 : 125_000 + message.offset()));
+        loop = loop("production");
+        oneMessageInEachOf(2);
+        nextOffset = 1;
+        poll("7,8", "7,9");
+        stepUntil(progress -> progress.records() == 4);
+
+        assertThat(bundles).containsExactly("2 in part");
+        assertThat(datedBatches)
+                .map(batch -> batch.first() + "+" + batch.records().size() + " at " + batch.calledAt())
+                .containsExactlyInAnyOrder("0+1 at 60000", "1+2 at 120000", "0+1 at 120000");
+    }
+
+    @Test
     void aBundleWaitsForItsDeadLetters() throws InterruptedException {
         oneMessageInEachOf(2);
         nextOffset = 1;
@@ -668,15 +685,17 @@ class PollLoopTest {
                 new MessageReader(format, allowsMostlyBad, () -> nanos.getAsLong()),
                 new Destination() {
                     @Override
-                    public Saved save(Slice slice, long first, Edges batch, Consumer<String> onRetry) {
-                        return PollLoopTest.this.save(slice, first, batch, onRetry);
+                    public Saved save(Slice slice, Batch batch, Consumer<String> onRetry) {
+                        datedBatches.add(batch);
+                        return PollLoopTest.this.save(slice, batch.first(), batch.records(), onRetry);
                     }
 
                     @Override
                     public Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry) {
                         bundles.add(shares.size() + (isWhole ? " whole" : " in part"));
                         return Saved.all(shares.stream()
-                                .map(share -> save(share.slice(), 0, share.records(), onRetry))
+                                .flatMap(share ->
+                                        share.batches().stream().map(batch -> save(share.slice(), batch, onRetry)))
                                 .toList());
                     }
 

@@ -1,0 +1,178 @@
+package dev.tercet.cli;
+
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the time of a call, as switches, databases and spreadsheets write it. A time that could mean two moments is
+ * rejected, because an edge keeps its first date. No reason quotes the value, since reasons are counted.
+ *
+ * @param zone of the times that name none
+ * @param order of the dates that are all digits
+ * @param allowsDays whether a date will do without a time of day
+ */
+record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean allowsDays) {
+    static final String UNKNOWN = "the time is not written in a known way, such as 2027-01-08T16:05:00Z";
+
+    /** Anything earlier is a placeholder, such as 0, or a column that holds something else. */
+    private static final Instant EARLIEST = Instant.parse("1990-01-01T00:00:00Z");
+
+    private static final Duration MOST_AHEAD = Duration.ofDays(1);
+
+    private static final Pattern SPACES = Pattern.compile("\\h+");
+    private static final Pattern NUMBER = Pattern.compile("\\d{1,20}([.,]\\d{1,20})?([eE]\\+?\\d{1,2})?");
+    private static final Pattern COMPACT = Pattern.compile(
+            "((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)(?:[T _-]?(\\d\\d)(\\d\\d)(?:\\d\\d(?:\\d{3}|\\.\\d+)?)?( ?[A-Z+-].*)?)?");
+    private static final Pattern TIME_OF_DAY = Pattern.compile(
+            "(?i)(?:(?<=\\d)T|[ _]|(?<=\\d{4}):)(\\d{1,2})([:.])(\\d\\d)(?:\\2\\d\\d(?:[.,:]\\d+)?)?(?!\\d) ?(?:([ap])\\.?m\\b\\.?)?");
+    private static final Pattern ZONE = Pattern.compile(
+            "(?i) ?(?:(?:UTC|GMT)? ?([+-])(\\d{1,2})(?::?(\\d\\d))?(?: ?[\\[(].*[\\])]| [A-Z]{3,5})?|([A-Z][\\w/+-]*))?( \\d{4})?");
+
+    /** Hours ahead of UTC. Others, such as CST, IST and BST, name several zones. */
+    private static final Map<String, Integer> ABBREVIATIONS = Map.ofEntries(
+            Map.entry("Z", 0),
+            Map.entry("UTC", 0),
+            Map.entry("GMT", 0),
+            Map.entry("CET", 1),
+            Map.entry("CEST", 2),
+            Map.entry("EET", 2),
+            Map.entry("EEST", 3),
+            Map.entry("EST", -5),
+            Map.entry("EDT", -4),
+            Map.entry("PDT", -7),
+            Map.entry("BRT", -3),
+            Map.entry("SGT", 8),
+            Map.entry("JST", 9));
+
+    /** Returns milliseconds since 1970. */
+    long read(@Nullable Object value) throws Rejected {
+        Instant time;
+        try {
+            time = switch (value) {
+                case Instant instant -> instant;
+                case LocalDateTime local -> inZone(local, zone);
+                case LocalDate day -> startOf(day);
+                case byte[] bytes -> parse(new String(bytes, StandardCharsets.UTF_8));
+                case Double number
+                when Double.isFinite(number) ->
+                    parse(BigDecimal.valueOf(number).toBigInteger().toString());
+                case null, default -> parse(Objects.toString(value, ""));
+            };
+        } catch (DateTimeException e) {
+            throw new Rejected("there is no such date, time of day or zone");
+        }
+        if (time.isBefore(EARLIEST)) {
+            throw new Rejected("the time is before 1990, so it may be a placeholder");
+        } else if (time.isAfter(Instant.now().plus(MOST_AHEAD))) {
+            throw new Rejected("the time is over a day ahead of this machine's clock");
+        }
+        return time.toEpochMilli();
+    }
+
+    private Instant parse(String written) throws Rejected {
+        String text = SPACES.matcher(written).replaceAll(" ").strip();
+        if (text.isEmpty()) {
+            throw new Rejected("the time is missing");
+        }
+        Matcher compact = COMPACT.matcher(text);
+        if (compact.matches()) {
+            text = compact.group(1) + "-" + compact.group(2) + "-" + compact.group(3)
+                    + (compact.group(4) == null ? "" : " " + compact.group(4) + ":" + compact.group(5))
+                    + Objects.toString(compact.group(6), "");
+        } else if (NUMBER.matcher(text).matches()) {
+            return since1970(new BigDecimal(text.replace(',', '.')));
+        }
+        Matcher clock = TIME_OF_DAY.matcher(text);
+        if (!clock.find()) {
+            return startOf(CallDates.read(text, order));
+        }
+        Matcher after = ZONE.matcher(text.substring(clock.end()));
+        if (!after.matches()) {
+            throw new Rejected(UNKNOWN);
+        }
+        LocalDate day = CallDates.read(text.substring(0, clock.start()) + Objects.toString(after.group(5), ""), order);
+        return inZone(day.atTime(hourOf(clock), Integer.parseInt(clock.group(3))), zoneOf(after));
+    }
+
+    /** The unit shows in the length: from 2001 to 2286, seconds have ten digits. */
+    private static Instant since1970(BigDecimal number) throws Rejected {
+        int finerDigits = number.precision() - number.scale() - 10;
+        if (finerDigits == -5) {
+            throw new Rejected("the time may be a spreadsheet's count of days; format the column as a date and time");
+        } else if (finerDigits < 0 || finerDigits > 9 || finerDigits % 3 != 0) {
+            throw new Rejected(
+                    "the time is a number, but not of seconds, milliseconds, microseconds or nanoseconds since 1970");
+        }
+        BigDecimal seconds = number.scaleByPowerOfTen(-finerDigits);
+        if (seconds.scale() < -1) {
+            throw new Rejected("the time has lost digits, as it does when a spreadsheet shows it with an E");
+        }
+        return Instant.ofEpochSecond(seconds.longValue());
+    }
+
+    private static int hourOf(Matcher clock) {
+        int hour = Integer.parseInt(clock.group(1));
+        String half = clock.group(4);
+        return half == null
+                ? hour
+                : ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12 + (half.equalsIgnoreCase("p") ? 12 : 0);
+    }
+
+    private @Nullable ZoneId zoneOf(Matcher written) throws Rejected {
+        if (written.group(1) != null) {
+            int sign = written.group(1).equals("-") ? -1 : 1;
+            return ZoneOffset.ofHoursMinutes(
+                    sign * Integer.parseInt(written.group(2)),
+                    sign * Integer.parseInt(Objects.toString(written.group(3), "0")));
+        }
+        String name = written.group(4);
+        if (name == null) {
+            return zone;
+        } else if (name.contains("/")) {
+            return ZoneId.of(name);
+        }
+        Integer hours = ABBREVIATIONS.get(name.toUpperCase(Locale.ROOT));
+        if (hours == null && zone == null) {
+            throw new Rejected(
+                    "the time's zone has a short name that is unknown or has several meanings; give --time-zone, as in America/Chicago");
+        }
+        return hours == null ? zone : ZoneOffset.ofHours(hours);
+    }
+
+    private static Instant inZone(LocalDateTime local, @Nullable ZoneId zone) throws Rejected {
+        if (zone == null) {
+            throw new Rejected("the time names no zone; give --time-zone, as in UTC or Europe/Oslo");
+        }
+        List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+        if (offsets.size() != 1) {
+            throw new Rejected(
+                    "the clocks of that zone " + (offsets.isEmpty() ? "skipped this time" : "showed this time twice")
+                            + " when they were changed; write it with its offset, or give --time-zone as one, such as +01:00");
+        }
+        return local.toInstant(offsets.getFirst());
+    }
+
+    /** Old dates are kept as days of UTC, so no zone moves a day. */
+    private Instant startOf(LocalDate day) throws Rejected {
+        if (!allowsDays) {
+            throw new Rejected(
+                    "the date has no time of day, so a whole day's calls would look sudden; that needs --backfill");
+        }
+        return day.atStartOfDay().toInstant(ZoneOffset.UTC);
+    }
+}

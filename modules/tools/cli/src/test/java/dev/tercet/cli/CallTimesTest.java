@@ -1,0 +1,125 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CallTimesTest {
+    private static final long MINUTE = Instant.parse("2026-03-04T15:06:00Z").toEpochMilli() / 60_000;
+    private static final CallTimes UNTOLD = new CallTimes(null, null, false);
+    private static final CallTimes IN_OSLO = new CallTimes(ZoneId.of("Europe/Oslo"), CallDates.Order.DMY, false);
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2026-03-04T15:06:07Z",
+                " 2026-03-04t15:06z ",
+                "2026-03-04 16:06:07.123456+01",
+                "2026-03-04T20:36:07,5+0530",
+                "2026-03-04T16:06:07+01:00[Europe/Oslo]",
+                "2026-03-04 15:06:07 UTC",
+                "2026-03-04 16:06:07 +0100 CET",
+                "2026/03/04 16:06 CET",
+                "2026-03-04 10:06:07 America/New_York",
+                "1772636767",
+                "1772636767.25",
+                "1772636767000",
+                "1772636767000000",
+                "1772636767000000000",
+                "1.772636767E+12",
+                "20260304T150607Z",
+                "20260304160607+0100",
+                "Wed, 04 Mar 2026 15:06:07 GMT",
+                "Wed Mar  4 15:06:07 UTC 2026",
+                "04/Mar/2026:10:06:07 -0500",
+                "March 4th, 2026 at 3:06\u202fPM UTC",
+                "4.3.2026 16.06.07 GMT+1",
+                "Wed Mar 04 2026 16:06:07 GMT+0100 (Central European Time)"
+            })
+    void aTimeThatSaysItAllNeedsNoOption(String written) throws Rejected {
+        assertThat(UNTOLD.read(written) / 60_000).isEqualTo(MINUTE);
+        assertThat(IN_OSLO.read(written) / 60_000).isEqualTo(MINUTE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2026-03-04 16:06:07 | --time-zone
+            20260304160607 | --time-zone
+            202603041606 | --time-zone
+            04/03/2026 15:06Z | --date-order
+            4-3-26 4:06:07 pm | --date-order
+            04-MAR-26 04.06.07.000000 PM | --date-order
+            """)
+    void oneThatCouldMeanTwoMomentsNamesTheOptionThatSettlesIt(String written, String option) throws Rejected {
+        assertThatThrownBy(() -> UNTOLD.read(written)).hasMessageContaining(option);
+        assertThat(IN_OSLO.read(written) / 60_000).isEqualTo(MINUTE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            '' | missing
+            0 | since 1970
+            46085.63 | spreadsheet
+            1.77264E+12 | lost digits
+            1970-01-01T00:00:00Z | placeholder
+            9999-12-31T00:00:00Z | ahead
+            2025-10-26 02:30 | twice
+            2026-03-29 02:30 | skipped
+            2026-02-30 12:00 | no such date
+            03/24/2026 12:00 | no such date
+            2026-03-04 16:06 PM | no such date
+            2026-03-04 | --backfill
+            16:06:07 | known way
+            yesterday | known way
+            """)
+    void whatIsNoTimeOfACallIsRejectedWithItsCause(String written, String cause) {
+        assertThatThrownBy(() -> IN_OSLO.read(written)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void aBackfillTakesWholeDays() throws Rejected {
+        assertThat(new CallTimes(ZoneId.of("Asia/Singapore"), null, true).read("3/24/2026"))
+                .isEqualTo(Instant.parse("2026-03-24T00:00:00Z").toEpochMilli());
+    }
+
+    /** Each round's batches are saved in the reverse of their order. */
+    @Test
+    void eachEdgeIsFirstSavedWithItsEarliestCallHoweverBatchesOvertakeEachOther() throws IOException {
+        record Call(long callee, long at) {}
+        Random random = new Random(1);
+        Map<Long, Long> earliest = new HashMap<>();
+        List<Call> inFlight = new ArrayList<>();
+        List<Call> saved = new ArrayList<>();
+        Runnable save = () -> {
+            saved.addAll(inFlight.reversed());
+            inFlight.clear();
+        };
+        try (CallsByMinute calls = new CallsByMinute(800, MINUTE * 60_000)) {
+            for (int call = 0; call < 3_000; call++) {
+                long callee = random.nextLong(2, 300);
+                long minute = (MINUTE - random.nextInt(200)) * 60_000;
+                earliest.merge(callee, minute, Math::min);
+                calls.at(minute + random.nextInt(60_000)).add(1, callee);
+            }
+            calls.sendTo(minute -> (_, callee) -> inFlight.add(new Call(callee, minute)), save);
+        }
+        save.run();
+
+        assertThat(saved).hasSize(3_000);
+        assertThat(saved.stream().collect(Collectors.toMap(Call::callee, Call::at, (first, _) -> first)))
+                .isEqualTo(earliest);
+    }
+}
