@@ -7,9 +7,9 @@ Without a header, `user1,user2`, `user2,user3`, `user1,user3` gave no triangle. 
 
 **Cause.** The reader decided what a header is from the top of the file alone, and never checked that guess against the rows below.
 
-**Fix.** A guessed header is refused if one of its names turns up as an id, or if nothing sets it apart from the row below. Names are parted by spaces only in a file that has no other delimiter.
+**Fix.** A guessed header is refused if one of its names turns up as an id, even with other digits in it, or if nothing sets it apart from the row below. Names are parted by spaces only in a file that has no other delimiter.
 First columns that share no id are refused if two other columns may. So are `from` and `to` beside two such columns, since they may be times, and ids that are padded in different ways.
 
-**What is left.** A first row such as `user1,user2` whose names never come again is still taken for a header. The triangles are then right, and the edges are one too few. Nothing in such a file says which it is, so there is no test.
+At first only the very same name counted, so `user1,user2` above rows such as `user101,user102` still lost an edge. We had thought that nothing in such a file could tell, but the spelling of its other ids does.
 
 **Test.** `CountFormatsTest`.

@@ -5,7 +5,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +35,18 @@ record Heading(
 
     static Heading read(InputFile file, Layout layout, Lines lines) throws IOException {
         return new Search(file, layout, lines).run();
+    }
+
+    /** Matches the names of the two columns of ids, whatever numbers stand in place of their digits. */
+    Predicate<String> likeNamesOfEnds() {
+        if (names.isEmpty() || columns == null) {
+            return _ -> false;
+        }
+        return Pattern.compile(Stream.of(columns.first(), columns.second())
+                        .map(column -> Pattern.quote(names.get(column))
+                                .replaceAll("[0-9]+", Matcher.quoteReplacement("\\E[0-9]+\\Q")))
+                        .collect(Collectors.joining("|")))
+                .asMatchPredicate();
     }
 
     static boolean isNumber(String field) {

@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class TextRows {
     private final Records records;
     private final Rejects rejects;
     private final EdgeListDoubts doubts;
+    private final Predicate<String> isLikeHeader;
     /** The lines of the current row after its first. */
     private final List<String> furtherLines = new ArrayList<>();
     /** How many fields each row of a table has. It is 0 until the first row. */
@@ -38,6 +40,7 @@ final class TextRows {
         this.records = records;
         this.rejects = rejects;
         this.doubts = new EdgeListDoubts(file);
+        this.isLikeHeader = heading.likeNamesOfEnds();
     }
 
     /** In call records, {@code #31#4791234567} is something that was dialled. */
@@ -158,16 +161,13 @@ final class TextRows {
                                 .toList());
     }
 
-    /** A first row such as {@code a b} or {@code user1,user2} passes for a header until one of its ids comes again. */
+    /** A first row such as {@code a b} or {@code user1,user2} passes for a header until an id looks like one of its names. */
     private void requireNoIdInHeader(List<String> row, Columns columns) {
-        List<String> names = heading.names();
-        if (!names.isEmpty()
-                && Stream.of(row.get(columns.first()), row.get(columns.second()))
-                        .map(String::strip)
-                        .anyMatch(id ->
-                                id.equals(names.get(columns.first())) || id.equals(names.get(columns.second())))) {
+        if (isLikeHeader.test(row.get(columns.first()).strip())
+                || isLikeHeader.test(row.get(columns.second()).strip())) {
             throw file.badLine(
-                    lines.rowLine(), "one of its ids is also in the first row, which" + Heading.HEADER_OR_ROW);
+                    lines.rowLine(),
+                    "one of its ids looks like a name in the first row, which" + Heading.HEADER_OR_ROW);
         }
     }
 

@@ -113,6 +113,8 @@ class CountFormatsTest {
             assertRefused("a header or an edge", text);
             assertRight(text, "--no-header", "--columns=1,2");
         }
+        assertRefused("a header or an edge", "user1,user2\n" + rows("user10%d,user10%d"));
+        assertRight("user1,user2\n" + rows("%d,%d"));
         assertRefused("a header or an edge", "x,y\n" + hashes);
         assertRight("x,y\n" + hashes, "--columns=x,y");
         assertRight("x,y,weight\n" + rows("n%d,n%d,%d"));
