@@ -162,6 +162,7 @@ final class Ages {
             next = Math.min(last, stored.appendKeys(next, pages, keys)) + 1;
             keys.size = LongList.lowerBound(keys.values, had, keys.size, next);
         }
+        shard.layer().appendKeys(first, last, Integer.MAX_VALUE, keys);
         shard.frozen().appendKeys(first, last, Integer.MAX_VALUE, keys);
         shard.active().appendKeys(first, last, Integer.MAX_VALUE, keys);
     }

@@ -81,6 +81,7 @@ public final class Excerpt {
         long firstKey = after.neighbour == END ? after.key + 1 : after.key;
         LongList keys = new LongList();
         long lastKey = shard.stored().appendKeys(firstKey, KEY_PAGES, keys);
+        lastKey = shard.layer().appendKeys(firstKey, lastKey, limit, keys);
         lastKey = shard.frozen().appendKeys(firstKey, lastKey, limit, keys);
         lastKey = shard.active().appendKeys(firstKey, lastKey, limit, keys);
         for (long key : Arrays.stream(keys.toArray()).sorted().distinct().toArray()) {
@@ -169,6 +170,9 @@ public final class Excerpt {
         LongList scratch = new LongList();
         long last = shard.stored().row(from.key).appendRange(from.neighbour, most, row);
         // A hub may have millions of differences, so only those in the stretch are copied.
+        long packed = shard.layer().find(from.key);
+        last = Math.min(last, shard.layer().endOfPiece(packed, from.neighbour, most));
+        shard.layer().overlay(packed, from.neighbour, last, row, scratch);
         for (Delta delta : List.of(shard.frozen(), shard.active())) {
             long slot = delta.find(from.key);
             last = Math.min(last, delta.endOfPiece(slot, from.neighbour, most));
@@ -197,6 +201,7 @@ public final class Excerpt {
         probe.clearMarks();
         stored.want(probe.numbers.values, 0, size);
         stored.flip(probe, 0, size);
+        shard.layer().search(shard.layer().find(key), probe, 0, size);
         shard.frozen().search(shard.frozen().find(key), probe, 0, size);
         shard.active().search(shard.active().find(key), probe, 0, size);
         probe.finishSearches();

@@ -43,6 +43,10 @@ final class Raw {
         MemorySegment.copy(from, 0, ALL, ValueLayout.JAVA_BYTE, address, bytes);
     }
 
+    static MemorySegment segment(long address, long bytes) {
+        return ALL.asSlice(address, bytes);
+    }
+
     static void copy(long from, long to, long bytes) {
         MemorySegment.copy(ALL, from, ALL, to, bytes);
     }

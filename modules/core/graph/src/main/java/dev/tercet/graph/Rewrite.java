@@ -1,6 +1,8 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Dates;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a shard file into a new one, a batch of pages at a time so that the caller can throttle it. It bypasses the
@@ -16,26 +18,33 @@ public final class Rewrite {
 
     private final ShardFile source;
     private final PageReader reader;
+    private final Layer layer;
     private final Delta delta;
     private final Dates kept;
     private final Digest expected;
     private final ShardWriter writer;
-    private final LongList deltaRow = new LongList();
-    private final LongList deltaEdits = new LongList();
     private final LongList merged = new LongList();
     private final LongList mergedStates = new LongList();
-    private final Prefetch prefetch = new Prefetch();
-    private long[] deltaKeys = {};
-    private int nextDeltaKey;
+    private @Nullable EditedRows edited;
+    private LongList deltaRow = NOTHING;
+    private LongList deltaEdits = NOTHING;
     private int nextInDeltaRow;
     /** The key of the delta's next row, or the largest long if there is none. */
     private long deltaKey = Long.MAX_VALUE;
 
     private int nextPage;
 
-    Rewrite(ShardFile source, PageReader reader, Delta delta, Dates kept, Digest expected, ShardWriter writer) {
+    Rewrite(
+            ShardFile source,
+            PageReader reader,
+            Layer layer,
+            Delta delta,
+            Dates kept,
+            Digest expected,
+            ShardWriter writer) {
         this.source = source;
         this.reader = reader;
+        this.layer = layer;
         this.delta = delta;
         this.kept = kept;
         this.expected = expected;
@@ -45,7 +54,7 @@ public final class Rewrite {
     /** Does the next piece of work. Returns false once the new file is complete, and must then not be called again. */
     public boolean advance() {
         if (nextPage == 0) {
-            deltaKeys = delta.sortedKeys();
+            edited = new EditedRows(layer, delta);
             loadDeltaRow();
         }
         int end = Math.min(source.dataPages(), nextPage + ShardFile.BATCH_PAGES);
@@ -84,16 +93,11 @@ public final class Rewrite {
     }
 
     private void loadDeltaRow() {
-        deltaKey = Long.MAX_VALUE;
-        if (nextDeltaKey < deltaKeys.length) {
-            if (nextDeltaKey % Rows.BATCH == 0) {
-                delta.prefetchRows(
-                        deltaKeys, nextDeltaKey, Math.min(deltaKeys.length, nextDeltaKey + Rows.BATCH), prefetch);
-            }
-            deltaKey = deltaKeys[nextDeltaKey++];
-            delta.read(delta.find(deltaKey), deltaRow, deltaEdits);
-            nextInDeltaRow = 0;
-        }
+        EditedRows rows = Objects.requireNonNull(edited);
+        deltaKey = rows.read();
+        deltaRow = rows.neighbours;
+        deltaEdits = rows.edits;
+        nextInDeltaRow = 0;
     }
 
     /** Merges the first so many of the stored entries with the delta's row, up to a place in that. */

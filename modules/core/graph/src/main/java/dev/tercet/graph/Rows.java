@@ -29,6 +29,7 @@ final class Rows {
     private final long[] keys = new long[BATCH];
     private final long[] activeSlots = new long[BATCH];
     private final long[] frozenSlots = new long[BATCH];
+    private final long[] packedRows = new long[BATCH];
     private final FileRow[] stored = new FileRow[BATCH];
     /** Where each row's entries start among those that were given. One more cell has the end of the last. */
     private final int[] starts = new int[BATCH + 1];
@@ -184,6 +185,7 @@ final class Rows {
     /** Sets the states of a range of a row's ascending neighbours, in an array that has zeros there. */
     void readStates(int row, long[] neighbours, int from, int to, boolean withDates, long[] states) {
         stored[row].readStates(neighbours, from, to, withDates, probe, states);
+        shards[row].layer().edit(packedRows[row], neighbours, from, to, states);
         shards[row].frozen().edit(frozenSlots[row], neighbours, from, to, states);
         shards[row].active().edit(activeSlots[row], neighbours, from, to, states);
     }
@@ -207,6 +209,7 @@ final class Rows {
     long degree(int row) {
         Shard shard = shards[row];
         return stored[row].degree(probe.runs)
+                + PackedRow.netChange(packedRows[row])
                 + shard.frozen().netChange(frozenSlots[row])
                 + shard.active().netChange(activeSlots[row]);
     }
@@ -216,6 +219,7 @@ final class Rows {
         Shard shard = shards[row];
         list.size = 0;
         stored[row].appendTo(list, probe.runs);
+        shard.layer().overlay(packedRows[row], 0, END, list, probe.unpacked);
         if (!shard.frozen().isEmpty()) {
             shard.frozen().overlay(frozenSlots[row], list, probe.unpacked);
         }
@@ -231,9 +235,11 @@ final class Rows {
         Shard shard = shards[row];
         list.size = 0;
         long through = stored[row].appendRange(after, wanted, list);
+        through = Math.min(through, shard.layer().endOfPiece(packedRows[row], after, wanted));
         through = Math.min(through, shard.frozen().endOfPiece(frozenSlots[row], after, wanted));
         through = Math.min(through, shard.active().endOfPiece(activeSlots[row], after, wanted));
         list.keepBetween(after, through);
+        shard.layer().overlay(packedRows[row], after, through, list, probe.unpacked);
         shard.frozen().overlay(frozenSlots[row], after, through, list, probe.unpacked);
         shard.active().overlay(activeSlots[row], after, through, list, probe.unpacked);
         return through;
@@ -296,6 +302,7 @@ final class Rows {
     private void flipPresent(int row, int from, int to) {
         Shard shard = shards[row];
         stored[row].flip(probe, from, to);
+        shard.layer().search(packedRows[row], probe, from, to);
         if (!shard.frozen().isEmpty()) {
             shard.frozen().search(frozenSlots[row], probe, from, to);
         }
@@ -308,9 +315,20 @@ final class Rows {
             if (!shards[row].frozen().isEmpty()) {
                 shards[row].frozen().prefetchSlot(keys[row], prefetch);
             }
+            if (!shards[row].layer().isEmpty()) {
+                shards[row].layer().prefetchIndex(keys[row], prefetch);
+            }
         }
         prefetch.run();
         for (int row = 0; row < size; row++) {
+            if (!shards[row].layer().isEmpty()) {
+                shards[row].layer().prefetchBucket(keys[row], prefetch);
+            }
+        }
+        prefetch.run();
+        for (int row = 0; row < size; row++) {
+            Layer layer = shards[row].layer();
+            packedRows[row] = layer.isEmpty() ? PackedRow.EMPTY : layer.find(keys[row]);
             activeSlots[row] = shards[row].active().find(keys[row]);
             frozenSlots[row] = shards[row].frozen().find(keys[row]);
         }

@@ -1,14 +1,16 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Dates;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one shard's subscribers: a file, a frozen delta while a rewrite is due, and the active delta. It belongs
+ * The rows of one shard's subscribers: a file, a packed layer, a frozen delta while a merge is due, and the active delta. It belongs
  * to the thread that uses its cache.
  *
  * <pre>
- * file + active  --freeze-->  file + frozen + active  --install-->  new file + active
+ * file + layer + active  --freeze-->  file + layer + frozen + active  --pack, install---->  file + new layer + active
+ *                                                                     --rewrite, install->  new file + active
  * </pre>
  */
 public final class Shard implements AutoCloseable {
@@ -26,18 +28,28 @@ public final class Shard implements AutoCloseable {
 
     long wholeReads;
 
+    private Layer layer;
     private @Nullable Frozen frozen;
     private Delta active;
 
     private Digest digest;
 
     public Shard(ShardFile file, PageCache cache) {
+        this(file, Layer.empty(file), cache);
+    }
+
+    /** Stands at the end of the layer's epoch, and takes it over. */
+    public Shard(ShardFile file, Layer layer, PageCache cache) {
+        if (!layer.span.file().equals(file.identity())) {
+            throw new IllegalArgumentException("the layer continues another file");
+        }
+        this.layer = layer;
         this.cache = cache;
         stored = new FileRows(file, cache);
         halves = new HalfPages(file);
         halved = stored.through(halves);
         active = new Delta();
-        digest = file.digest();
+        digest = layer.span.after();
     }
 
     public ShardFile file() {
@@ -51,6 +63,11 @@ public final class Shard implements AutoCloseable {
 
     /** The native memory of the deltas, which a rewrite gives back. */
     public long deltaBytes() {
+        return layer.bytes() + looseBytes();
+    }
+
+    /** The part of {@link #deltaBytes} that is not packed yet. */
+    public long looseBytes() {
         return active.bytes() + frozen().bytes();
     }
 
@@ -76,6 +93,7 @@ public final class Shard implements AutoCloseable {
         LongList row = new LongList();
         LongList scratch = new LongList();
         stored.row(key).appendTo(row, new RunReader());
+        layer.overlay(layer.find(key), 0, Rows.END, row, scratch);
         frozen().overlay(frozen().find(key), row, scratch);
         active.overlay(active.find(key), row, scratch);
         return row.toArray();
@@ -94,7 +112,7 @@ public final class Shard implements AutoCloseable {
     }
 
     /**
-     * Sets the changes so far aside for a {@link #rewrite}. Later epochs go to a new delta.
+     * Sets the changes so far aside for a {@link #pack} or a {@link #rewrite}. Later epochs go to a new delta.
      *
      * @param epoch the one at whose end the shard stands, whether or not that changed it
      */
@@ -115,10 +133,39 @@ public final class Shard implements AutoCloseable {
      */
     public Rewrite rewrite(PageReader reader, PageSink sink, Dates kept) {
         Frozen source = requireFrozen();
-        return new Rewrite(file(), reader, source.delta, kept, source.digest, new ShardWriter(source.identity, sink));
+        return new Rewrite(
+                file(), reader, layer, source.delta, kept, source.digest, new ShardWriter(source.identity, sink));
     }
 
-    /** Replaces the file and the frozen delta by the rewritten file, which may also come from a replica. */
+    /**
+     * Returns the work of merging the frozen delta into a new layer. Like a rewrite, it may run on another thread, but
+     * must have ended before the shard is next installed or closed.
+     *
+     * @param date about the frozen epoch's. Dates near it take the fewest bits.
+     */
+    public Supplier<Layer> pack(int date) {
+        Frozen source = requireFrozen();
+        Layer below = layer;
+        Layer.Span span = frozenSpan();
+        return () -> new EditedRows(below, source.delta).pack(span, date);
+    }
+
+    /** Replaces the layer and the frozen delta by the packed layer, and takes that over. */
+    public void install(Layer packed) {
+        Frozen source = requireFrozen();
+        Corrupt.unless(packed.span.equals(frozenSpan()), "a layer does not hold what was frozen");
+        layer.close();
+        layer = packed;
+        frozen = null;
+        source.delta.close();
+    }
+
+    /** It lasts until the shard is next installed or closed. */
+    public Layer layer() {
+        return layer;
+    }
+
+    /** Replaces the file, the layer and the frozen delta by the rewritten file, which may also come from a replica. */
     public void install(ShardFile rewritten) {
         Frozen source = requireFrozen();
         Corrupt.unless(
@@ -130,6 +177,8 @@ public final class Shard implements AutoCloseable {
         stored = new FileRows(rewritten, cache);
         halves = new HalfPages(rewritten);
         halved = stored.through(halves);
+        layer.close();
+        layer = Layer.empty(rewritten);
         frozen = null;
         source.delta.close();
     }
@@ -138,6 +187,7 @@ public final class Shard implements AutoCloseable {
     public void close() {
         stored.forget();
         halves.close();
+        layer.close();
         active.close();
 
         if (frozen != null) {
@@ -166,7 +216,7 @@ public final class Shard implements AutoCloseable {
         return active;
     }
 
-    /** Empty unless a rewrite is due. */
+    /** Empty unless a merge is due. */
     Delta frozen() {
         return frozen == null ? NO_DELTA : frozen.delta;
     }
@@ -186,6 +236,11 @@ public final class Shard implements AutoCloseable {
         active.apply(loose.edited(), loose.edits(isUndo), gained);
         digest =
                 new Digest(digest.entries() + (long) gained * changes.size(), digest.checksum() + sign * changes.sum());
+    }
+
+    private Layer.Span frozenSpan() {
+        Frozen source = requireFrozen();
+        return new Layer.Span(file().identity(), file().digest(), source.identity.epoch(), source.digest);
     }
 
     private Frozen requireFrozen() {

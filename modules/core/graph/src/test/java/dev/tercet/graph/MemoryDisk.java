@@ -64,6 +64,16 @@ final class MemoryDisk implements PageReader {
         return open(add(pages), identity.sharding(), identity.shard());
     }
 
+    List<byte[]> save(Layer layer) {
+        List<byte[]> pages = new ArrayList<>();
+        new LayerFile(layer, 0).write(pages::add);
+        return pages;
+    }
+
+    LayerFile load(List<byte[]> pages, ShardFile below) {
+        return LayerFile.read(this, add(pages), (long) pages.size() * PAGE_BYTES, below);
+    }
+
     List<byte[]> pagesOf(ShardFile file) {
         return files.get(file.handle());
     }

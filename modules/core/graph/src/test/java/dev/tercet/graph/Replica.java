@@ -75,20 +75,25 @@ final class Replica implements AutoCloseable {
         return outcomes.stream().map(Pass.Outcome::credits).toList();
     }
 
-    /** Between epochs, freezes, rewrites or restarts some shards. */
+    /** Between epochs, freezes, packs, rewrites or restarts some shards. */
     void disturb(Random random, long epoch) {
         for (int index = 0; index < shards.size(); index++) {
             Shard shard = shards.get(index);
-            int dice = random.nextInt(8);
+            int dice = random.nextInt(10);
             // Any mix of reads may call for half pages, and any budget may allow them.
             shard.lookups += random.nextInt(3) == 0 ? 0 : 1_000_000;
             shard.resizeHalfPages(random.nextInt(5) * 12_000L);
             if (dice == 0) {
-                restart(index);
+                restart(index, random.nextBoolean());
             } else if (dice < 4 && frozen.add(index)) {
                 shard.freeze(epoch);
             } else if (dice < 6 && frozen.remove(index)) {
                 shard.install(disk.rewrite(shard));
+            } else if (dice >= 7) {
+                if (!frozen.remove(index)) {
+                    shard.freeze(epoch);
+                }
+                shard.install(shard.pack(random.nextInt(40_000_000)).get());
             }
         }
     }
@@ -144,15 +149,20 @@ final class Replica implements AutoCloseable {
         return caches.get(shard % caches.size());
     }
 
-    private void restart(int index) {
-        ShardFile file = shards.get(index).file();
+    private void restart(int index, boolean keepsLayer) {
+        ShardFile file = disk.open(
+                shards.get(index).file().handle(),
+                shards.get(index).file().identity().sharding(),
+                index);
+        Layer layer = keepsLayer
+                ? disk.load(disk.save(shards.get(index).layer()), file).layer()
+                : Layer.empty(file);
         shards.get(index).close();
         frozen.remove(index);
-        Shard restarted = new Shard(disk.open(file.handle(), file.identity().sharding(), index), cacheOf(index));
+        Shard restarted = new Shard(file, layer, cacheOf(index));
         log.stream()
                 .map(Changes::decode)
-                .filter(changes -> changes.shard() == index
-                        && changes.half().epoch() > file.identity().epoch())
+                .filter(changes -> changes.shard() == index && changes.half().epoch() > layer.span.epoch())
                 .forEach(restarted::apply);
         shards.set(index, restarted);
     }
