@@ -22,6 +22,8 @@ import java.util.zip.CRC32C;
  * @param changes how many logged changes it stands for, by which the next rewrite comes due
  */
 public record LayerFile(Layer layer, long changes) {
+    public record Header(Layer.Span span, long changes, int baseDate, int rows, int rowBytes, int rowsCrc) {}
+
     private static final int MAGIC = 0x5259414c;
     private static final int VERSION = 1;
     private static final int HEADER_PLACE = -1;
@@ -57,6 +59,20 @@ public record LayerFile(Layer layer, long changes) {
 
     /** Fails with CORRUPT unless the file is intact, and continues this shard file. The caller closes the layer. */
     public static LayerFile read(PageReader reader, int handle, long fileBytes, ShardFile below) {
+        Header header = readHeader(reader, handle, fileBytes, below);
+        LayerBlock block = LayerBlock.forReading(header.rowBytes);
+        try {
+            readRows(reader, handle, block);
+            Corrupt.unless(crc(block.start(), block.end()) == header.rowsCrc, "a layer's rows are damaged");
+            return new LayerFile(new Layer(header.span, header.baseDate, block, header.rows), header.changes);
+        } catch (RuntimeException | Error e) {
+            block.close();
+            throw e;
+        }
+    }
+
+    /** Fails as {@link #read} does, except that it does not look at the rows. */
+    public static Header readHeader(PageReader reader, int handle, long fileBytes, ShardFile below) {
         Corrupt.unless(fileBytes >= Page.BYTES, "a layer has no header");
         try (NativeBlock first = new NativeBlock(1, Page.BYTES)) {
             reader.read(List.of(new PageReader.Read(handle, 0, first.page(0))));
@@ -79,15 +95,7 @@ public record LayerFile(Layer layer, long changes) {
                             && bytes >= (long) LEAST_ROW_BYTES * rows
                             && fileBytes == (1L + Math.ceilDiv(bytes, Page.BYTES)) * Page.BYTES,
                     "a layer's header gives another length");
-            LayerBlock block = LayerBlock.forReading(bytes);
-            try {
-                readRows(reader, handle, block);
-                Corrupt.unless(crc(block.start(), block.end()) == header.getInt(), "a layer's rows are damaged");
-                return new LayerFile(new Layer(span, baseDate, block, rows), changes);
-            } catch (RuntimeException | Error e) {
-                block.close();
-                throw e;
-            }
+            return new Header(span, changes, baseDate, rows, bytes, header.getInt());
         }
     }
 

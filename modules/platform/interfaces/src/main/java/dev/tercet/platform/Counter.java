@@ -52,6 +52,7 @@ public enum Counter {
     BOOKIE_FOLDERS_SET_ASIDE("Times that the bookie's files were too damaged to open, and it started empty"),
     LOG_FILES_REPAIRED("Damaged files of change logs that were rewritten with patches from other copies"),
     SHARD_REWRITES("Shard files that were merged with their changes into new ones"),
+    SHARD_PACKINGS("Times that a shard's changes were packed, to free memory or to be saved"),
     SHARD_REWINDS("Times that a replica undid epochs in memory, to compute them again"),
     SHARD_COPIES("Shard files that were copied from another replica"),
     SHARD_TAKES("Shard files that a storing replica took from the hot one at its site, instead of rewriting its own"),

@@ -21,9 +21,12 @@ final class LoadedShard {
     long changedEntries;
 
     long countedThrough;
+    /** How many of those changes its saved layer stands for. */
+    long savedEntries;
     /** Copies of the shard's own figures, which other tasks may read while it computes. */
     long deltaBytes;
 
+    long looseBytes;
     long indexBytes;
     /** It is to be rewritten as soon as possible, whatever the {@link RewriteRule} says. */
     boolean isWanted;
@@ -31,7 +34,18 @@ final class LoadedShard {
     /** Some changes did not fit it, so it is to be loaded again. */
     boolean isSuspect;
 
+    boolean wantsPacking;
+    /** The next layer is also to be saved. */
+    boolean wantsSaving;
+    /** From the freeze for it until the shard has its new layer. The shard does not count as frozen meanwhile. */
+    @Nullable
+    Packing packing;
+
+    /** It was loaded with a saved layer, which is the first thing to doubt if it does not fit the log. */
+    boolean isFromLayer;
+    /** A rewrite, a spill, a packing or a saving reads it without the lock. */
     boolean isBeingRewritten;
+
     boolean isDropped;
 
     LoadedShard(Shard shard, StoredFile file) {
@@ -81,15 +95,49 @@ final class LoadedShard {
         return !isFrozen() && epoch > file.epoch;
     }
 
+    /** It has changes that no rewrite is about to take, and is not going through epochs for a second time. */
+    boolean canBePacked() {
+        return canFreeze()
+                && !isWanted
+                && !isSuspect
+                && spilled == null
+                && epoch == countedThrough
+                && changedEntries > 0;
+    }
+
+    long unsavedEntries() {
+        return changedEntries - savedEntries;
+    }
+
+    /** Waits for the packing, if there is one, and gives the shard its layer. */
+    void finishPacking() {
+        if (packing != null) {
+            shard.install(packing.finish());
+            packing = null;
+            measure();
+        }
+    }
+
+    void close() {
+        if (packing != null) {
+            packing.close();
+        }
+        shard.close();
+    }
+
+    /** For a rewrite or a spill. It may be offloaded only while there is no packing. */
     void freeze(long atEpoch) {
+        finishPacking();
         shard.freeze(atEpoch);
         frozenAt = atEpoch;
         changedEntries = 0;
-        isWanted = false;
+        savedEntries = 0;
+        isWanted = wantsPacking = wantsSaving = false;
     }
 
     void measure() {
         deltaBytes = shard.deltaBytes();
+        looseBytes = shard.looseBytes();
         indexBytes = shard.indexBytes();
     }
 }

@@ -3,6 +3,7 @@ package dev.tercet.store;
 import dev.tercet.feed.Chunk;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Grouping;
+import dev.tercet.graph.LayerFile;
 import dev.tercet.graph.PageCache;
 import dev.tercet.graph.PageReader;
 import dev.tercet.graph.Shard;
@@ -14,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,10 +32,13 @@ final class LoadedShards implements AutoCloseable {
 
     /** On a node with less memory, a cache for each strand would be too small to read ahead. */
     private static final long SPLIT_CACHES_FROM_BYTES = 128L << 20;
+    /** A layer holds less than 2 GiB. */
+    private static final long MOST_PACKED_BYTES = 1L << 30;
 
     private final Scheduler scheduler;
     private final Workers workers;
     private final Grouping grouping;
+    private final LongToIntFunction dateAt;
     private final RewriteRule rule;
     private final long looseEntries;
     private final Permits lock;
@@ -48,10 +54,11 @@ final class LoadedShards implements AutoCloseable {
     private long cacheBudgetBytes = LEAST_CACHE_BYTES;
     private long halfPageBytes;
 
-    LoadedShards(Platform platform, Grouping grouping, PageReader pages, RewriteRule rule) {
+    LoadedShards(Platform platform, PartShape shape, PageReader pages, RewriteRule rule) {
         this.scheduler = platform.scheduler();
         this.workers = platform.workers();
-        this.grouping = grouping;
+        this.grouping = shape.grouping();
+        this.dateAt = shape::dateAt;
         this.looseEntries = platform.tuning().store().looseEntries;
         this.rule = rule;
         this.lock = new Permits(scheduler, 1);
@@ -128,10 +135,19 @@ final class LoadedShards implements AutoCloseable {
         return sum;
     }
 
-    /** Needs the lock. */
-    void load(StoredFile file) {
+    /** The shard stands at the end of the layer's epoch, or else of the file's. Needs the lock. */
+    void load(StoredFile file, Optional<LayerFile> saved) {
+        PageCache cache = cacheOf(file.shard);
+        Shard shard = saved.map(layer -> new Shard(file.content(), layer.layer(), cache))
+                .orElseGet(() -> new Shard(file.content(), cache));
+        LoadedShard loaded = new LoadedShard(shard, file);
+        saved.ifPresent(layer -> {
+            loaded.epoch = loaded.countedThrough = layer.layer().span().epoch();
+            loaded.changedEntries = loaded.savedEntries = layer.changes();
+            loaded.isFromLayer = true;
+        });
         file.users++;
-        shards.put(file.shard, new LoadedShard(new Shard(file.content(), cacheOf(file.shard)), file));
+        shards.put(file.shard, loaded);
     }
 
     /** Needs the lock. */
@@ -150,7 +166,7 @@ final class LoadedShards implements AutoCloseable {
         for (LoadedShard loaded : List.copyOf(abandoned)) {
             if (!loaded.isBeingRewritten) {
                 abandoned.remove(loaded);
-                loaded.shard.close();
+                loaded.close();
                 loaded.file.users--;
                 loaded.setSpilled(null);
             }
@@ -191,6 +207,7 @@ final class LoadedShards implements AutoCloseable {
     void reach(Collection<LoadedShard> moving, long epoch) {
         reach(moving, staged, epoch);
         staged.clear();
+        moving.forEach(this::beginPackingIfWanted);
         announceRewrites();
     }
 
@@ -199,6 +216,7 @@ final class LoadedShards implements AutoCloseable {
      * may replay hundreds of thousands. Other tasks may meanwhile see the shards' epochs grow. Needs the lock.
      */
     void replay(List<LoadedShard> moving, List<Chunk.Item> items) {
+        shards.values().forEach(LoadedShard::finishPacking);
         try {
             scheduler.offload(() -> items.forEach(item -> replay(moving, item)));
         } finally {
@@ -228,6 +246,43 @@ final class LoadedShards implements AutoCloseable {
     void want(LoadedShard loaded) {
         loaded.isWanted = true;
         rewriteDue.fire();
+    }
+
+    /** Asks that the shard's loose changes be packed, or rewritten if they are too many. Does not wait. */
+    void wantPacked(LoadedShard loaded) {
+        loaded.wantsPacking = true;
+        loaded.isWanted |= loaded.deltaBytes > MOST_PACKED_BYTES;
+        rewriteDue.fire();
+    }
+
+    /** Asks for a saved layer with all the shard's changes so far. Does not wait. */
+    void wantSaved(LoadedShard loaded) {
+        if (loaded.unsavedEntries() > 0) {
+            loaded.wantsSaving = true;
+            wantPacked(loaded);
+        }
+    }
+
+    boolean isDueForPacking(LoadedShard loaded) {
+        return loaded.packing != null && !loaded.isBeingRewritten || mayBeginPacking(loaded);
+    }
+
+    /** Needs the lock. */
+    void beginPackingIfWanted(LoadedShard loaded) {
+        if (mayBeginPacking(loaded)) {
+            loaded.shard.freeze(loaded.epoch);
+            loaded.packing =
+                    new Packing(scheduler, loaded.shard.pack(dateAt.applyAsInt(loaded.epoch)), loaded.changedEntries);
+            loaded.wantsPacking = false;
+        }
+    }
+
+    private boolean mayBeginPacking(LoadedShard loaded) {
+        return loaded.wantsPacking
+                && loaded.packing == null
+                && !loaded.isBeingRewritten
+                && loaded.canBePacked()
+                && staged.isEmpty();
     }
 
     /** Whether a rewrite of the shard could run now, if the log reaches so far. */
@@ -262,8 +317,8 @@ final class LoadedShards implements AutoCloseable {
     /** Only once no task uses the shards any more. */
     @Override
     public void close() {
-        shards.values().forEach(loaded -> loaded.shard.close());
-        abandoned.forEach(loaded -> loaded.shard.close());
+        shards.values().forEach(LoadedShard::close);
+        abandoned.forEach(LoadedShard::close);
         caches.forEach(PageCache::close);
     }
 
@@ -323,7 +378,7 @@ final class LoadedShards implements AutoCloseable {
 
     private void announceRewrites() {
         for (LoadedShard loaded : shards.values()) {
-            if (loaded.isFrozen() && !loaded.isBeingRewritten) {
+            if ((loaded.isFrozen() || isDueForPacking(loaded)) && !loaded.isBeingRewritten) {
                 rewriteDue.fire();
             }
         }

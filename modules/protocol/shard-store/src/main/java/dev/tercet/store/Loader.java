@@ -1,5 +1,6 @@
 package dev.tercet.store;
 
+import dev.tercet.graph.LayerFile;
 import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +42,11 @@ final class Loader {
                 }
                 return Optional.empty();
             } catch (Mismatch mismatch) {
-                replica.markWrong(replica.files.current(mismatch.shard), String.valueOf(mismatch.getMessage()));
+                LoadedShard loaded = shards.find(mismatch.shard);
+                if (loaded != null && !loaded.isFromLayer) {
+                    replica.markWrong(replica.files.current(mismatch.shard), String.valueOf(mismatch.getMessage()));
+                }
+                replica.layers.discard(mismatch.shard);
                 replica.unload(mismatch.shard);
             } catch (TercetException e) {
                 LOG.warn("{}: loading was interrupted: {}", replica.folder, e.getMessage());
@@ -53,15 +58,7 @@ final class Loader {
 
     private boolean load() {
         List<LoadedShard> moving = shards.locked(() -> {
-            for (StoredFile file : replica.files.all()) {
-                LoadedShard loaded = shards.find(file.shard);
-                if (loaded != null && (loaded.isSuspect || loaded.epoch < log.unbrokenAfter())) {
-                    shards.drop(file.shard);
-                }
-                if (shards.find(file.shard) == null && replica.isUsable(file)) {
-                    shards.load(file);
-                }
-            }
+            replica.shape.shards().forEach(this::load);
             shards.dropStaged();
             return List.copyOf(shards.all());
         });
@@ -75,6 +72,24 @@ final class Loader {
             });
         }
         return replica.isWhole();
+    }
+
+    /** Needs the lock. */
+    private void load(int shard) {
+        LoadedShard loaded = shards.find(shard);
+        if (loaded != null && (loaded.isSuspect || loaded.epoch < log.unbrokenAfter())) {
+            shards.drop(shard);
+            replica.layers.discard(shard);
+        }
+        while (shards.find(shard) == null && replica.isUsable(replica.files.current(shard))) {
+            StoredFile file = replica.files.current(shard);
+            Optional<LayerFile> saved = replica.layers.load(file);
+            if (file.equals(replica.files.current(shard)) && replica.isUsable(file)) {
+                shards.load(file, saved);
+            } else {
+                saved.ifPresent(late -> late.layer().close());
+            }
+        }
     }
 
     private boolean isLoaded() {

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /**
  * Divides a node's memory among its replicas. The tallies take what they need, and so do rewound shards until they are spilled. Other deltas
- * are kept within their share by rewriting the largest, and the page caches get the rest, so a graph that outgrows the
+ * are kept within their share by packing and rewriting the largest, and the page caches get the rest, so a graph that outgrows the
  * memory only gets slower. Replicas that compute come first for the caches.
  */
 final class MemoryShares {
@@ -58,7 +58,7 @@ final class MemoryShares {
             squeeze();
         }
         while (deltaBytes() > rewriteBytes()) {
-            wantLargest();
+            wantRoom();
             if (deltaBytes() <= mostDeltaBytes()) {
                 break;
             }
@@ -199,28 +199,49 @@ final class MemoryShares {
         return replica.followingSinceMillis < scheduler.monotonicMillis() - tuning.settledFollowerMillis;
     }
 
-    private void wantLargest() {
+    /** Asks for packings where they pay, and then for rewrites of the largest deltas, until enough is on its way. */
+    private void wantRoom() {
         while (true) {
             long unclaimedBytes = 0;
             Replica owner = null;
-            LoadedShard largest = null;
+            LoadedShard best = null;
             for (Replica replica : replicas.get()) {
                 for (LoadedShard loaded : replica.shards.all()) {
                     if (loaded.isWanted || loaded.isFrozen() || loaded.isRewound()) {
                         continue;
                     }
-                    unclaimedBytes += loaded.deltaBytes;
-                    if (loaded.changedEntries > 0 && (largest == null || loaded.deltaBytes > largest.deltaBytes)) {
+                    unclaimedBytes += loaded.deltaBytes - (isBeingPacked(loaded) ? loaded.looseBytes : 0);
+                    if (loaded.changedEntries > 0 && (best == null || comesBefore(loaded, best))) {
                         owner = replica;
-                        largest = loaded;
+                        best = loaded;
                     }
                 }
             }
-            if (owner == null || largest == null || unclaimedBytes <= rewriteBytes()) {
+            if (owner == null || best == null || unclaimedBytes <= rewriteBytes()) {
                 return;
             }
-            owner.shards.want(largest);
+            if (paysToPack(best)) {
+                owner.shards.wantPacked(best);
+            } else {
+                owner.shards.want(best);
+            }
         }
+    }
+
+    private boolean comesBefore(LoadedShard one, LoadedShard other) {
+        return paysToPack(one) == paysToPack(other) ? one.deltaBytes > other.deltaBytes : paysToPack(one);
+    }
+
+    /** A packing copies the whole layer, so it waits for enough loose changes. A small file is as soon rewritten. */
+    private boolean paysToPack(LoadedShard loaded) {
+        return loaded.canBePacked()
+                && !isBeingPacked(loaded)
+                && loaded.looseBytes >= Math.max(tuning.leastPackedBytes, tuning.looseShare * loaded.deltaBytes)
+                && loaded.deltaBytes < loaded.file.bytes();
+    }
+
+    private static boolean isBeingPacked(LoadedShard loaded) {
+        return loaded.packing != null || loaded.wantsPacking && loaded.canBePacked();
     }
 
     /** Those that a rewrite can free. */

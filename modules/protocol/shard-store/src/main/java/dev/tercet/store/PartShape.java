@@ -46,6 +46,10 @@ record PartShape(Part part, Grouping grouping, long origin, long firstEpoch, lon
         return new FileIdentity(sharding(), shard, part.duty(), epoch);
     }
 
+    int dateAt(long epoch) {
+        return Dates.of(epoch * epochMs);
+    }
+
     /** What a file of this epoch keeps. */
     Dates datesKeptAt(long epoch) {
         return Dates.keptAt(epoch * epochMs);

@@ -20,6 +20,7 @@ final class Replayer {
     private final Scheduler scheduler;
     private final Counters counters;
     private final MemoryShares memory;
+    private final Debt debt;
     private final ChangeLog log;
     private final LoadedShards shards;
     private final long batchBytes;
@@ -31,6 +32,7 @@ final class Replayer {
         this.counters = node.platform.counters();
         this.replica = replica;
         this.memory = node.memory;
+        this.debt = node.debt;
         this.log = replica.log;
         this.shards = replica.shards;
         this.looseEntries = node.tuning.looseEntries;
@@ -95,6 +97,9 @@ final class Replayer {
     }
 
     void awaitRoom() {
+        if (replica.isWhole()) {
+            debt.limit();
+        }
         spillIfDue();
         if (!memory.awaitRoom()) {
             throw new TercetException(

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Replica {
     static final String CHANGES = "/changes";
     static final String SHARDS = "/shards";
+    static final String LAYERS = "/layers";
 
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
@@ -28,6 +29,7 @@ final class Replica {
     final DiskPages pages;
     final ChangeLog log;
     final ShardFolder files;
+    final LayerFolder layers;
     final LoadedShards shards;
     final OtherReplicas others;
     final Rewriter rewriter;
@@ -67,8 +69,9 @@ final class Replica {
         this.pages = pages;
         log = new ChangeLog(platform, shape, folder + CHANGES);
         files = new ShardFolder(platform, pages, shape, folder + SHARDS, log.through());
+        layers = new LayerFolder(platform, folder + LAYERS, files, log);
         RewriteRule rule = new RewriteRule(node.tuning, rewriteEpochs(), shape.hash());
-        shards = new LoadedShards(platform, shape.grouping(), pages, rule);
+        shards = new LoadedShards(platform, shape, pages, rule);
         others = new OtherReplicas(platform, node.membership, shape.part());
         comparer = new Comparer(platform, others, shape.part());
         rewriter = new Rewriter(this, node);
@@ -233,6 +236,11 @@ final class Replica {
         });
     }
 
+    /** Asks for saved layers with all the changes so far. Does not wait. */
+    void renewLayers() {
+        shards.all().forEach(shards::wantSaved);
+    }
+
     /** From this node's files if they have the start of the gap, and otherwise from the nearest replica that has. */
     Patch patch(Gap gap) {
         Patch own = log.patch(gap);
@@ -253,6 +261,7 @@ final class Replica {
             mender.wake();
             rewriter.giveUpSpillsIfDiskIsShort();
             files.closeUnused();
+            layers.deleteOutdated();
             node.memory.resizeCache(this);
             try {
                 log.sync();

@@ -1,6 +1,7 @@
 package dev.tercet.store;
 
 import dev.tercet.graph.DamagedPageException;
+import dev.tercet.graph.LayerFile;
 import dev.tercet.graph.Rewrite;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -12,7 +13,7 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Merges one shard after another with its frozen delta into a new file, while later epochs go on. */
+/** Merges one shard after another with its frozen delta into a new layer or a new file, while later epochs go on. */
 final class Rewriter {
     private static final Logger LOG = LoggerFactory.getLogger(Rewriter.class);
 
@@ -44,7 +45,12 @@ final class Rewriter {
         while (true) {
             shards.rewriteDue().await(this::hasWork);
             try {
-                node.rewrites.run(() -> shards.locked(this::beginNext).ifPresent(this::rewrite));
+                List.copyOf(shards.all()).stream()
+                        .filter(shards::isDueForPacking)
+                        .forEach(this::pack);
+                if (shards.all().stream().anyMatch(this::isDue)) {
+                    node.rewrites.run(() -> shards.locked(this::beginNext).ifPresent(this::rewrite));
+                }
                 lacksDisk = false;
             } catch (TercetException e) {
                 LOG.warn("{}: a rewrite failed, and will be repeated: {}", replica.folder, e.getMessage());
@@ -56,16 +62,72 @@ final class Rewriter {
 
     private boolean hasWork() {
         for (LoadedShard loaded : shards.all()) {
-            if (shards.isDue(loaded, replica.log.through())) {
+            if (isDue(loaded) || shards.isDueForPacking(loaded)) {
                 return true;
             }
         }
         return false;
     }
 
+    private boolean isDue(LoadedShard loaded) {
+        return shards.isDue(loaded, replica.log.through());
+    }
+
+    private void pack(LoadedShard loaded) {
+        Optional<Packing> begun =
+                loaded.packing == null ? shards.locked(() -> beginPacking(loaded)) : claimPacking(loaded);
+        begun.ifPresent(packing -> {
+            try {
+                LayerFile layer = new LayerFile(packing.finish(), packing.changes);
+                shards.locked(loaded::finishPacking);
+                node.platform.counters().increment(Counter.SHARD_PACKINGS);
+                node.memory.freed();
+                if (loaded.wantsSaving && !loaded.wantsPacking && !loaded.isDropped && !loaded.isSuspect) {
+                    save(loaded, layer);
+                }
+            } finally {
+                loaded.isBeingRewritten = false;
+            }
+            if (loaded.isDropped) {
+                shards.locked(shards::closeAbandoned);
+            }
+        });
+    }
+
+    private Optional<Packing> beginPacking(LoadedShard loaded) {
+        if (!loaded.isDropped) {
+            shards.beginPackingIfWanted(loaded);
+        }
+        return claimPacking(loaded);
+    }
+
+    private static Optional<Packing> claimPacking(LoadedShard loaded) {
+        Optional<Packing> packing =
+                Optional.ofNullable(loaded.packing).filter(_ -> !loaded.isDropped && !loaded.isBeingRewritten);
+        loaded.isBeingRewritten |= packing.isPresent();
+        return packing;
+    }
+
+    /** A layer that cannot be saved costs only a longer replay, so it is not tried again until as much more has changed. */
+    private void save(LoadedShard loaded, LayerFile layer) {
+        loaded.wantsSaving = false;
+        loaded.savedEntries = layer.changes();
+        // It must leave room for the shard's rewrite, which alone lets the log be trimmed.
+        long draftBytes = loaded.draftBytes();
+        node.draftBytes += draftBytes;
+        try {
+            requireRoom(draftBytes);
+            replica.layers.save(loaded.file, layer);
+        } catch (TercetException e) {
+            LOG.warn("{}: could not save a layer of shard {}: {}", replica.folder, loaded.number, e.getMessage());
+        } finally {
+            node.draftBytes -= draftBytes;
+        }
+    }
+
     private Optional<LoadedShard> beginNext() {
         Optional<LoadedShard> next = shards.all().stream()
-                .filter(loaded -> shards.isDue(loaded, replica.log.through()))
+                .filter(this::isDue)
                 .min(Comparator.comparingLong(loaded -> loaded.isFrozen() ? loaded.frozenAt : loaded.epoch));
         next.ifPresent(loaded -> {
             if (!loaded.isFrozen()) {
@@ -99,6 +161,7 @@ final class Rewriter {
         if (loaded.isFrozen()) {
             files.deleteDrafts(loaded.number, ShardFolder.REWRITE, List.of());
         } else {
+            replica.layers.deleteOutdated();
             files.deleteLeftover(old.name());
         }
         shards.locked(shards::closeAbandoned);
@@ -148,11 +211,15 @@ final class Rewriter {
     }
 
     private boolean beginSpill(LoadedShard loaded) {
-        if (loaded.isDropped || loaded.isFrozen() || !loaded.isRewound() || loaded.file.isDamaged) {
+        if (loaded.isDropped
+                || loaded.isFrozen()
+                || loaded.isBeingRewritten
+                || !loaded.isRewound()
+                || loaded.file.isDamaged) {
             return false;
         }
-        loaded.freeze(loaded.epoch);
         loaded.isBeingRewritten = true;
+        loaded.freeze(loaded.epoch);
         return true;
     }
 
@@ -236,6 +303,7 @@ final class Rewriter {
             return scheduler.offload(rewrite::advance);
         } catch (TercetException e) {
             if (e.code() == ErrorCode.CORRUPT) {
+                replica.layers.discard(loaded.number);
                 replica.unload(loaded.number);
             }
             throw e;

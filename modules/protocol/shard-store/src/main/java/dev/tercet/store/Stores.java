@@ -33,6 +33,7 @@ public final class Stores {
     final Feeds feeds;
     final StoreTuning tuning;
     final MemoryShares memory;
+    final Debt debt;
     final SpillRoom spillRoom;
     final Permits rewrites;
     final Permits copies;
@@ -49,6 +50,7 @@ public final class Stores {
         this.feeds = feeds;
         tuning = platform.tuning().store();
         memory = new MemoryShares(platform, this::tallyBytes, this::replicas);
+        debt = new Debt(tuning.unsavedEntriesPerThread * platform.threads(), this::replicas);
         spillRoom = new SpillRoom(this, platform, this::replicas);
         rewrites = new Permits(platform.scheduler(), Math.max(1, platform.threads() / tuning.threadsPerRewrite));
         copies = new Permits(platform.scheduler(), tuning.concurrentCopies);

@@ -27,6 +27,7 @@ class SimulationTest {
     /** Seeds that pass say nothing about code that they never reach. */
     private static final List<Counter> MUST_HAPPEN = List.of(
             Counter.SHARD_REWRITES,
+            Counter.SHARD_PACKINGS,
             Counter.SHARD_REWINDS,
             Counter.SHARD_COPIES,
             Counter.SHARD_TAKES,

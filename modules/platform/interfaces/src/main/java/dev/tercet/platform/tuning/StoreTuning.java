@@ -32,6 +32,15 @@ public final class StoreTuning extends DerivedSection {
     /** But not before one entry in this many has changed, which bounds the cost of rewriting a very large shard. */
     public final int largeRewriteDivisor = 50;
 
+    /** A node saves layers so that a restart replays at most this many changes on each thread, which takes 5 to 13 s. */
+    public final long unsavedEntriesPerThread = shrink(20_000_000L, 40L);
+
+    /** When memory is short, a shard is packed once its loose changes take this share of its deltas' bytes. */
+    public final double looseShare = 0.3;
+
+    /** They must also take this much, since even an empty delta takes a little. */
+    public final long leastPackedBytes = shrink(64 << 10, 2 << 10);
+
     /** The deltas' share of the graph's memory, at which new epochs wait for rewrites. The caches get the rest. */
     public final double deltaShare = 0.5;
 
