@@ -53,6 +53,8 @@ public enum Counter {
     LOG_FILES_REPAIRED("Damaged files of change logs that were rewritten with patches from other copies"),
     SHARD_REWRITES("Shard files that were merged with their changes into new ones"),
     SHARD_PACKINGS("Times that a shard's changes were packed, to free memory or to be saved"),
+    LAYER_LOADS("Shards that were loaded with a saved layer, which spares a replay"),
+    LAYER_MISFITS("Saved layers that were intact but did not fit the change log, which was replayed instead"),
     SHARD_REWINDS("Times that a replica undid epochs in memory, to compute them again"),
     SHARD_COPIES("Shard files that were copied from another replica"),
     SHARD_TAKES("Shard files that a storing replica took from the hot one at its site, instead of rewriting its own"),

@@ -95,6 +95,7 @@ public final class Scrubber {
         private long checkedMillis;
         private @Nullable String problem = "not checked since it was opened";
         private boolean isDamaged;
+        private boolean isInDoubt;
         private boolean mustCheckAgain;
         private long bytesRead;
 
@@ -116,7 +117,7 @@ public final class Scrubber {
         /** Like {@link #damaged}, for data that is only incomplete. */
         public void checkAgain(String why) {
             problem = why;
-            mustCheckAgain = true;
+            isInDoubt = mustCheckAgain = true;
             reported.fire();
         }
 
@@ -127,11 +128,30 @@ public final class Scrubber {
             }
         }
 
+        /** Whether it has been found damaged or incomplete, and no check has succeeded since. */
+        public boolean isInDoubt() {
+            return isInDoubt;
+        }
+
+        /** Whether this process knows nothing about it yet, good or bad. */
+        public boolean isUnchecked() {
+            return !wasChecked && !isInDoubt;
+        }
+
+        /** Lets a check by an earlier process count, until it is overdue like any other. */
+        public void recall(long ageMillis) {
+            if (isUnchecked() && ageMillis >= 0 && ageMillis < tuning.scrubOverdueMillis) {
+                wasChecked = true;
+                checkedMillis = scheduler.monotonicMillis() - ageMillis;
+                problem = null;
+            }
+        }
+
         private void noteDamage(String what) {
             if (!isDamaged) {
                 timesDamaged.merge(name, 1, Integer::sum);
             }
-            isDamaged = true;
+            isInDoubt = isDamaged = true;
             problem = what;
         }
 
@@ -161,7 +181,9 @@ public final class Scrubber {
                     bytesRead += bytes;
                     throttle(
                             bytes,
-                            problem == null ? tuning.routineScrubBytesPerMilli : tuning.urgentScrubBytesPerMilli);
+                            result().problem == null
+                                    ? tuning.routineScrubBytesPerMilli
+                                    : tuning.urgentScrubBytesPerMilli);
                 });
             } catch (TercetException e) {
                 if (e.code() == ErrorCode.CORRUPT) {
@@ -176,7 +198,7 @@ public final class Scrubber {
             }
             wasChecked = true;
             checkedMillis = beganMillis;
-            isDamaged = false;
+            isInDoubt = isDamaged = false;
             problem = null;
             return true;
         }

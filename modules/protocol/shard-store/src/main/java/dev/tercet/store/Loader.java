@@ -2,6 +2,7 @@ package dev.tercet.store;
 
 import dev.tercet.graph.LayerFile;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -45,6 +46,8 @@ final class Loader {
                 LoadedShard loaded = shards.find(mismatch.shard);
                 if (loaded != null && !loaded.isFromLayer) {
                     replica.markWrong(replica.files.current(mismatch.shard), String.valueOf(mismatch.getMessage()));
+                } else if (loaded != null) {
+                    node.platform.counters().increment(Counter.LAYER_MISFITS);
                 }
                 replica.layers.discard(mismatch.shard);
                 replica.unload(mismatch.shard);
@@ -86,6 +89,7 @@ final class Loader {
             Optional<LayerFile> saved = replica.layers.load(file);
             if (file.equals(replica.files.current(shard)) && replica.isUsable(file)) {
                 shards.load(file, saved);
+                saved.ifPresent(_ -> node.platform.counters().increment(Counter.LAYER_LOADS));
             } else {
                 saved.ifPresent(late -> late.layer().close());
             }

@@ -106,12 +106,12 @@ final class MemoryShares {
         long otherCacheBytes = 0;
         long heldBytes = 0;
         for (Replica other : replicas.get()) {
-            computingFileBytes += follows(other) ? 0 : other.files.bytes();
-            followingFileBytes += follows(other) ? other.files.bytes() : 0;
+            computingFileBytes += follows(other) ? 0 : cachedBytes(other);
+            followingFileBytes += follows(other) ? cachedBytes(other) : 0;
             otherCacheBytes += other == replica ? 0 : other.shards.cacheBytes();
             heldBytes += other.shards.indexBytes() + other.log.memoryBytes();
         }
-        long fileBytes = replica.files.bytes();
+        long fileBytes = cachedBytes(replica);
         reservedBytes = deltaReserveBytes();
         sizedForBytes = graphBytes();
         double allCacheBytes = graphBytes() - reservedBytes - heldBytes;
@@ -171,7 +171,17 @@ final class MemoryShares {
     }
 
     private double rewriteBytes() {
-        return (tuning.rewriteShare + extraShare) * graphBytes();
+        // Storing replicas may wake at any moment with as many changes as their twins, and must not wait for rewrites
+        // then.
+        double hotShare = (tuning.rewriteShare + tuning.extraDeltaShare) * hotFraction();
+        return Math.min(tuning.rewriteShare + extraShare, hotShare) * graphBytes();
+    }
+
+    /** Of the replicas. It is at least a half, since a node may hold little but storing ones. */
+    private double hotFraction() {
+        Collection<Replica> all = replicas.get();
+        return 1
+                - Math.min(0.5, (double) all.stream().filter(Replica::isStoring).count() / Math.max(1, all.size()));
     }
 
     private double mostDeltaBytes() {
@@ -193,6 +203,11 @@ final class MemoryShares {
         double least = cachesLack ? -Math.min(room, tuning.spareDeltaShare) : 0;
         extraShare = Math.clamp(extraShare + step * excess, least, Math.min(room, tuning.extraDeltaShare));
         adjustedMillis = now;
+    }
+
+    /** Of the files that its cache is for. */
+    private static long cachedBytes(Replica replica) {
+        return replica.isStoring() ? 0 : replica.files.bytes();
     }
 
     private boolean follows(Replica replica) {

@@ -47,6 +47,7 @@ final class Replica {
     private final Stores node;
     private final ClusterState state;
     private final Scrubber.Item scrub;
+    private final ScrubRecord scrubRecord;
     /** Every shard is loaded, and all stand at one epoch. */
     private boolean isWhole;
 
@@ -69,6 +70,7 @@ final class Replica {
         this.pages = pages;
         log = new ChangeLog(platform, shape, folder + CHANGES);
         files = new ShardFolder(platform, pages, shape, folder + SHARDS, log.through());
+        scrubRecord = new ScrubRecord(platform, folder);
         layers = new LayerFolder(platform, folder + LAYERS, files, log);
         RewriteRule rule = new RewriteRule(node.tuning, rewriteEpochs(), shape.hash());
         shards = new LoadedShards(platform, shape, pages, rule);
@@ -262,6 +264,7 @@ final class Replica {
             rewriter.giveUpSpillsIfDiskIsShort();
             files.closeUnused();
             layers.deleteOutdated();
+            scrubRecord.deleteIfInDoubt(scrub);
             node.memory.resizeCache(this);
             try {
                 log.sync();
@@ -307,6 +310,10 @@ final class Replica {
     private void scrub(LongConsumer throttle) {
         requireComplete();
         scrub.reading();
+        long beganMillis = node.platform.scheduler().wallMillis();
+        if (node.isSlowToScrub()) {
+            scrubRecord.recall(scrub);
+        }
         List<String> leftovers = files.leftovers();
         List<String> setAside = log.setAside();
         log.verify(throttle);
@@ -320,6 +327,9 @@ final class Replica {
         }
         mender.wake();
         requireComplete();
+        if (node.isSlowToScrub()) {
+            scrubRecord.save(scrub, beganMillis);
+        }
         files.deleteCopies();
         if ((!leftovers.isEmpty() || !setAside.isEmpty()) && isSafeAtTwoSites()) {
             leftovers.forEach(files::deleteLeftover);

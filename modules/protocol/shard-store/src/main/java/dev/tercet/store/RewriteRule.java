@@ -23,11 +23,15 @@ final class RewriteRule {
         return epoch - Math.floorMod(epoch - (Numbers.hash(shard, salt) >>> 2), periodEpochs);
     }
 
-    /** Shards grow alike, so each has a threshold of its own, lest they all be due at once. */
+    /**
+     * Shards grow alike, so each has a threshold of its own. Those of large shards range up to twice the least, so the
+     * first round of rewrites ends just as the second begins.
+     */
     boolean hasChangedEnough(int shard, long fileEntries, long changedEntries) {
-        long entries = Math.max(
-                Math.clamp(fileEntries / tuning.rewriteDivisor, tuning.leastRewriteEntries, tuning.replayEntries),
-                fileEntries / tuning.largeRewriteDivisor);
-        return changedEntries >= entries + Math.floorMod(Numbers.hash(shard, ~salt), entries / 2);
+        long small = Math.clamp(fileEntries / tuning.rewriteDivisor, tuning.leastRewriteEntries, tuning.replayEntries);
+        long large = fileEntries / tuning.largeRewriteDivisor;
+        long hash = Numbers.hash(shard, ~salt);
+        return changedEntries >= small + Math.floorMod(hash, small / 2)
+                && changedEntries >= large + Math.unsignedMultiplyHigh(hash, large);
     }
 }

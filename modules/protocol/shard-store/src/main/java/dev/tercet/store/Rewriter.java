@@ -303,6 +303,9 @@ final class Rewriter {
             return scheduler.offload(rewrite::advance);
         } catch (TercetException e) {
             if (e.code() == ErrorCode.CORRUPT) {
+                if (loaded.isFromLayer) {
+                    node.platform.counters().increment(Counter.LAYER_MISFITS);
+                }
                 replica.layers.discard(loaded.number);
                 replica.unload(loaded.number);
             }
@@ -318,6 +321,7 @@ final class Rewriter {
                 loaded.shard.install(file.content());
                 unused = loaded.file;
                 loaded.file = file;
+                loaded.isFromLayer = false;
                 loaded.setSpilled(null);
                 loaded.frozenAt = LoadedShard.NOT_FROZEN;
                 loaded.measure();

@@ -76,12 +76,12 @@ public final class Stores {
     }
 
     /**
-     * The epoch through which no graph on this node has anything of an erased number. Shard files, change logs and
+     * The epoch through which no graph on this node has anything of an erased number. Shard files, layers, change logs and
      * credits are all named after the epoch at which their content starts, whatever their suffix.
      */
     public long purgedThrough() {
         return platform.scheduler().offload(platform.disk()::paths).stream()
-                .filter(path -> path.startsWith(HostedParts.GRAPHS + "/"))
+                .filter(path -> path.startsWith(HostedParts.GRAPHS + "/") && !path.contains("/" + ScrubRecord.NAME))
                 .map(EPOCH_IN_NAME::matcher)
                 .mapToLong(name -> name.find() ? Long.parseLong(name.group(1)) : 0)
                 .min()
@@ -121,6 +121,12 @@ public final class Stores {
             }
         }
         membership.copyThrottle().pay(bytes, beganMillis);
+    }
+
+    /** Whether reading all its graphs back takes too long for every restart to wait for it. */
+    boolean isSlowToScrub() {
+        long bytes = stores.values().stream().mapToLong(PartStore::diskBytes).sum();
+        return bytes / platform.tuning().disk().urgentScrubBytesPerMilli > tuning.awaitedScrubMillis;
     }
 
     private Collection<Replica> replicas() {

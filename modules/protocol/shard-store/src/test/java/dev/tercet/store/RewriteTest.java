@@ -11,6 +11,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +42,24 @@ class RewriteTest {
                 assertThat(rig.count(name, Counter.SHARD_COPIES)).isZero();
                 assertThat(rig.store(name).start()).isBetween(rig.sealed() - 250, rig.archived());
             }
+        }
+    }
+
+    @Test
+    void theRewritesOfLargeShardsAreSpreadOut() {
+        RewriteRule rule = new RewriteRule(Tuning.SHIPPED.store(), Long.MAX_VALUE, 7);
+        int[] rewritesByMinute = new int[1_000];
+        for (int shard = 0; shard < 1_280; shard++) {
+            for (int minute = 0, last = 0; minute < rewritesByMinute.length; minute++) {
+                if (rule.hasChangedEnough(shard, 213_000_000, 40_000L * (minute - last))) {
+                    rewritesByMinute[minute]++;
+                    last = minute;
+                }
+            }
+        }
+        for (int from = 220; from + 60 < rewritesByMinute.length; from += 60) {
+            assertThat(IntStream.of(rewritesByMinute).skip(from).limit(60).sum())
+                    .isBetween(130, 420);
         }
     }
 

@@ -94,8 +94,8 @@ final class PreloadCommand implements Callable<Void> {
             paramLabel = "SHARE",
             description =
                     "Under retention, each shard starts with changes to a random share of its entries, up to this, so"
-                            + " that rewrites begin at once and are spread out. Default: 0.025, at which a large shard is rewritten.")
-    private double deltas = 0.025;
+                            + " that rewrites begin at once and are spread out. Default: 0.05. A large shard is rewritten at 0.04 to 0.08.")
+    private double deltas = 0.05;
 
     @ArgGroup(exclusive = false)
     private @Nullable OneNode node;

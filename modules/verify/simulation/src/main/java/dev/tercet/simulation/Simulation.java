@@ -135,6 +135,10 @@ final class Simulation {
         director.noteCalmSince(wholeMillis);
         analysts.stop();
         new HeapAccount(cluster, history).check();
+        // A node recovers from such a layer by itself, so no answer would show that it was saved wrongly.
+        if (cluster.count(Counter.LAYER_MISFITS) > 0) {
+            throw new Violation("a saved layer equals its log", "an intact layer did not fit");
+        }
         return history;
     }
 }

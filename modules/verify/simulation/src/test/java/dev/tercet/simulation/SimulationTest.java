@@ -28,6 +28,7 @@ class SimulationTest {
     private static final List<Counter> MUST_HAPPEN = List.of(
             Counter.SHARD_REWRITES,
             Counter.SHARD_PACKINGS,
+            Counter.LAYER_LOADS,
             Counter.SHARD_REWINDS,
             Counter.SHARD_COPIES,
             Counter.SHARD_TAKES,

@@ -30,7 +30,7 @@ public final class StoreTuning extends DerivedSection {
     public final long replayEntries = 4_000_000;
 
     /** But not before one entry in this many has changed, which bounds the cost of rewriting a very large shard. */
-    public final int largeRewriteDivisor = 50;
+    public final int largeRewriteDivisor = 25;
 
     /** A node saves layers so that a restart replays at most this many changes on each thread, which takes 5 to 13 s. */
     public final long unsavedEntriesPerThread = shrink(20_000_000L, 40L);
@@ -40,6 +40,9 @@ public final class StoreTuning extends DerivedSection {
 
     /** They must also take this much, since even an empty delta takes a little. */
     public final long leastPackedBytes = shrink(64 << 10, 2 << 10);
+
+    /** A restarted node reads its graphs back before they count as copies, if that takes no longer than this. */
+    public final long awaitedScrubMillis = 30_000;
 
     /** The deltas' share of the graph's memory, at which new epochs wait for rewrites. The caches get the rest. */
     public final double deltaShare = 0.5;
