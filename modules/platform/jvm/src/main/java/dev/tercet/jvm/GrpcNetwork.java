@@ -49,7 +49,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     private final Sockets sockets;
     private final Server server;
     private final Future<?> probing;
-    private final Map<String, ServerMethodDefinition<byte[], byte[]>> methods = new ConcurrentHashMap<>();
+    private final Map<String, ServerMethodDefinition<byte[], Reply>> methods = new ConcurrentHashMap<>();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<String, LongAdder> bytesBySite = new ConcurrentHashMap<>();
 
@@ -171,8 +171,8 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         });
     }
 
-    private void register(String name, ServerCallHandler<byte[], byte[]> handler) {
-        var method = Protocol.method(name);
+    private void register(String name, ServerCallHandler<byte[], Reply> handler) {
+        var method = Protocol.served(name);
         methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, (call, headers) -> {
             String callee = headers.get(Protocol.CALLEE);
             if (ownName.equals(callee)) {

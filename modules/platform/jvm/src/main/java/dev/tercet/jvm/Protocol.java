@@ -62,6 +62,11 @@ final class Protocol {
                 .build();
     }
 
+    /** The same method, as its server sees it. */
+    static MethodDescriptor<byte[], Reply> served(String name) {
+        return method(name).toBuilder(BYTES, Reply.MARSHALLER).build();
+    }
+
     /** Tells a caller of another format why it is not served. Null if the method is of our own format. */
     static @Nullable ServerMethodDefinition<byte[], byte[]> refusal(String fullName, String node) {
         if (fullName.startsWith(VERSION + "/")) {

@@ -25,7 +25,7 @@ final class Served<Q, R> extends ServerCall.Listener<byte[]> {
     private static final int QUEUED_BYTES = 1 << 20;
 
     private final HostScheduler scheduler;
-    private final ServerCall<byte[], byte[]> call;
+    private final ServerCall<byte[], Reply> call;
     private final Rpc<Q, R> rpc;
     private final BiConsumer<Q, Consumer<R>> handler;
     private final boolean isStream;
@@ -36,7 +36,7 @@ final class Served<Q, R> extends ServerCall.Listener<byte[]> {
 
     Served(
             HostScheduler scheduler,
-            ServerCall<byte[], byte[]> call,
+            ServerCall<byte[], Reply> call,
             Rpc<Q, R> rpc,
             BiConsumer<Q, Consumer<R>> handler,
             boolean isStream,
@@ -100,16 +100,16 @@ final class Served<Q, R> extends ServerCall.Listener<byte[]> {
             if (isStream) {
                 awaitRoom();
             }
-            scheduler.withoutTurn(() -> toCaller(() -> send(Wire.encode(reply))));
+            scheduler.withoutTurn(() -> toCaller(() -> send(new Reply(reply))));
         }
 
-        private synchronized void send(byte[] bytes) {
+        private synchronized void send(Reply reply) {
             if (!begun) {
                 begun = true;
                 call.sendHeaders(new Metadata());
             }
-            countSent.accept(bytes.length);
-            call.sendMessage(bytes);
+            call.sendMessage(reply);
+            countSent.accept(reply.bytes());
         }
     }
 
