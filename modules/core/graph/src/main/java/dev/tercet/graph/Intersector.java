@@ -78,7 +78,7 @@ final class Intersector {
             while (unchanged > changesFrom && changing.neighbour(unchanged - 1) > farEnd) {
                 nearRow.flip(changing.neighbour(--unchanged));
             }
-            readFarRow(inbox, offer, nearEnd);
+            readFarRow(inbox, offer, nearEnd, false);
             nearRow.keepPresent(farRow);
             group.duty.creditTriangles(farEnd, nearEnd, farRow, sums);
         }
@@ -92,7 +92,7 @@ final class Intersector {
             probe.numbers.size = 0;
             end = first;
             do {
-                readFarRow(inbox, end++, nearEnd);
+                readFarRow(inbox, end++, nearEnd, true);
                 probe.numbers.addAll(farRow.values, 0, farRow.size);
                 farRowStarts[end - first] = probe.numbers.size;
             } while (end < rows.to(row) && end - first < OFFERS_AT_ONCE && probe.numbers.size < NUMBERS_AT_ONCE);
@@ -117,14 +117,16 @@ final class Intersector {
     }
 
     /** As the edge sees it: with the neighbours that have arrived already, or that have not departed yet. */
-    private void readFarRow(Inbox inbox, int offer, long nearEnd) {
+    private void readFarRow(Inbox inbox, int offer, long nearEnd, boolean mustAscend) {
         inbox.readRow(offer, farRow, scratch);
         if (scratch.size > 0) {
             int above = LongList.lowerBound(scratch.values, 0, scratch.size, nearEnd + 1);
             if (half.departures()) {
                 farRow.flip(scratch.values, 0, above);
-            } else {
+            } else if (mustAscend) {
                 farRow.flip(scratch.values, above, scratch.size);
+            } else {
+                farRow.addAll(scratch.values, above, scratch.size);
             }
         }
     }

@@ -3,8 +3,14 @@ package dev.tercet.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dialler's contacts are a block of numbers, and every cluster draws its own multiplier. */
 class RowSetTest {
@@ -25,6 +31,34 @@ class RowSetTest {
                 assertThat(probesPerNumber(multiplier | 1, step)).isLessThan(2);
             }
         });
+    }
+
+    /** With a multiplier of 0, all numbers have the same first cell. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 0x5851f42d4c957f2dL})
+    void itHoldsWhatASetWouldThroughFlipsAndNewRows(long multiplier) {
+        Random random = new Random(1);
+        RowSet set = new RowSet(multiplier);
+        for (int round = 0; round < 100; round++) {
+            int range = 1 + random.nextInt(1_000);
+            NavigableSet<Long> expected = new TreeSet<>();
+            random.longs(range / 2, FIRST, FIRST + range).forEach(expected::add);
+            LongList list = new LongList();
+            expected.forEach(list::add);
+            set.setTo(list, range);
+            random.longs(range, FIRST, FIRST + range).forEach(number -> {
+                set.flip(number);
+                if (!expected.add(number)) {
+                    expected.remove(number);
+                }
+            });
+
+            list.size = 0;
+            LongStream.range(FIRST, FIRST + range).forEach(list::add);
+            set.keepPresent(list);
+
+            assertThat(LongStream.of(list.toArray()).boxed().toList()).isEqualTo(List.copyOf(expected));
+        }
     }
 
     private static double probesPerNumber(long multiplier, int step) {
