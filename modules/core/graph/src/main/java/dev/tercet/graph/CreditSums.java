@@ -12,11 +12,21 @@ import java.util.List;
 final class CreditSums {
     private static final int MOST_CELLS = 1 << 15;
 
+    private static final int COUNT_BITS = Long.SIZE - Sharding.KEY_BITS;
+
+    /** A cell with this many triangles is emptied before it takes more. */
+    private static final int MANY = 1 << COUNT_BITS - 1;
+
+    private static final int CREDITS_AT_ONCE = 512;
+
     private final long multiplier;
     private final CreditRows rows;
 
-    /** Pairs of a subscriber and its triangles. */
-    private long[] cells = new long[2];
+    /** Credits on their way to the table. They go there together, so that their cache misses overlap. */
+    private final LongList waiting = new LongList();
+
+    /** Each is a credit: a subscriber, and its triangles in the lowest bits. */
+    private long[] cells = new long[1];
 
     private long triangles;
     private long edges;
@@ -29,7 +39,7 @@ final class CreditSums {
     /** Makes room for the credits of so many changing entries. */
     void expect(int entries) {
         emptyCells();
-        cells = new long[2 * Math.clamp(entries, 1, MOST_CELLS)];
+        cells = new long[Math.clamp(entries, 1, MOST_CELLS)];
         rows.expect(2L * entries);
     }
 
@@ -46,12 +56,23 @@ final class CreditSums {
     }
 
     void addClosed(long subscriber, int count) {
-        int cell = 2 * (int) ((subscriber * multiplier >>> Integer.SIZE) * (cells.length / 2) >>> Integer.SIZE);
-        // All ones if the cell has another subscriber. A branch here would often be mispredicted.
-        long other = -(cells[cell] ^ subscriber) >> 63;
-        rows.add(cells[cell], cells[cell + 1] & other, 0);
-        cells[cell] = subscriber;
-        cells[cell + 1] = (cells[cell + 1] & ~other) + count;
+        if (count >= MANY) {
+            rows.add(subscriber, count, 0);
+            return;
+        }
+        waiting.add(subscriber << COUNT_BITS | count);
+        if (waiting.size >= CREDITS_AT_ONCE) {
+            addWaiting();
+        }
+    }
+
+    /** One triangle for each. */
+    void addClosed(LongList subscribers) {
+        waiting.reserve(subscribers.size);
+        for (int i = 0; i < subscribers.size; i++) {
+            waiting.values[waiting.size + i] = subscribers.values[i] << COUNT_BITS | 1;
+        }
+        waiting.size += subscribers.size;
     }
 
     /** The last call. */
@@ -60,10 +81,32 @@ final class CreditSums {
         return new Credits(sign * triangles, sign * edges, sign, List.of(rows));
     }
 
-    private void emptyCells() {
-        for (int cell = 0; cell < cells.length; cell += 2) {
-            rows.add(cells[cell], cells[cell + 1], 0);
+    private void addWaiting() {
+        long[] credits = waiting.values;
+        int pushedOut = 0;
+        for (int i = 0; i < waiting.size; i++) {
+            long credit = credits[i];
+            int cell = (int) (((credit >>> COUNT_BITS) * multiplier >>> Integer.SIZE) * cells.length >>> Integer.SIZE);
+            long held = cells[cell];
+            // All ones if the cell has another subscriber, or many triangles. A branch would often be mispredicted.
+            long other = -((held ^ credit) >>> COUNT_BITS - 1) >> 63;
+            credits[pushedOut] = held;
+            pushedOut -= (int) other;
+            cells[cell] = credit + (held & MANY - 1 & ~other);
         }
-        cells = new long[2];
+        toRows(credits, pushedOut);
+        waiting.size = 0;
+    }
+
+    private void emptyCells() {
+        addWaiting();
+        toRows(cells, cells.length);
+        cells = new long[1];
+    }
+
+    private void toRows(long[] credits, int size) {
+        for (int i = 0; i < size; i++) {
+            rows.add(credits[i] >>> COUNT_BITS, credits[i] & 2 * MANY - 1, 0);
+        }
     }
 }

@@ -87,24 +87,32 @@ public final class Duty {
         }
     }
 
-    /** Credits those triangles of an edge whose triple this site owns. */
+    /** Credits those triangles of an edge whose triple this site owns, and leaves only their apexes in the list. */
     void creditTriangles(long a, long b, LongList apexes, CreditSums sums) {
         if (apexes.size == 0) {
             return;
         }
         int owned = apexHomes[homes.of(a) * Regions.MAX + homes.of(b)];
-        boolean ownsAll = Integer.bitCount(owned) == homes.regions();
-        int triangles = 0;
-        for (int i = 0; i < apexes.size; i++) {
-            if (ownsAll || (owned >>> homes.of(apexes.values[i]) & 1) != 0) {
-                sums.addClosed(apexes.values[i], 1);
-                triangles++;
-            }
+        if (Integer.bitCount(owned) < homes.regions()) {
+            keepFrom(owned, apexes);
         }
+        int triangles = apexes.size;
         if (triangles > 0) {
+            sums.addClosed(apexes);
             sums.addClosed(a, triangles);
             sums.addClosed(b, triangles);
             sums.addTriangles(triangles);
         }
+    }
+
+    /** @param someHomes a bit for each */
+    private void keepFrom(int someHomes, LongList numbers) {
+        int kept = 0;
+        for (int i = 0; i < numbers.size; i++) {
+            long number = numbers.values[i];
+            numbers.values[kept] = number;
+            kept += someHomes >>> homes.of(number) & 1;
+        }
+        numbers.size = kept;
     }
 }

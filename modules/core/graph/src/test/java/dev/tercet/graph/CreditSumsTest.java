@@ -25,6 +25,22 @@ class CreditSumsTest {
     }
 
     @Test
+    void manySmallCreditsOverflowNoCell() {
+        CreditSums sums = new CreditSums(MULTIPLIER, 1_000);
+        LongList apexes = new LongList();
+        apexes.add(8);
+        sums.expect(100);
+        for (int count = 1; count <= 20_000; count++) {
+            sums.addClosed(7, count);
+            sums.addClosed(apexes);
+        }
+
+        assertThat(new Counts().add(sums.toCredits(1), 1).byName())
+                .containsEntry("triangles of 7", 20_000L * 20_001 / 2)
+                .containsEntry("triangles of 8", 20_000L);
+    }
+
+    @Test
     void aSmallTableGivesTheSameBytesAsALargeOne() {
         CreditCodec codec = new CreditCodec(Samples.HOMES, 7, 3);
         Credits cramped = departures(500);
