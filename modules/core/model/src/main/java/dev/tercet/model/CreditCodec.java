@@ -1,10 +1,14 @@
 package dev.tercet.model;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -64,23 +68,19 @@ public final class CreditCodec {
      * @param erased the subscribers whose erasure is done in this epoch
      */
     public List<byte[]> split(Credits arrivals, Credits departures, List<Long> erased) {
-        List<Share> shares =
-                Stream.generate(() -> newShare(LOOSE_ROWS / parts)).limit(parts).toList();
-        for (CreditRows rows : arrivals.rows()) {
-            rows.forEach((subscriber, closed, gained) ->
-                    bodyOf(subscriber, shares).arrivals.add(subscriber, closed, gained));
+        CreditRows[] gained = deal(arrivals);
+        CreditRows[] lost = deal(departures);
+        Head[] heads = Stream.generate(Head::new).limit(gained.length).toArray(Head[]::new);
+        for (Head head : heads) {
+            head.addTotals(arrivals.triangles() + departures.triangles(), arrivals.edges() + departures.edges());
         }
-        for (CreditRows rows : departures.rows()) {
-            rows.forEach((subscriber, opened, lost) ->
-                    bodyOf(subscriber, shares).departures.add(subscriber, opened, lost));
-        }
-        erased.forEach(subscriber -> bodyOf(subscriber, shares).erased.add(subscriber));
-        for (Share share : shares) {
-            for (Body body : share.byRegion) {
-                body.addTotals(arrivals.triangles() + departures.triangles(), arrivals.edges() + departures.edges());
-            }
-        }
-        return shares.stream().map(Share::encode).toList();
+        erased.forEach(subscriber -> heads[tallyOf(subscriber)].erased.add(subscriber));
+        return IntStream.range(0, parts)
+                .mapToObj(part -> share(region -> {
+                    int tally = part * homes.regions() + region;
+                    return heads[tally].body(gained[tally].pack(), lost[tally].pack());
+                }))
+                .toList();
     }
 
     /**
@@ -88,22 +88,24 @@ public final class CreditCodec {
      * or shares, nor on which part found which triangle.
      */
     public byte[] sum(List<byte[]> shares) {
-        Share sum = newShare(LOOSE_ROWS);
+        List<Sum> sums = Stream.generate(() -> new Sum(new Head(), new ArrayList<>(), new ArrayList<>()))
+                .limit(homes.regions())
+                .toList();
         for (byte[] share : shares) {
             Sections.forEach(share, Sections.ALL, (region, bytes, offset, length) -> {
                 if (region >= homes.regions()) {
                     throw new TercetException(ErrorCode.CORRUPT, "credits are for an unknown region");
                 }
-                Body body = sum.byRegion.get(region);
+                Sum sum = sums.get(region);
                 read(
                         new PackedReader(bytes, offset, length),
-                        body.erased::add,
-                        body::addTotals,
-                        body.arrivals::add,
-                        body.departures::add);
+                        sum.head.erased::add,
+                        sum.head::addTotals,
+                        sum.arrivals::add,
+                        sum.departures::add);
             });
         }
-        return sum.encode();
+        return share(region -> sums.get(region).body());
     }
 
     /** Reads what is meant for one region's tally. The payload may join the credits of several duties. */
@@ -115,16 +117,17 @@ public final class CreditCodec {
                         new PackedReader(bytes, offset, length),
                         sink::erased,
                         sink::global,
-                        (subscriber, triangles, contacts) -> sink.row(subscriber, triangles, 0, contacts),
-                        (subscriber, triangles, contacts) -> sink.row(subscriber, 0, triangles, -contacts)));
+                        rows -> CreditRows.unpack(
+                                rows, (number, closed, gained) -> sink.row(number, closed, 0, gained)),
+                        rows -> CreditRows.unpack(rows, (number, opened, lost) -> sink.row(number, 0, opened, -lost))));
     }
 
     private static void read(
             PackedReader body,
             LongConsumer erased,
             Totals totals,
-            CreditRows.Visitor arrivals,
-            CreditRows.Visitor departures) {
+            Consumer<PackedReader> arrivals,
+            Consumer<PackedReader> departures) {
         long version = body.varint();
         if (version != VERSION && version != VERSION_WITH_ERASED) {
             throw new TercetException(ErrorCode.CORRUPT, "credits are in an unknown format");
@@ -137,18 +140,31 @@ public final class CreditCodec {
             erased.accept(subscriber);
         }
         totals.add(unzigzag(body.varint()), unzigzag(body.varint()));
-        CreditRows.unpack(body.slice(body.varint()), arrivals);
-        CreditRows.unpack(body, departures);
+        arrivals.accept(body.slice(body.varint()));
+        departures.accept(body);
     }
 
-    private Body bodyOf(long subscriber, List<Share> shares) {
-        return shares.get(Numbers.part(subscriber, seed, parts)).byRegion.get(homes.of(subscriber));
+    /** By {@link #tallyOf}. */
+    private CreditRows[] deal(Credits credits) {
+        CreditRows[] byTally = new CreditRows[parts * homes.regions()];
+        Arrays.setAll(byTally, _ -> new CreditRows(LOOSE_ROWS / parts));
+        credits.rows().forEach(rows -> rows.deal(byTally, this::tallyOf));
+        return byTally;
     }
 
-    private Share newShare(int mostLoose) {
-        return new Share(Stream.generate(() -> new Body(mostLoose))
-                .limit(homes.regions())
-                .toList());
+    private int tallyOf(long subscriber) {
+        return Numbers.part(subscriber, seed, parts) * homes.regions() + homes.of(subscriber);
+    }
+
+    private byte[] share(IntFunction<byte[]> bodyOfRegion) {
+        List<byte[]> sections = new ArrayList<>();
+        for (int region = 0; region < homes.regions(); region++) {
+            byte[] body = bodyOfRegion.apply(region);
+            if (body.length > 0) {
+                sections.add(Sections.of(region, body, body.length));
+            }
+        }
+        return Sections.select(sections, Sections.ALL);
     }
 
     private static long zigzag(long value) {
@@ -163,43 +179,28 @@ public final class CreditCodec {
         void add(long triangles, long edges);
     }
 
-    private record Share(List<Body> byRegion) {
-        byte[] encode() {
-            List<byte[]> sections = new ArrayList<>();
-            for (int region = 0; region < byRegion.size(); region++) {
-                if (!byRegion.get(region).isEmpty()) {
-                    byte[] body = byRegion.get(region).encode();
-                    sections.add(Sections.of(region, body, body.length));
-                }
-            }
-            return Sections.select(sections, Sections.ALL);
+    private record Sum(Head head, List<PackedReader> arrivals, List<PackedReader> departures) {
+        byte[] body() {
+            return head.body(CreditRows.sum(arrivals), CreditRows.sum(departures));
         }
     }
 
-    private static final class Body {
-        private final CreditRows arrivals;
-        private final CreditRows departures;
+    /** What a body has besides its rows. */
+    private static final class Head {
         private final NavigableSet<Long> erased = new TreeSet<>();
         private long triangles;
         private long edges;
-
-        Body(int mostLoose) {
-            arrivals = new CreditRows(mostLoose);
-            departures = new CreditRows(mostLoose);
-        }
 
         void addTotals(long trianglesMore, long edgesMore) {
             triangles += trianglesMore;
             edges += edgesMore;
         }
 
-        boolean isEmpty() {
-            return triangles == 0 && edges == 0 && arrivals.isEmpty() && departures.isEmpty() && erased.isEmpty();
-        }
-
-        byte[] encode() {
-            PackedWriter gained = arrivals.pack();
-            PackedWriter lost = departures.pack();
+        /** Empty if it would change nothing. */
+        byte[] body(PackedWriter gained, PackedWriter lost) {
+            if (triangles == 0 && edges == 0 && gained.size() + lost.size() == 0 && erased.isEmpty()) {
+                return new byte[0];
+            }
             PackedWriter out = new PackedWriter(48 + Long.BYTES * erased.size() + gained.size() + lost.size());
             if (erased.isEmpty()) {
                 out.varint(VERSION);

@@ -1,6 +1,8 @@
 package dev.tercet.model;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongToIntFunction;
 
 /**
  * Rows of credits that all count up, or all count down. They are collected in any order, and packed in the order of
@@ -65,10 +67,6 @@ public final class CreditRows {
         }
     }
 
-    boolean isEmpty() {
-        return size == 0 && packed.size() == 0;
-    }
-
     /** In no particular order. A subscriber may have several rows. */
     public void forEach(Visitor visitor) {
         unpack(packed.reader(), visitor);
@@ -111,6 +109,47 @@ public final class CreditRows {
         }
     }
 
+    /** Adds up some lists of packed rows. They are in order already, so they are merged, two at a time. */
+    static PackedWriter sum(List<PackedReader> lists) {
+        Cursor first = new Cursor(asOne(lists.subList(0, lists.size() / 2)));
+        Cursor second = new Cursor(asOne(lists.subList(lists.size() / 2, lists.size())));
+        PackedWriter out = new PackedWriter(16 + first.in.remaining() + second.in.remaining());
+        first.advance();
+        second.advance();
+        for (long previous = 0, next; (next = Math.min(first.subscriber, second.subscriber)) != Cursor.END; ) {
+            long triangles = 0;
+            long contacts = 0;
+            do {
+                Cursor least = first.subscriber == next ? first : second;
+                triangles += least.triangles;
+                contacts += least.contacts;
+                least.advance();
+            } while (second.subscriber == next);
+            packRow(out, next - previous, triangles, contacts);
+            previous = next;
+        }
+        return out;
+    }
+
+    private static PackedReader asOne(List<PackedReader> lists) {
+        return switch (lists.size()) {
+            case 0 -> new PackedReader(new byte[0]);
+            case 1 -> lists.getFirst();
+            default -> sum(lists).reader();
+        };
+    }
+
+    /** Adds each row to the list that the function names for its subscriber. */
+    void deal(CreditRows[] lists, LongToIntFunction listOf) {
+        unpack(
+                packed.reader(),
+                (subscriber, triangles, contacts) ->
+                        lists[listOf.applyAsInt(subscriber)].add(subscriber, triangles, contacts));
+        for (int i = 0; i < size; i++) {
+            lists[listOf.applyAsInt(subscriberOf(loose[i]))].addWord(loose[i], 1);
+        }
+    }
+
     private void addDigits(long subscriber, int lowestKind, long amount) {
         if (amount < 0) {
             throw new IllegalArgumentException("a credit of subscriber " + subscriber + " has the wrong sign");
@@ -121,11 +160,15 @@ public final class CreditRows {
     }
 
     private void addWord(long subscriber, long kind, long digit) {
+        addWord(subscriber << AMOUNT_BITS | kind << DIGIT_BITS | digit, (int) (-digit >>> 63));
+    }
+
+    private void addWord(long word, int oneIfKept) {
         if (size == loose.length) {
             makeRoom();
         }
-        loose[size] = subscriber << AMOUNT_BITS | kind << DIGIT_BITS | digit;
-        size += (int) (-digit >>> 63);
+        loose[size] = word;
+        size += oneIfKept;
     }
 
     private void makeRoom() {

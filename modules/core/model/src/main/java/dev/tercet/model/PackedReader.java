@@ -26,6 +26,10 @@ public final class PackedReader {
         return position < end;
     }
 
+    int remaining() {
+        return end - position;
+    }
+
     public long varint() {
         long value = 0;
         for (int shift = 0; shift < 63 && position < end; shift += 7) {
