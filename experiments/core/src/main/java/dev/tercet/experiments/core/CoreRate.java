@@ -78,6 +78,22 @@ public final class CoreRate {
         new CoreRate(new Recording(args[0]), Integer.parseInt(args[1])).run();
     }
 
+    static List<Shard> emptyShards(Grouping grouping, int index) {
+        List<Shard> shards = new ArrayList<>();
+        List<byte[]> files = new ArrayList<>();
+        // An empty file is one page.
+        PageReader reader =
+                batch -> batch.forEach(read -> read.into().copyFrom(MemorySegment.ofArray(files.get(read.file()))));
+        PageCache cache = new PageCache(reader, 4 * PageReader.PAGE_BYTES);
+        for (int file = 0; file < grouping.shardsPerGroup(); file++) {
+            int shard = index * grouping.shardsPerGroup() + file;
+            new ShardWriter(new FileIdentity(grouping.sharding(), shard, 0, 0), files::add).finish();
+            shards.add(new Shard(
+                    ShardFile.open(reader, file, PageReader.PAGE_BYTES, grouping.sharding(), shard), cache));
+        }
+        return shards;
+    }
+
     private void run() throws IOException, InterruptedException {
         List<Part> parts =
                 IntStream.range(0, grouping.groups()).mapToObj(Part::new).toList();
@@ -104,7 +120,7 @@ public final class CoreRate {
 
     private final class Part implements Runnable {
         private final int index;
-        private final List<Shard> shards = new ArrayList<>();
+        private final List<Shard> shards;
         private final ShardGroup group;
         private final Longs totals = new Longs();
         private final KnownEdges known = new KnownEdges(KNOWN_BYTES / grouping.groups());
@@ -113,17 +129,7 @@ public final class CoreRate {
         Part(int index) {
             this.index = index;
             Duty duty = new Duty(HOMES, PLAN, 0);
-            List<byte[]> files = new ArrayList<>();
-            // An empty file is one page.
-            PageReader reader =
-                    batch -> batch.forEach(read -> read.into().copyFrom(MemorySegment.ofArray(files.get(read.file()))));
-            PageCache cache = new PageCache(reader, 4 * PageReader.PAGE_BYTES);
-            for (int file = 0; file < SHARDS_PER_PART; file++) {
-                int shard = index * SHARDS_PER_PART + file;
-                new ShardWriter(new FileIdentity(grouping.sharding(), shard, 0, 0), files::add).finish();
-                shards.add(new Shard(
-                        ShardFile.open(reader, file, PageReader.PAGE_BYTES, grouping.sharding(), shard), cache));
-            }
+            shards = emptyShards(grouping, index);
             group = new ShardGroup(grouping, index, duty, shards);
         }
 
