@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 
 /** Chooses the bookies for one log's ledgers, from gossip and the health of the links. */
 final class Bookies {
+    private record Partner(int site, String node) {}
+
     private final Platform platform;
     private final Scheduler scheduler;
     private final ClusterState state;
@@ -55,11 +57,11 @@ final class Bookies {
      */
     Optional<List<Copy>> best(List<String> suspects) {
         return partnerSites().stream()
-                .filter(site ->
-                        links.isLinkUp(state.site(), site) && !usable(site).isEmpty())
-                .min(Comparator.comparing((Integer site) -> links.needsRelay(partnerNode(site)))
-                        .thenComparingLong(links::suspectSinceMillis))
-                .map(site -> Stream.concat(localCopies(suspects).stream(), Stream.of(copyAt(partnerNode(site))))
+                .filter(site -> links.isLinkUp(state.site(), site))
+                .flatMap(site -> partnerAt(site).stream())
+                .min(Comparator.comparing((Partner partner) -> links.needsRelay(partner.node))
+                        .thenComparingLong(partner -> links.suspectSinceMillis(partner.site)))
+                .map(partner -> Stream.concat(localCopies(suspects).stream(), Stream.of(copyAt(partner.node)))
                         .toList());
     }
 
@@ -234,11 +236,16 @@ final class Bookies {
     }
 
     /** Writers spread over the partner's nodes by their own position, and avoid the one that failed last. */
-    private String partnerNode(int site) {
+    private Optional<Partner> partnerAt(int site) {
+        // Time passes even within a turn, so a second look might find none of them alive.
         List<String> nodes = new ArrayList<>(usable(site));
+        if (nodes.isEmpty()) {
+            return Optional.empty();
+        }
         Collections.rotate(
                 nodes, -state.record().topology().nodeNames(state.site()).indexOf(state.self()));
-        return links.isSuspect(site, nodes.getFirst()) ? nodes.getLast() : nodes.getFirst();
+        return Optional.of(
+                new Partner(site, links.isSuspect(site, nodes.getFirst()) ? nodes.getLast() : nodes.getFirst()));
     }
 
     /** The site's live nodes with disk space. Those that are hard to reach are left out, unless that would leave none. */

@@ -39,6 +39,7 @@ final class Writers implements AutoCloseable {
     final World world;
     ReplicatedLog.Rolling rolling = new ReplicatedLog.Rolling(30_000, 64 << 20);
     UnaryOperator<Ledgers> interceptLedgers = UnaryOperator.identity();
+    UnaryOperator<Platform> interceptBoot = UnaryOperator.identity();
     ReplicatedLog.End lastEnd;
     private final Map<String, Membership> memberships = new TreeMap<>();
     private final ClusterRecord record;
@@ -65,10 +66,15 @@ final class Writers implements AutoCloseable {
     }
 
     void boot(Machine machine) {
-        Membership membership =
-                new Membership(machine.boot(), machine.name(), ++boots, record, Progress.initial(record));
+        Membership membership = new Membership(
+                interceptBoot.apply(machine.boot()), machine.name(), ++boots, record, Progress.initial(record));
         membership.start();
         memberships.put(machine.name(), membership);
+    }
+
+    Bookies bookiesOf(Machine machine) {
+        Membership membership = memberships.get(machine.name());
+        return new Bookies(machine.platform(), membership.state(), membership.peers(), membership.links());
     }
 
     CompletableFuture<Writer> startTakeover(String node) {
