@@ -8,23 +8,32 @@ final class AgeColumn {
     private final LongList ends = new LongList();
     private int size;
     private boolean rowHasAges;
+    /** Of the values that have been begun: the first that needs an age, and whether they start a row. */
+    private int first;
+
+    private boolean isNewRow;
 
     boolean isEmpty() {
         return size == 0;
     }
 
-    /** The column's bytes if the ages in a range of values were added to the last row, or as a new one. */
-    int bytesWith(long[] more, int from, int to, boolean isNewRow) {
-        int total = size + to - (rowHasAges && !isNewRow ? from : firstAge(more, from, to));
+    /** Prepares to add a range of values, or the start of it, to the last row or as a new one. */
+    void begin(long[] more, int from, int to, boolean startsRow) {
+        isNewRow = startsRow;
+        first = rowHasAges && !isNewRow ? from : firstAge(more, from, to);
+    }
+
+    /** The column's bytes if that range were added up to this place. */
+    int bytesThrough(int to) {
+        int total = size + Math.max(0, to - first);
         return total == 0 ? 0 : total + Character.BYTES * (ends.size + (isNewRow ? 1 : 0));
     }
 
-    void add(long[] more, int from, int to, boolean isNewRow) {
+    void add(long[] more, int to) {
         if (isNewRow) {
             ends.add(size);
             rowHasAges = false;
         }
-        int first = rowHasAges ? from : firstAge(more, from, to);
         for (int i = first; i < to; i++) {
             ages[size++] = (byte) Value.age(more[i]);
         }

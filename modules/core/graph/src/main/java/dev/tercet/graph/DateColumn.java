@@ -23,29 +23,47 @@ final class DateColumn {
     private final LongList counts = new LongList();
     private final Range range = new Range();
     private final Range trial = new Range();
+    /** Of the values that have been begun: the first that needs a code, and whether they start a row. */
+    private int first;
+
+    private boolean isNewRow;
 
     boolean isEmpty() {
         return dates.size == 0;
     }
 
-    /** Whether the column would fit so many bytes, with the dates in a range of values added to the last row or as a new one. */
-    boolean fits(long[] values, int from, int to, boolean isNewRow, int bytes) {
+    /** Prepares to add a range of values, or the start of it, to the last row or as a new one. */
+    void begin(long[] values, int from, int to, boolean startsRow) {
+        isNewRow = startsRow;
+        first = had() > 0 ? from : firstDated(values, from, to);
+    }
+
+    /** Whether the column would fit so many bytes, if that range were added up to this place. */
+    boolean fits(long[] values, int to, int bytes) {
         int rows = counts.size + (isNewRow ? 1 : 0);
-        int had = isNewRow ? 0 : (int) counts.values[counts.size - 1];
+        int from = Math.min(first, to);
+        // Widths only grow. So at a page's end most ranges are ruled out without a look at their dates.
+        if (range.bytes(rows) + (to - from) * range.codeBits() / Byte.SIZE > bytes) {
+            return false;
+        }
         trial.setTo(range);
-        trial.add(values, had > 0 ? from : firstDated(values, from, to), to, had);
+        trial.add(values, from, to, had());
         return trial.bytes(rows) <= bytes;
     }
 
-    void add(long[] values, int from, int to, boolean isNewRow) {
+    /** Adds what has just been found to fit. */
+    void add(long[] values, int to) {
         if (isNewRow) {
             counts.add(0);
         }
-        int had = (int) counts.values[counts.size - 1];
-        int first = had > 0 ? from : firstDated(values, from, to);
-        range.add(values, first, to, had);
-        dates.addAll(values, first, to);
-        counts.values[counts.size - 1] += to - first;
+        int from = Math.min(first, to);
+        range.setTo(trial);
+        dates.addAll(values, from, to);
+        counts.values[counts.size - 1] += to - from;
+    }
+
+    private int had() {
+        return isNewRow ? 0 : (int) counts.values[counts.size - 1];
     }
 
     void writeTo(ByteBuffer page) {
@@ -60,16 +78,24 @@ final class DateColumn {
         for (int row = 0; row < counts.size; row++, at += countBits) {
             Wire.addBits(bits, at, counts.values[row]);
         }
+        int index = (int) (at >>> 3);
+        int pendingBits = (int) at & 7;
+        // The last word is kept in a register, since reading back what was just written would stall.
+        long pending = bits[index] & 0xff;
         for (int i = 0; i < dates.size; i++) {
             int date = Value.date(dates.values[i]);
             int day = date / Dates.DAY;
             if (date != day * Dates.DAY) {
-                Wire.addBits(bits, at + codeBits, date - range.leastMinute);
-                at += minuteBits;
+                pending |= (long) (date - range.leastMinute) << pendingBits + codeBits;
+                pendingBits += minuteBits;
             } else {
-                Wire.addBits(bits, at, date == Dates.NONE ? UNKNOWN : FIRST_DAY + day - range.leastDay);
+                pending |= (long) (date == Dates.NONE ? UNKNOWN : FIRST_DAY + day - range.leastDay) << pendingBits;
             }
-            at += codeBits;
+            pendingBits += codeBits;
+            RunWriter.WORD.set(bits, index, pending);
+            index += pendingBits >>> 3;
+            pending >>>= pendingBits & ~7;
+            pendingBits &= 7;
         }
         page.putInt(range.leastMinute).putInt(range.leastDay);
         page.put((byte) countBits).put((byte) codeBits).put((byte) minuteBits);
@@ -159,7 +185,7 @@ final class DateColumn {
             int start = Page.datesAt(page);
             nextRow = countBits = 0;
             if (start < Page.BYTES) {
-                bytes = bytes.length > 0 ? bytes : new byte[Page.BYTES + Wire.PADDING];
+                bytes = bytes.length > 0 ? bytes : new byte[Page.BYTES + Integer.BYTES + Wire.PADDING];
                 Raw.read(page + start, bytes, Page.BYTES - start);
                 end = (long) Byte.SIZE * (Page.BYTES - start);
                 at = 0;
@@ -175,7 +201,7 @@ final class DateColumn {
             }
         }
 
-        /** Moves to a later row, and returns for how many of its last entries {@link #next} must then be called. */
+        /** Moves to a later row, and returns for how many of its last entries {@link #addTo} must then be called. */
         int seek(int row) {
             if (countBits == 0) {
                 return 0;
@@ -195,12 +221,21 @@ final class DateColumn {
             return count(nextRow++);
         }
 
-        int next() {
-            int code = take(codeBits);
-            int date = code == MINUTE
-                    ? leastMinute + take(minuteBits)
-                    : code == UNKNOWN ? Dates.NONE : (leastDay + code - FIRST_DAY) * Dates.DAY;
-            return date & Integer.MAX_VALUE;
+        /** Gives a range of values their dates. */
+        void addTo(long[] values, int from, int to) {
+            long bit = at;
+            for (int i = from; i < to && bit <= end; i++) {
+                int code = (int) Wire.bits(bytes, bit, codeBits);
+                int minute = leastMinute + (int) Wire.bits(bytes, bit + codeBits, minuteBits);
+                // Masks instead of branches, which the processor would often mispredict.
+                int isMinute = code - UNKNOWN >> 31;
+                int isDay = UNKNOWN - code >> 31;
+                int date = minute & isMinute | (leastDay + code - FIRST_DAY) * Dates.DAY & isDay;
+                values[i] |= Value.of(Ages.NONE, date & Integer.MAX_VALUE);
+                bit += codeBits + (minuteBits & isMinute);
+            }
+            Corrupt.unless(bit <= end, "a page's dates are cut short");
+            at = bit;
         }
 
         private int count(int row) {

@@ -53,6 +53,19 @@ final class FileRow {
         }
     }
 
+    /** After {@link #prefetchRuns}: first the table that says where the row's ages lie, and in a second call the ages. */
+    void prefetchAges(Prefetch prefetch, boolean hasTable) {
+        long page = file.peek(before);
+        if (page != 0 && place >= 0) {
+            if (hasTable) {
+                long start = page + Page.agesAt(page, place);
+                prefetch.add(start, Math.max(start, page + Page.agesAt(page, place + 1)));
+            } else {
+                prefetch.add(page + Page.runsAt(page, Page.rows(page)) - Long.BYTES);
+            }
+        }
+    }
+
     /** Asks the cache for the pages that could hold these ascending neighbours. */
     void want(long[] neighbours, int from, int to) {
         for (int i = from; i < to; ) {
@@ -138,22 +151,18 @@ final class FileRow {
         }
     }
 
-    /** Runs that end before the first of the neighbours are not unpacked, since values are counted from the row's end. */
+    /** Values are counted from the row's end. So a state first holds 1 + its entry's place, until that end is known. */
     private static void readStatesInPage(
             long page, int row, long[] neighbours, int from, int to, boolean withDates, Probe scratch, long[] states) {
         RunReader runs = scratch.runs;
-        LongList unpacked = scratch.unpacked;
         Page.loadRuns(page, row, runs);
-        unpacked.size = 0;
         int entries = 0;
-        int later = 0;
-        for (long start = 0; runs.next(); start = runs.limit()) {
-            entries += runs.count();
-            if (start > neighbours[to - 1]) {
-                later += runs.count();
-            } else if (runs.limit() > neighbours[from]) {
-                runs.unpack(unpacked);
+        for (int first = from, end; runs.next(); first = end) {
+            end = LongList.lowerBound(neighbours, first, to, runs.limit());
+            if (end > first) {
+                findInRun(scratch, neighbours, first, end, entries + 1, states);
             }
+            entries += runs.count();
         }
         if (withDates) {
             scratch.dates.load(page);
@@ -161,16 +170,36 @@ final class FileRow {
         }
         int agesAt = Page.agesAt(page, row);
         int agesEnd = Page.agesAt(page, row + 1);
-        for (int i = from, place = 0; i < to; i++) {
-            place = LongList.lowerBound(unpacked.values, place, unpacked.size, neighbours[i]);
-            if (place < unpacked.size && unpacked.values[place] == neighbours[i]) {
-                int fromEnd = later + unpacked.size - place;
+        for (int i = from; i < to; i++) {
+            int place = (int) states[i] - 1;
+            if (place >= 0) {
                 states[i] = Value.gain(
-                        withDates
-                                ? scratch.values.values[entries - fromEnd]
-                                : Page.age(page, agesAt, agesEnd, fromEnd));
+                        withDates ? scratch.values.values[place] : Page.age(page, agesAt, agesEnd, entries - place));
             }
         }
+    }
+
+    /** Sets the places of those neighbours that the probe's run has, counting from the given one. */
+    private static void findInRun(Probe scratch, long[] neighbours, int from, int to, int firstPlace, long[] places) {
+        RunReader runs = scratch.runs;
+        if (!paysToUnpack(runs, to - from)) {
+            for (int i = from; i < to; i++) {
+                int index = runs.indexOf(neighbours[i]);
+                places[i] = index < 0 ? 0 : firstPlace + index;
+            }
+            return;
+        }
+        LongList unpacked = scratch.unpacked;
+        unpacked.size = 0;
+        runs.unpack(unpacked);
+        for (int i = from, index = 0; i < to; i++) {
+            index = LongList.lowerBound(unpacked.values, index, unpacked.size, neighbours[i]);
+            places[i] = index < unpacked.size && unpacked.values[index] == neighbours[i] ? firstPlace + index : 0;
+        }
+    }
+
+    private static boolean paysToUnpack(RunReader runs, int searches) {
+        return (long) NUMBERS_PER_SEARCH * searches > runs.count();
     }
 
     private static void flipInRuns(Probe probe, int from, int to) {
@@ -178,13 +207,13 @@ final class FileRow {
         long[] numbers = probe.numbers.values;
         for (int first = from; first < to && runs.next(); ) {
             int end = LongList.lowerBound(numbers, first, to, runs.limit());
-            if (end > first && (long) NUMBERS_PER_SEARCH * (end - first) > runs.count()) {
+            if (paysToUnpack(runs, end - first)) {
                 probe.unpacked.size = 0;
                 runs.unpack(probe.unpacked);
                 probe.flipListed(first, end, probe.unpacked.values, 0, probe.unpacked.size);
             } else {
                 for (int index = first; index < end; index++) {
-                    if (runs.contains(numbers[index])) {
+                    if (runs.indexOf(numbers[index]) >= 0) {
                         probe.flip(index);
                     }
                 }

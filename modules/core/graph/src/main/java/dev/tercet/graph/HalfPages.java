@@ -46,11 +46,28 @@ final class HalfPages implements AutoCloseable {
         return mostSlabs > 0;
     }
 
+    /** Closes these, and returns empty ones for a rewritten file, which have the same room from the start. */
+    HalfPages handOver(ShardFile rewritten) {
+        long bytes = mostBytes();
+        close();
+        HalfPages next = new HalfPages(rewritten);
+        next.resize(bytes, 1);
+        return next;
+    }
+
     /** Takes one step toward this size, and returns the most that it will hold until the next. */
     long resize(long mostBytes) {
+        return resize(mostBytes, STEPS);
+    }
+
+    private long mostBytes() {
+        return isOn() ? (long) places.length * Long.BYTES + (mostSlabs << slabBits) : 0;
+    }
+
+    private long resize(long mostBytes, int steps) {
         long indexBytes = (long) file.dataPages() * Long.BYTES;
         long allowed = Math.max(0, mostBytes - indexBytes) >>> slabBits;
-        mostSlabs = Math.min(allowed, slabs.size + Math.ceilDiv(allowed, STEPS));
+        mostSlabs = Math.min(allowed, Math.max(mostSlabs, slabs.size + Math.ceilDiv(allowed, steps)));
         if (slabs.size > mostSlabs) {
             while (slabs.size > mostSlabs) {
                 memory.free(slabs.values[--slabs.size], 1L << slabBits);
@@ -63,7 +80,7 @@ final class HalfPages implements AutoCloseable {
         if (places.length == 0 || !isOn()) {
             places = new long[isOn() ? file.dataPages() : 0];
         }
-        return isOn() ? indexBytes + (mostSlabs << slabBits) : 0;
+        return mostBytes();
     }
 
     /** The address of the page's copy, or 0. */

@@ -54,7 +54,14 @@ final class LongList {
         int end = size + to - from;
         int written = end;
         int unread = size;
+        boolean areFar = size > 32L * (to - from);
         for (int i = to - 1; i >= from; i--) {
+            if (areFar) {
+                int moved = unread - lowerBound(values, 0, unread, numbers[i] + 1);
+                unread -= moved;
+                written -= moved;
+                System.arraycopy(values, unread, values, written, moved);
+            }
             while (unread > 0 && values[unread - 1] > numbers[i]) {
                 values[--written] = values[--unread];
             }

@@ -1,6 +1,5 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Dates;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -154,13 +153,12 @@ final class Page {
         values.size = 0;
         values.reserve(entries);
         values.size = entries;
-        int plain = entries - Math.clamp(agesEnd - agesAt, dated, entries);
+        int plain = entries - Math.clamp(agesEnd - agesAt, 0, entries);
         Arrays.fill(values.values, 0, plain, Value.NONE);
         for (int i = plain; i < entries; i++) {
-            int fromEnd = entries - i;
-            values.values[i] =
-                    Value.of(age(page, agesAt, agesEnd, fromEnd), fromEnd > dated ? Dates.NONE : dates.next());
+            values.values[i] = fieldBefore(page, agesEnd - entries + i + 1, Ages.BITS);
         }
+        dates.addTo(values.values, entries - dated, entries);
     }
 
     /** @param fromEnd 1 for the row's last entry in the page */

@@ -175,6 +175,8 @@ final class Rows {
                 stored[row].want(entries.neighbours.values, from(row), to(row));
             }
             prefetchPages();
+            prefetchAges(false);
+            prefetchAges(true);
             for (int row = 0; row < size; row++) {
                 readStates(row, entries.neighbours.values, from(row), to(row), withDates, states);
             }
@@ -340,6 +342,13 @@ final class Rows {
         } else {
             stored[row].aim(file, keys[row]);
         }
+    }
+
+    private void prefetchAges(boolean hasTables) {
+        for (int row = 0; row < size; row++) {
+            stored[row].prefetchAges(prefetch, hasTables);
+        }
+        prefetch.run();
     }
 
     /** First the directories of the pages that are in the cache, and then the rows to which they point. */

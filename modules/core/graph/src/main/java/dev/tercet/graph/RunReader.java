@@ -60,28 +60,31 @@ final class RunReader {
         return nextAt == end ? Long.MAX_VALUE : word(nextAt) & Sharding.KEY_MASK;
     }
 
-    /** Searches the run without unpacking it. */
-    boolean contains(long number) {
+    /** The number's place in the run, or -1. It searches the run without unpacking it. */
+    int indexOf(long number) {
         if (number <= first) {
-            return number == first;
+            return number == first ? 0 : -1;
         }
-        long wantedUpper = number - first >>> width;
+        // The followers with the same upper bits as the number are the ones that follow so many zeros.
+        long zeros = number - first >>> width;
         int index = 0;
         for (int bit = 0; bit < upperBits(); bit += Long.SIZE) {
             long ones = upperWord(bit);
-            int indexAfter = index + Long.bitCount(ones);
-            if (bit + Long.SIZE - indexAfter < wantedUpper) {
-                index = indexAfter;
+            long zerosLeft = zeros - (bit - index);
+            if (zerosLeft > Long.bitCount(~ones)) {
+                index += Long.bitCount(ones);
                 continue;
             }
-            for (; ones != 0 && index < followers; ones &= ones - 1, index++) {
-                int position = bit + Long.numberOfTrailingZeros(ones);
-                if (position - index >= wantedUpper && follower(index, position) >= number) {
-                    return follower(index, position) == number;
+            long earlier = zerosLeft <= 0 ? 0 : ones & Long.expand(1L << zerosLeft - 1, ~ones) - 1;
+            index += Long.bitCount(earlier);
+            for (ones ^= earlier; ones != 0 && index < followers; ones &= ones - 1, index++) {
+                long follower = follower(index, bit + Long.numberOfTrailingZeros(ones));
+                if (follower >= number) {
+                    return follower == number ? 1 + index : -1;
                 }
             }
         }
-        return false;
+        return -1;
     }
 
     /** Appends the run's numbers, which must all be above the list's last. */

@@ -173,9 +173,8 @@ public final class Shard implements AutoCloseable {
                         && rewritten.digest().equals(source.digest),
                 "the new file of shard " + source.identity.shard() + " does not hold what was frozen");
         stored.forget();
-        halves.close();
         stored = new FileRows(rewritten, cache);
-        halves = new HalfPages(rewritten);
+        halves = halves.handOver(rewritten);
         halved = stored.through(halves);
         layer.close();
         layer = Layer.empty(rewritten);

@@ -107,7 +107,9 @@ public final class ShardWriter {
             boolean listed = directory.size > 0 && (directory.values[directory.size - 1] & Sharding.KEY_MASK) == key;
             int room = Page.BYTES - Page.DIRECTORY_AT - Long.BYTES * (directory.size + (listed ? 0 : 1)) - runs.size;
             int to = runSize;
-            while (to > from && !fits(from, to, listed, room)) {
+            ages.begin(runValues, from, to, !listed);
+            dates.begin(runValues, from, to, !listed);
+            while (to > from && !fits(from, to, room)) {
                 to--;
             }
             if (to > from) {
@@ -121,9 +123,9 @@ public final class ShardWriter {
         runSize = 0;
     }
 
-    private boolean fits(int from, int to, boolean listed, int room) {
-        int left = room - RunWriter.bytesOf(run, from, to) - ages.bytesWith(runValues, from, to, !listed);
-        return left >= 0 && dates.fits(runValues, from, to, !listed, left);
+    private boolean fits(int from, int to, int room) {
+        int left = room - RunWriter.bytesOf(run, from, to) - ages.bytesThrough(to);
+        return left >= 0 && dates.fits(runValues, to, left);
     }
 
     private void put(int from, int to, boolean listed) {
@@ -137,8 +139,8 @@ public final class ShardWriter {
             leadingEntries += to - from;
         }
         runs.writeRun(run, from, to);
-        ages.add(runValues, from, to, !listed);
-        dates.add(runValues, from, to, !listed);
+        ages.add(runValues, to);
+        dates.add(runValues, to);
     }
 
     private void flushPage() {

@@ -1,0 +1,77 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Dates;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/** Times the rewriting of a settled shard's file, and lookups of ages in it, on one thread. See journal/layers.md. */
+final class FileCost {
+    private static final int ROWS = 100_000;
+    private static final int NOW = Dates.of(1_800_000_000_000L);
+
+    private FileCost() {}
+
+    public static void main(String[] arguments) {
+        Sharding sharding = new Sharding(1, 1);
+        SplittableRandom random = new SplittableRandom(1);
+        List<byte[]> pages = new ArrayList<>();
+        ShardWriter writer = new ShardWriter(new FileIdentity(sharding, 0, 0, 1), pages::add);
+        Dates kept = Dates.keptAt(Dates.stampOf(NOW));
+        Entries asked = new Entries();
+        for (long key : numbers(random, ROWS).map(sharding::key).sorted().toArray()) {
+            for (long neighbour :
+                    numbers(random, random.nextInt(20, 380)).sorted().toArray()) {
+                long value = Value.of(random.nextInt(1, 37), kept.fade(NOW - random.nextInt(30 * Dates.DAY)));
+                boolean isAtSmallerEnd = sharding.number(key) < neighbour;
+                writer.add(key, neighbour, isAtSmallerEnd ? value : Value.NONE);
+                if (isAtSmallerEnd && random.nextInt(200) == 0) {
+                    asked.add(key, neighbour);
+                }
+            }
+        }
+        long entries = writer.finish().entries();
+        PageReader reader =
+                batch -> batch.forEach(read -> read.into().copyFrom(MemorySegment.ofArray(pages.get(read.page()))));
+        ShardFile file = ShardFile.open(reader, 0, (long) pages.size() * Page.BYTES, sharding, 0);
+        try (PageCache cache = new PageCache(reader, 1L << 28);
+                Shard shard = new Shard(file, cache)) {
+            ShardGroup group = new ShardGroup(
+                    new Grouping(sharding, 1, 1_024, 1 << 16, Grouping.USUAL_ROUND_BYTES),
+                    0,
+                    new Duty(Samples.HOMES, Samples.plan(new Random(0), 1), 0),
+                    List.of(shard));
+            shard.freeze(2);
+            for (int turn = 0; turn < 6; turn++) {
+                long[] hash = {0};
+                double rewriting = nanos(() ->
+                        MemoryDisk.complete(shard.rewrite(reader, page -> hash[0] += Arrays.hashCode(page), kept)));
+                double looking = LongStream.range(0, 10)
+                                .map(_ -> nanos(() -> new Rows().states(group, asked, false)))
+                                .sum()
+                        / 10.0;
+                System.out.printf(
+                        "rewriting %.1f ns an entry, a lookup %.0f ns, the file's hash %x%n",
+                        rewriting / entries, looking / asked.size(), hash[0]);
+            }
+        }
+    }
+
+    /** Four in five are of one region. */
+    private static LongStream numbers(SplittableRandom random, int count) {
+        return random.longs(count, 0, 200_000_000)
+                .map(number -> number + 4_000_000_000L * (random.nextInt(5) > 0 ? 3 : random.nextInt(1, 6)))
+                .distinct();
+    }
+
+    private static long nanos(Runnable work) {
+        long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        work.run();
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - before;
+    }
+}
