@@ -75,6 +75,7 @@ public enum Counter {
     GRAPH_READS_REFUSED("Reads of the graph that were refused because too many were under way"),
     TALLY_QUERIES_REFUSED("Queries that a tally refused because too many were waiting"),
     TALLY_CATCH_UPS("Times that a tally caught up from another replica's log, because its next credits were gone"),
+    TALLY_TAKES("Times that a site's second tally took epochs from the first, instead of adding up their credits"),
     TALLY_SPILLS("Blocks of a tally that went to scratch files, because the tallies had used their share of memory"),
     TALLY_RELOADS("Tallies that were loaded again, because a scratch file came back damaged"),
     TALLY_FULL_DISK_WAITS("Writes that a tally put off because the disk was full"),

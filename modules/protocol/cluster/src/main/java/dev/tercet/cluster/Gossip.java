@@ -100,8 +100,10 @@ final class Gossip {
      */
     private long tallied() {
         long watermark = state.progress().watermark();
-        LongStream neighbours =
-                passedOn().flatMap(report -> report.tallies().stream()).mapToLong(TallyReport::applied);
+        LongStream neighbours = passedOn()
+                .flatMap(report -> report.tallies().stream())
+                .filter(tally -> !tally.follows())
+                .mapToLong(TallyReport::applied);
         return LongStream.concat(reporter.tallied(), neighbours)
                 .filter(epoch -> epoch >= watermark)
                 .min()

@@ -31,11 +31,21 @@ public final class Nearest {
     public List<Hedge.Target> tallies(List<Part> parts, long epoch) {
         long enough = epoch - state.record().epochs(behindMillis);
         return sorted(parts.stream().flatMap(part -> {
-            List<String> reached = peers.tallies(part).stream()
+            List<From<TallyReport>> replicas = peers.tallies(part);
+            List<String> reached = replicas.stream()
                     .filter(replica -> replica.report().applied() >= enough)
                     .map(From::node)
                     .toList();
-            return rank(part, state.record().replicas(part), reached);
+            List<String> following = replicas.stream()
+                    .filter(replica -> replica.report().follows())
+                    .map(From::node)
+                    .toList();
+            return rank(
+                    part,
+                    state.record().replicas(part).stream()
+                            .sorted(Comparator.comparing(following::contains))
+                            .toList(),
+                    reached);
         }));
     }
 

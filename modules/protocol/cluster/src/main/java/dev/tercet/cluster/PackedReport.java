@@ -73,7 +73,7 @@ record PackedReport(String node, int boot, long sequence, int recordVersion, byt
         void tally(TallyReport tally) {
             out.varint(tally.part().duty()).varint(tally.part().index());
             epochs(tally.applied(), tally.durable());
-            out.varint(tally.stuck() ? 1 : 0).varint(tally.memoryBytes());
+            out.varint((tally.stuck() ? 1 : 0) | (tally.follows() ? 2 : 0)).varint(tally.memoryBytes());
             bytes(tally.fingerprints());
         }
 
@@ -145,7 +145,11 @@ record PackedReport(String node, int boot, long sequence, int recordVersion, byt
         }
 
         TallyReport tally() {
-            return new TallyReport(part(), epoch(), epoch(), in.varint() != 0, in.varint(), bytes());
+            Part part = part();
+            long applied = epoch();
+            long durable = epoch();
+            long flags = in.varint();
+            return new TallyReport(part, applied, durable, (flags & 1) != 0, in.varint(), bytes(), (flags & 2) != 0);
         }
 
         Scrubber.Result scrub() {

@@ -167,7 +167,10 @@ final class StatusPage {
                                 .filter(lane -> lane.site() < state.record().sites())
                                 .map(lane -> "lane " + state.record().topology().nameOf(lane.site(), lane.index())),
                         report.graphs().stream()
-                                .map(graph -> "part " + state.record().nameOf(graph.part())))
+                                .flatMap(graph -> (graph.state() == GraphReport.State.STORING
+                                                ? Stream.of("part ", "only stores ")
+                                                : Stream.of("part "))
+                                        .map(role -> role + state.record().nameOf(graph.part()))))
                 .toList();
         long lagMillis = report.tallies().stream()
                 // An empty tally is about to be copied from one that is no older than the archive.

@@ -105,6 +105,7 @@ final class TallyClient {
         }
         return peers.report(state.self()).stream()
                 .flatMap(report -> report.tallies().stream())
+                .filter(tally -> !tally.follows() || tally.applied() >= epochs.lastRequired())
                 .max(Comparator.comparingLong(TallyReport::applied))
                 .filter(tally -> tally.applied() >= epochs.lastRequired() - record.epochs(behindMillis))
                 .map(tally -> new Hedge.Target(state.self(), state.site(), tally.part()));

@@ -64,9 +64,12 @@ class TallyFaultsTest {
                 rig.checkAnswers("b-2", Moment.LATEST);
                 rig.checkAnswers("b-2", Moment.asOf(rig.watermark() - 1_000L * (Rig.HISTORY_S - 1)));
             }
-            rig.world.runFor(5_000);
+            rig.world.runFor(3_500);
+            long earlier = rig.progress().watermark();
+            rig.world.runFor(1_500);
+            // One that follows its twin waits for the other site's word, and so trails T a little.
             assertThat(rig.reports("b-2"))
-                    .allMatch(report -> report.applied() >= rig.progress().watermark());
+                    .allMatch(report -> report.applied() >= (report.follows() ? earlier : rig.progress().watermark()));
         }
     }
 

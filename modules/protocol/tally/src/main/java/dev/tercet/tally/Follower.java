@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
  * <p>Credits are kept only until the tallies have them on disk at two sites. A replica that is further behind than that
  * appends the entries of the others, and if their logs do not reach back far enough, it has to be copied. If nobody in
  * reach has what it needs, it reports itself <i>stuck</i>, and keeps trying.
+ *
+ * <p>A site's second replica takes the entries of its {@link Twin} instead, for as long as that keeps up.
  */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
@@ -35,11 +37,13 @@ final class Follower {
     private final OtherTallies others;
     private final Store store;
     private final Scope scope;
+    private final Twin twin;
     private final Signal advanced;
     private final LongConsumer onAdvance;
     private long announced;
     private long advancedMillis;
     private boolean stuck;
+    private boolean followsTwin;
 
     Follower(Platform platform, Feeds feeds, OtherTallies others, Store store, Scope scope, LongConsumer onAdvance) {
         this.onAdvance = onAdvance;
@@ -51,6 +55,7 @@ final class Follower {
         this.others = others;
         this.store = store;
         this.scope = scope;
+        this.twin = new Twin(platform, others, store);
         this.advanced = new Signal(scheduler);
         this.announced = store.applied();
         this.advancedMillis = scheduler.monotonicMillis();
@@ -64,10 +69,22 @@ final class Follower {
         return stuck;
     }
 
+    boolean followsTwin() {
+        return followsTwin;
+    }
+
     /** Returns only if the replica has to be copied. */
     CopyPlan run() {
         while (true) {
-            followGraphs();
+            if (followGraphs()) {
+                followsTwin = true;
+                twin.follow(tail -> {
+                    append(tail);
+                    counters.increment(Counter.TALLY_TAKES);
+                });
+                followsTwin = false;
+                continue;
+            }
             if (others.replicas().stream().anyMatch(this::catchUpFrom)) {
                 counters.increment(Counter.TALLY_CATCH_UPS);
                 continue;
@@ -87,27 +104,32 @@ final class Follower {
         }
     }
 
-    /** Returns when the next credits have been dropped, or do not come and may have been. */
-    private void followGraphs() {
+    /** Returns true for the twin's turn, and false when the next credits have been dropped, or do not come and may have been. */
+    private boolean followGraphs() {
         long region = 1L << store.identity().part().duty();
         try (Merge merge = feeds.merge(scope, store.applied())) {
             others.graphs().forEach(graph -> merge.add(FeedId.credits(graph), region));
-            while (true) {
+            while (!twin.isWorthFollowing()) {
                 awaitWatermark();
                 Merge.Step step = merge.next(tuning.stepBytes, tuning.creditsLateMillis);
                 if (step.through() == store.applied()
                         && store.applied() < others.progress().archived()) {
-                    return;
+                    return false;
+                }
+                if (step.through() == store.applied() && twin.isAloneAtWatermark()) {
+                    return true;
                 }
                 for (Merge.Epoch epoch : step.epochs()) {
                     fullDisk.retry(() -> store.apply(epoch.epoch(), epoch.payloads()));
                 }
                 reach(step.through());
             }
+            return true;
         } catch (TercetException e) {
             if (e.code() != ErrorCode.TRIMMED) {
                 throw e;
             }
+            return false;
         }
     }
 
@@ -124,13 +146,17 @@ final class Follower {
     private boolean catchUpFrom(String node) {
         long before = store.applied();
         others.entries(node, store.lastEntryEpoch(), tail -> {
-            for (byte[] entry : tail.entries()) {
-                fullDisk.retry(() -> store.append(entry));
-            }
-            reach(tail.through());
+            append(tail);
             return true;
         });
         return store.applied() > before;
+    }
+
+    private void append(ReplicaCopy.Tail tail) {
+        for (byte[] entry : tail.entries()) {
+            fullDisk.retry(() -> store.append(entry));
+        }
+        reach(tail.through());
     }
 
     private void reach(long epoch) {
@@ -140,7 +166,10 @@ final class Follower {
             advancedMillis = scheduler.monotonicMillis();
             stuck = false;
             advanced.fire();
-            onAdvance.accept(announced);
+            if (!followsTwin) {
+                // T does not wait for this news otherwise.
+                onAdvance.accept(announced);
+            }
         }
     }
 }

@@ -79,6 +79,36 @@ final class OtherTallies {
         return Stream.concat(others, Stream.of(state.self())).toList();
     }
 
+    /** The fittest and then the first of this site's replicas, if that is another node's and works for itself. */
+    Optional<From<TallyReport>> twin() {
+        return peers.tallies(part).stream()
+                .filter(replica -> isHere(replica.node()))
+                .min(Comparator.comparing(replica -> peers.fitness(replica.node())))
+                .filter(first ->
+                        !first.node().equals(state.self()) && !first.report().follows() && !isFilling());
+    }
+
+    /** The newest epoch that any replica has reported. */
+    long furthest() {
+        return peers.tallies(part).stream()
+                .mapToLong(replica -> replica.report().applied())
+                .reduce(0, Math::max);
+    }
+
+    /** The newest epoch at which a replica at another site is known to be the same as this site's. */
+    long confirmedThrough(TallyReport here) {
+        return peers.tallies(part).stream()
+                .filter(replica -> !isHere(replica.node()))
+                .mapToLong(replica -> replica.report().agreedThrough(here))
+                .reduce(0, Math::max);
+    }
+
+    /** Passes on the twin's tails as it makes them, until one is late or the receiver wants no more. */
+    void follow(String twin, Entry last, long applied, long patienceMillis, Predicate<ReplicaCopy.Tail> receiver) {
+        var ask = new ReplicaCopy.AskToFollow(part, last.epoch(), last.digest(), applied);
+        stream(twin, ReplicaCopy.FOLLOW, ask, patienceMillis, ReplicaCopy.Tail::bytes, receiver);
+    }
+
     /** Every other live replica of every tally, nearest first. */
     List<From<TallyReport>> live() {
         return peers.liveReports().stream()
@@ -135,7 +165,7 @@ final class OtherTallies {
         boolean[] goesOn = {false};
         try {
             var ask = new ReplicaCopy.AskEntries(part, after, burst.bytes());
-            return stream(node, ReplicaCopy.ENTRIES, ask, ReplicaCopy.Tail::bytes, tail -> {
+            return stream(node, ReplicaCopy.ENTRIES, ask, timeoutMillis, ReplicaCopy.Tail::bytes, tail -> {
                         burst.add(tail.bytes());
                         goesOn[0] = receiver.test(tail) && !tail.entries().isEmpty();
                         return goesOn[0] && !burst.isSpent();
@@ -151,7 +181,7 @@ final class OtherTallies {
         int site = throttle.siteOf(offer.node());
         long pace = isFilling() && site != state.site() ? throttle.steadyBytesPerMilli(site, part) : 0;
         var ask = new ReplicaCopy.AskSection(part, offer.section(), offer.isLive(), pace);
-        return stream(offer.node(), ReplicaCopy.SECTION, ask, piece -> piece.bytes().length, piece -> {
+        return stream(offer.node(), ReplicaCopy.SECTION, ask, timeoutMillis, piece -> piece.bytes().length, piece -> {
                     if (pace > 0) {
                         throttle.charge(site, part, piece.bytes().length);
                     }
@@ -178,6 +208,10 @@ final class OtherTallies {
         return state.record().isFilling(part, state.self());
     }
 
+    private boolean isHere(String node) {
+        return throttle.siteOf(node) == state.site();
+    }
+
     private boolean isVerified(String node) {
         return peers.report(node).stream()
                 .flatMap(report -> report.scrubbed().stream())
@@ -193,11 +227,16 @@ final class OtherTallies {
 
     /** Returns the message that the receiver declined to go on from, or nothing if the stream broke first. */
     private <Q, R> Optional<R> stream(
-            String node, Rpc<Q, R> rpc, Q request, ToLongFunction<R> bytes, Predicate<R> receiver) {
+            String node,
+            Rpc<Q, R> rpc,
+            Q request,
+            long patienceMillis,
+            ToLongFunction<R> bytes,
+            Predicate<R> receiver) {
         try (Network.Inbound<R> inbound = network.open(node, rpc, request)) {
             while (true) {
                 long beganMillis = scheduler.monotonicMillis();
-                Optional<R> message = attempt(node, () -> inbound.next(timeoutMillis));
+                Optional<R> message = attempt(node, () -> inbound.next(patienceMillis));
                 if (message.isEmpty() || !receiver.test(message.get())) {
                     return message;
                 }

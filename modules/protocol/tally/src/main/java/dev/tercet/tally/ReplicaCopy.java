@@ -16,6 +16,14 @@ final class ReplicaCopy {
     record AskEntries(Part part, long after, long burstBytes) {}
 
     /**
+     * Asks for each tail as soon as there is one. The stream ends if the sender did not come to the same entry.
+     *
+     * @param after the epoch of the caller's last entry, whose digest is given
+     * @param applied the caller has no other entry through this epoch
+     */
+    record AskToFollow(Part part, long after, long digest, long applied) {}
+
+    /**
      * The next entries. A tail without any ends the stream.
      *
      * @param through there are no other entries through this epoch
@@ -44,6 +52,7 @@ final class ReplicaCopy {
     record History(byte[] bytes) {}
 
     static final Rpc<AskEntries, Tail> ENTRIES = new Rpc<>("tally.entries", AskEntries.class, Tail.class);
+    static final Rpc<AskToFollow, Tail> FOLLOW = new Rpc<>("tally.follow", AskToFollow.class, Tail.class);
     static final Rpc<AskSection, Piece> SECTION = new Rpc<>("tally.section", AskSection.class, Piece.class);
     static final Rpc<Part, Inventories> INVENTORY = new Rpc<>("tally.inventory", Part.class, Inventories.class);
     static final Rpc<AskHistory, History> HISTORY = new Rpc<>("tally.history", AskHistory.class, History.class);

@@ -104,7 +104,8 @@ final class Session {
                 tableScrub.canRestart() ? store.durable() : identity.origin(),
                 follower.isStuck(),
                 store.table().residentBytes(),
-                store.log().span().fingerprints(identity.origin(), store.applied()));
+                store.log().span().fingerprints(identity.origin(), store.applied()),
+                follower.followsTwin());
     }
 
     TallyCalls.Global global(TallyCalls.AskGlobal ask) {
@@ -154,6 +155,38 @@ final class Session {
 
     /** The next few entries after the one at this epoch, as far as they are here and intact. */
     ReplicaCopy.Tail tail(long after) {
+        ReplicaCopy.Tail tail = nextEntries(after);
+        if (!tail.entries().isEmpty()) {
+            keepLogForCopy();
+        }
+        return tail;
+    }
+
+    /** Sends this site's second replica each epoch as it is applied, for as long as there is one every few seconds. */
+    void lead(ReplicaCopy.AskToFollow ask, Consumer<ReplicaCopy.Tail> out) {
+        long after = ask.after();
+        for (long through = ask.applied(); awaitEpochAfter(through); ) {
+            if (through == ask.applied()) {
+                Entry own = store.log().span().entryAt(through);
+                if (own.epoch() != after || own.digest() != ask.digest()) {
+                    return;
+                }
+            }
+            ReplicaCopy.Tail tail = nextEntries(after);
+            if (tail.through() <= through) {
+                return;
+            }
+            out.accept(tail);
+            through = tail.through();
+            after = tail.entries().isEmpty() ? after : through;
+        }
+    }
+
+    private boolean awaitEpochAfter(long epoch) {
+        return follower.advanced().await(() -> store.applied() > epoch, tuning.callTimeoutMillis);
+    }
+
+    private ReplicaCopy.Tail nextEntries(long after) {
         return serve(
                 scope,
                 () -> store.log().reading(after, span -> {
@@ -172,7 +205,6 @@ final class Session {
                     if (intact.isEmpty()) {
                         return new ReplicaCopy.Tail(intact, after);
                     }
-                    keepLogForCopy();
                     return ReplicaCopy.Tail.of(intact);
                 }));
     }

@@ -36,6 +36,8 @@ public final class Tallies {
         network.serve(TallyCalls.SCAN, ask -> session(ask.part()).scan(ask));
         network.serve(TallyCalls.CHANGES, ask -> session(ask.scan().part()).changes(ask));
         network.serveStream(ReplicaCopy.ENTRIES, (ask, out) -> donor(ask.part()).sendEntries(ask, out));
+        network.serveStream(
+                ReplicaCopy.FOLLOW, (ask, out) -> session(ask.part()).lead(ask, out));
         network.serveStream(ReplicaCopy.SECTION, (ask, out) -> donor(ask.part()).sendSection(ask, out));
         network.serve(ReplicaCopy.INVENTORY, part -> donor(part).inventories());
         network.serve(ReplicaCopy.HISTORY, ask -> session(ask.part()).history(ask));

@@ -24,6 +24,8 @@ enum Act {
     RETIRE(3),
     /** One node loses some of its peers, perhaps in a storm. It is not drawn, but ends every other run. */
     PARTIAL_PARTITION(0),
+    /** Once the cluster has settled, only its storing graphs are left. It is not drawn, but ends one run in 31. */
+    LOSS_OF_HOT_REPLICAS(0),
 
     /** Disk calls fail for a while, perhaps on every machine. Then the power may fail, or a site be destroyed. */
     IO_ERRORS(Family.COMBINED, 3),

@@ -68,6 +68,7 @@ final class Director {
                 demandFreshness(
                         () -> lasting(cluster.canSpareASite() ? faults.stepClocks(anySite()) : "nothing happens"));
             case PARTIAL_PARTITION -> partitionPartly();
+            case LOSS_OF_HOT_REPLICAS -> new StoringActs(cluster).loseHotReplicas();
             case CUT -> cut();
             case STORM -> new Storm(cluster, faults, true).run();
             case SITE_DISKS ->

@@ -30,6 +30,20 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     }
 
     static Scenario of(long seed) {
+        Scenario drawn = draw(seed);
+        // A prime, since the families vary their runs by small divisors of the seed.
+        return seed % 31 != 7 || drawn.hasFallibleVoters()
+                ? drawn
+                : new Scenario(
+                        seed,
+                        drawn.topology,
+                        Stream.concat(drawn.acts.stream(), Stream.of(Act.LOSS_OF_HOT_REPLICAS))
+                                .toList(),
+                        drawn.tuning,
+                        drawn.cramped);
+    }
+
+    private static Scenario draw(long seed) {
         RandomGenerator random = new SplittableRandom(~seed);
         return switch (Family.of(seed)) {
             case BASIC -> basic(seed, random);

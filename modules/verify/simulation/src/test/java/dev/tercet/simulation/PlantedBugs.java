@@ -1,6 +1,7 @@
 package dev.tercet.simulation;
 
 import dev.tercet.feed.Chunk;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Sections;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
@@ -118,6 +119,26 @@ final class PlantedBugs {
     static Platform skipSyncs(Platform platform) {
         return platform.withDisk(
                 intercept(Disk.class, platform.disk(), "open", (_, file) -> new UnsyncedFile((Disk.File) file)));
+    }
+
+    /** A file that is taken from the twin never gets its name, although the old one is deleted and the log is trimmed. */
+    static Platform loseTakenFiles(Platform platform) {
+        return platform.withDisk(proxy(
+                Disk.class,
+                (method, arguments) -> method.getName().equals("rename")
+                                && arguments[0].toString().endsWith(".take")
+                        ? null
+                        : method.invoke(platform.disk(), arguments)));
+    }
+
+    /** No file can be taken from the twin, so storing replicas keep waking to write their own. */
+    static Platform refuseTakenFiles(Platform platform) {
+        return platform.withDisk(proxy(Disk.class, (method, arguments) -> {
+            if (method.getName().equals("open") && arguments[0].toString().endsWith(".take")) {
+                throw new TercetException(ErrorCode.DISK_FULL, "planted");
+            }
+            return method.invoke(platform.disk(), arguments);
+        }));
     }
 
     private record UnsyncedFile(Disk.File file) implements Disk.File {

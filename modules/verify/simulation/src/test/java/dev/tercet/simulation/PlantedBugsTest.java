@@ -6,8 +6,12 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -50,19 +54,41 @@ class PlantedBugsTest {
         assertCaught(PlantedBugs::skipSyncs, Act.LOSS_AT_A_DELETION, Recovery.PROMISE);
     }
 
+    @Test
+    void aStoringReplicaThatCouldNotWakeAloneIsCaught() {
+        assertCaught(PlantedBugs::loseTakenFiles, PlantedBugsTest::withTrimmedLogs, Recovery.PROMISE);
+    }
+
+    @Test
+    void replicasThatKeepWakingAreCaught() {
+        assertCaught(PlantedBugs::refuseTakenFiles, PlantedBugsTest::withTrimmedLogs, StoringActs.ONE_IS_HOT);
+    }
+
+    private static Scenario withTrimmedLogs(long seed) {
+        return new Scenario(
+                seed,
+                Shapes.withShortHistory(TOPOLOGY),
+                List.of(Act.LOSS_OF_HOT_REPLICAS),
+                Tuning.from(Draw.random(new Random(seed), true)),
+                true);
+    }
+
     private static void assertCaught(UnaryOperator<Platform> bug, Act act, Checker checker) {
         assertCaught(bug, act, checker.name());
     }
 
     private static void assertCaught(UnaryOperator<Platform> bug, Act act, String checker) {
+        assertCaught(bug, seed -> new Scenario(seed, TOPOLOGY, List.of(act)), checker);
+    }
 
+    private static void assertCaught(UnaryOperator<Platform> bug, Function<Long, Scenario> scenarios, String checker) {
         OptionalLong caught = LongStream.range(0, SEEDS)
-                .filter(seed -> Simulation.run(new Scenario(seed, TOPOLOGY, List.of(act)), bug).violations().stream()
+                .filter(seed -> Simulation.run(scenarios.apply(seed), bug).violations().stream()
                         .anyMatch(violation -> violation.promise().equals(checker)))
                 .findFirst();
         assertThat(caught).as("a seed in which %s catches the bug", checker).isPresent();
         System.out.println(checker + " caught the bug with seed " + caught.getAsLong());
-        assertThat(Simulation.run(new Scenario(caught.getAsLong(), TOPOLOGY, List.of(act)), UnaryOperator.identity())
+        assertThat(Simulation.run(scenarios.apply(caught.getAsLong()), UnaryOperator.identity())
                         .violations())
                 .as("without the bug")
                 .isEmpty();

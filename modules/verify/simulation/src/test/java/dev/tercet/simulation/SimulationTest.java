@@ -40,6 +40,7 @@ class SimulationTest {
             Counter.HUB_CHANGES,
             Counter.TALLY_CATCH_UPS,
             Counter.TALLY_COPIES,
+            Counter.TALLY_TAKES,
             Counter.TALLY_SPILLS,
             Counter.TALLY_RELOADS,
             Counter.REPLICA_MOVES,

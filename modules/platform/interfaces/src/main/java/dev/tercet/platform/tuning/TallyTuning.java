@@ -59,6 +59,9 @@ public final class TallyTuning extends DerivedSection {
     /** A replica that gets no credits for this long, and needs some that may have been dropped, turns to the others. */
     public final long creditsLateMillis = deadlines.lateMillis / 3;
 
+    /** A second replica that has left its twin works for itself for this long, since each turn opens every feed again. */
+    public final long aloneMillis = deadlines.refusalMillis;
+
     /** A replica that nobody could help for this long says so. Nodes that are merely restarting take less. */
     public final long stuckMillis = deadlines.freshMillis / 3;
 

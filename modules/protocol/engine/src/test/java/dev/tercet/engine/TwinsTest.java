@@ -1,0 +1,97 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.platform.Counter;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site's second replicas do not compute, and must stand in for the first ones all the same. */
+@Tag("slow")
+class TwinsTest {
+    private final Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS)).withLittleMemory();
+    private final World world = cluster.world;
+
+    @BeforeEach
+    void start() {
+        cluster.startAll().awaitWhole();
+        world.runFor(8_000);
+        cluster.grow(30);
+        world.runFor(3_000);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void halfOfTheReplicasDoNotCompute() {
+        long takes = cluster.count(Counter.TALLY_TAKES);
+        long wakings = cluster.count(Counter.GRAPH_WAKINGS);
+        long beganMillis = world.nowMillis();
+        cluster.growInEveryEpoch(100);
+
+        long epochs = cluster.record().epochs(world.nowMillis() - beganMillis);
+        int seconds = 2 * cluster.record().layout().allParts().size();
+        assertThat(cluster.count(Counter.TALLY_TAKES) - takes).isGreaterThan(seconds * epochs * 8 / 10);
+        assertThat(cluster.count(Counter.GRAPH_WAKINGS)).isEqualTo(wakings);
+        assertThat(cluster.count(Counter.SHARD_TAKES)).isPositive();
+        assertThat(cluster.status().nodes().stream().flatMap(node -> node.roles().stream()))
+                .filteredOn(role -> role.startsWith("only stores"))
+                .hasSize(seconds);
+        cluster.assertExact();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b-1", "c-2"})
+    void oneDeathLeavesTAtMostEightSecondsOld(String node) {
+        world.machine(node).losePower();
+
+        assertThat(worstAgeMillis()).isLessThanOrEqualTo(8_000);
+        cluster.assertExact();
+    }
+
+    /** Each node has a hot part of every duty at its site, so neither site can count until a replica has woken. */
+    @ParameterizedTest
+    @ValueSource(strings = {"b-1", "b-2"})
+    void aDeathAtEachSiteLeavesItAtMostFifteen(String node) {
+        world.machine(node).losePower();
+        world.machine("c-2").losePower();
+
+        assertThat(worstAgeMillis()).isLessThanOrEqualTo(15_000);
+        cluster.assertExact();
+    }
+
+    /** The second tallies trail the first ones, and no credits reach them any more. */
+    @Test
+    void bothNodesOfASiteThatIsCutOffReachItsT() {
+        cluster.growInEveryEpoch(10);
+        world.cutSite(1);
+        world.runFor(10_000);
+
+        Status status = cluster.call("b-2", engine -> engine.operations().status());
+        assertThat(status.nodes())
+                .filteredOn(Status.Node::up)
+                .hasSize(2)
+                .allMatch(node -> status.now() - node.lagMs() >= status.watermark());
+    }
+
+    private long worstAgeMillis() {
+        long worst = 0;
+        for (int step = 0; step < 80; step++) {
+            Status status = cluster.call("a-2", engine -> engine.operations().status());
+            worst = Math.max(worst, status.now() - status.watermark());
+            world.runFor(250);
+        }
+        cluster.grow(5);
+        return worst;
+    }
+}
