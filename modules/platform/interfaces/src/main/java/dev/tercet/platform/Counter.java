@@ -58,6 +58,7 @@ public enum Counter {
     SHARD_REWINDS("Times that a replica undid epochs in memory, to compute them again"),
     SHARD_COPIES("Shard files that were copied from another replica"),
     SHARD_TAKES("Shard files that a storing replica took from the hot one at its site, instead of rewriting its own"),
+    LAYER_TAKES("Saved layers that a storing replica took from the hot one at its site"),
     SHARD_SALVAGES("Damaged shard files that were mended with the entries of a file from another epoch"),
     PAGE_REPAIRS("Damaged shard files that were mended with pages of an identical file"),
 

@@ -69,7 +69,8 @@ class TallyFaultsTest {
             rig.world.runFor(1_500);
             // One that follows its twin waits for the other site's word, and so trails T a little.
             assertThat(rig.reports("b-2"))
-                    .allMatch(report -> report.applied() >= (report.follows() ? earlier : rig.progress().watermark()));
+                    .allMatch(report -> report.applied()
+                            >= (report.follows() ? earlier : rig.progress().watermark()));
         }
     }
 

@@ -35,6 +35,9 @@ final class Calls {
     /** A stream of pages as they are on the disk. The receiver checks them. */
     static final Rpc<Range, Pages> PAGES = new Rpc<>("store.pages", Range.class, Pages.class);
 
+    /** The same for the saved layer of that epoch. */
+    static final Rpc<Range, Pages> LAYER = new Rpc<>("store.layer", Range.class, Pages.class);
+
     /** Asks for a file of that epoch or a later one. The reply says whether one will be written. */
     static final Rpc<File, Boolean> REWRITE = new Rpc<>("store.rewrite", File.class, Boolean.class);
 

@@ -124,7 +124,7 @@ final class FileCopy {
                 to = filled.nextSetBit(from) < 0 ? count : filled.nextSetBit(from);
                 Calls.File file = new Calls.File(replica.shape.part(), target.shard(), target.epoch());
                 int[] at = {from};
-                node.fetch(source, new Calls.Range(file, first + from, to - from), pages -> {
+                node.fetch(source, Calls.PAGES, new Calls.Range(file, first + from, to - from), pages -> {
                     take(at[0], pages);
                     at[0] += pages.length / PAGE_BYTES;
                 });

@@ -100,7 +100,7 @@ final class FileSalvage {
     private byte[] fetch(int firstPage, int count) {
         ByteArrayOutputStream pages = new ByteArrayOutputStream(count * PAGE_BYTES);
         Calls.File file = new Calls.File(replica.shape.part(), donor.shard(), donor.epoch());
-        node.fetch(donorNode, new Calls.Range(file, firstPage, count), pages::writeBytes);
+        node.fetch(donorNode, Calls.PAGES, new Calls.Range(file, firstPage, count), pages::writeBytes);
         return pages.toByteArray();
     }
 }

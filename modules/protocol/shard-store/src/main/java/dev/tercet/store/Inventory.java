@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param isComplete its files and its log make up every shard, with no known damage
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-record Inventory(String node, long start, long logged, boolean isComplete, List<File> files) {
+record Inventory(String node, long start, long logged, boolean isComplete, List<File> files, List<Layer> layers) {
     /** @param checksum of its entries and their dates; null if that cannot be read, and the number of pages is then a guess */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record File(
@@ -27,6 +27,14 @@ record Inventory(String node, long start, long logged, boolean isComplete, List<
                     && epoch == other.epoch
                     && (checksum == null || other.checksum == null || checksum.equals(other.checksum));
         }
+    }
+
+    /** A saved layer, which takes the shard's file to the end of the epoch. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Layer(int shard, long fileEpoch, long epoch, int pages) {}
+
+    Optional<Layer> layer(int shard) {
+        return layers.stream().filter(layer -> layer.shard == shard).findFirst();
     }
 
     Optional<File> file(int shard) {

@@ -26,9 +26,10 @@ final class MemoryShares {
     private final Signal freed;
     private final Signal squeezed;
     private long squeezes;
-    /** What is added to both of the deltas' shares. */
+    /** What is added to the share at which rewrites begin. */
     private double extraShare;
 
+    private double mostExtraShare;
     private long adjustedMillis;
     /** What the caches left for the deltas when one of them was last sized. */
     private double reservedBytes = Double.MAX_VALUE;
@@ -184,8 +185,9 @@ final class MemoryShares {
                 - Math.min(0.5, (double) all.stream().filter(Replica::isStoring).count() / Math.max(1, all.size()));
     }
 
+    /** The caches give way as far as they ever do before an epoch waits, since a waking doubles the deltas at once. */
     private double mostDeltaBytes() {
-        return (tuning.deltaShare + extraShare) * graphBytes();
+        return (tuning.deltaShare + mostExtraShare) * graphBytes();
     }
 
     /**
@@ -201,7 +203,8 @@ final class MemoryShares {
         // way.
         double room = Math.max(0, 1 - tuning.deltaShare - (heldBytes + 2 * tuning.wholePageBytes) / graphBytes());
         double least = cachesLack ? -Math.min(room, tuning.spareDeltaShare) : 0;
-        extraShare = Math.clamp(extraShare + step * excess, least, Math.min(room, tuning.extraDeltaShare));
+        mostExtraShare = Math.min(room, tuning.extraDeltaShare);
+        extraShare = Math.clamp(extraShare + step * excess, least, mostExtraShare);
         adjustedMillis = now;
     }
 

@@ -4,6 +4,7 @@ import dev.tercet.graph.PageReader;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Scheduler;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a storing replica each file that its <i>twin</i>, the hot replica at its site, has written. That lets its log be
+ * Gives a storing replica each file and saved layer that its <i>twin</i>, the hot replica at its site, has written. That lets its log be
  * trimmed, rids it of erased numbers, and leaves it little more to replay than the twin would have after a restart.
  */
 final class Mirror {
@@ -93,16 +94,51 @@ final class Mirror {
     /** Returns false if the twin has something newer that could not be taken. */
     private boolean take(int shard, Inventory twin) {
         StoredFile old = replica.files.current(shard);
-        Inventory.File newer = twin.file(shard)
-                .filter(file -> file.epoch() > old.epoch && file.epoch() <= replica.log.through())
-                .orElse(null);
         try {
-            return newer == null
-                    || newer.isIntact() && node.takes.get(() -> mayTake() && takeFile(old, newer, twin.node()));
+            return twin.file(shard)
+                            .filter(file -> file.epoch() > old.epoch && file.epoch() <= replica.log.through())
+                            .map(file -> file.isIntact()
+                                    && node.takes.get(() -> mayTake() && takeFile(old, file, twin.node())))
+                            .orElse(true)
+                    && twin.layer(shard)
+                            .filter(layer ->
+                                    layer.epoch() > savedThrough(shard) && layer.epoch() <= replica.log.through())
+                            .map(layer -> node.takes.get(() -> mayTake() && takeLayer(layer, twin.node())))
+                            .orElse(true);
         } catch (TercetException e) {
             LOG.warn("{}: could not take shard {} from {}: {}", replica.folder, shard, twin.node(), e.getMessage());
             return false;
         }
+    }
+
+    /** A waking would replay the shard from here. */
+    private long savedThrough(int shard) {
+        return replica.layers.saved(shard).map(LayerFolder.Saved::epoch).orElse(replica.files.current(shard).epoch);
+    }
+
+    private boolean takeLayer(Inventory.Layer layer, String twin) {
+        StoredFile below = replica.files.current(layer.shard());
+        if (below.epoch != layer.fileEpoch()) {
+            // This replica wrote a newer file while it was hot. No layer fits it until the two share a file again.
+            return replica.others
+                    .ask(twin, Calls.REWRITE, new Calls.File(replica.shape.part(), below.shard, below.epoch))
+                    .orElse(false);
+        }
+        replica.rewriter.requireRoom((long) layer.pages() * PageReader.PAGE_BYTES);
+        Calls.File name = new Calls.File(replica.shape.part(), layer.shard(), layer.epoch());
+        replica.layers.take(below, sink -> {
+            for (int first = 0; first < layer.pages(); first += node.tuning.copyPages) {
+                ByteArrayOutputStream pages = new ByteArrayOutputStream();
+                node.fetch(
+                        twin,
+                        Calls.LAYER,
+                        new Calls.Range(name, first, Math.min(node.tuning.copyPages, layer.pages() - first)),
+                        pages::writeBytes);
+                sink.accept(pages.toByteArray());
+            }
+        });
+        node.platform.counters().increment(Counter.LAYER_TAKES);
+        return true;
     }
 
     private boolean takeFile(StoredFile old, Inventory.File newer, String twin) {

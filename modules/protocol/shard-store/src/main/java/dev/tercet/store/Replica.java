@@ -254,7 +254,13 @@ final class Replica {
                 .filter(StoredFile::isSource)
                 .map(StoredFile::describe)
                 .toList();
-        return new Inventory(state.self(), log.start(), log.through(), isCompleteOnDisk(), described);
+        List<Inventory.Layer> saved = shape.shards().stream()
+                .flatMap(shard -> layers
+                        .saved(shard)
+                        .map(layer -> new Inventory.Layer(shard, layer.fileEpoch(), layer.epoch(), layer.pages()))
+                        .stream())
+                .toList();
+        return new Inventory(state.self(), log.start(), log.through(), isCompleteOnDisk(), described, saved);
     }
 
     private void keepUp() {

@@ -27,6 +27,15 @@ record RunningSums(Map<Integer, Sum> byShard) {
         return new RunningSums(sums);
     }
 
+    /** Each shard begins where a waking would, at its saved layer if it has one. */
+    static RunningSums ofDisk(ShardFolder files, LayerFolder layers) {
+        Map<Integer, Sum> sums = new TreeMap<>(ofFiles(files.all()).byShard);
+        sums.replaceAll((shard, ofFile) -> layers.saved(shard)
+                .map(layer -> new Sum(layer.epoch(), layer.span().after().checksum()))
+                .orElse(ofFile));
+        return new RunningSums(sums);
+    }
+
     /** Needs the lock of the shards. */
     static RunningSums ofShards(Collection<LoadedShard> shards) {
         Map<Integer, Sum> sums = new TreeMap<>();

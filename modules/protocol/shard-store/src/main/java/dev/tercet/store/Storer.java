@@ -62,7 +62,7 @@ final class Storer {
         if (!replica.isCompleteOnDisk() || replica.isSummed()) {
             return false;
         }
-        RunningSums before = replica.sums == null ? RunningSums.ofFiles(replica.files.all()) : replica.sums;
+        RunningSums before = replica.sums == null ? RunningSums.ofDisk(replica.files, replica.layers) : replica.sums;
         replica.sums = before;
         RunningSums after = before;
         if (before.through() < log.through()) {
@@ -70,7 +70,10 @@ final class Storer {
             try {
                 after = sumsAlong(before, chunk).getLast();
             } catch (Mismatch mismatch) {
-                replica.markWrong(replica.files.current(mismatch.shard), String.valueOf(mismatch.getMessage()));
+                if (replica.layers.saved(mismatch.shard).isEmpty()) {
+                    replica.markWrong(replica.files.current(mismatch.shard), String.valueOf(mismatch.getMessage()));
+                }
+                replica.layers.discard(mismatch.shard);
                 replica.unload(mismatch.shard);
             }
         }

@@ -12,9 +12,11 @@ import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.StoreTuning;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +67,7 @@ public final class Stores {
         network.serve(Calls.REWRITE, file -> serve(file.part(), replica -> rewrite(replica, file)));
         network.serve(Calls.COMPARE, other -> opened(other.part()).comparer.differsFrom(other));
         network.serveStream(Calls.PAGES, this::sendPages);
+        network.serveStream(Calls.LAYER, this::sendLayer);
     }
 
     /** Does not wait. */
@@ -98,7 +101,7 @@ public final class Stores {
     }
 
     /** Passes on another replica's pages as they arrive, unchecked, at the rate that copies are allowed. */
-    void fetch(String source, Calls.Range range, Consumer<byte[]> sink) {
+    void fetch(String source, Rpc<Calls.Range, Calls.Pages> rpc, Calls.Range range, Consumer<byte[]> sink) {
         CopyThrottle throttle = membership.copyThrottle();
         for (int done = 0, count; done < range.count(); done += count) {
             CopyThrottle.Burst burst =
@@ -106,14 +109,15 @@ public final class Stores {
             count = Math.clamp(burst.bytes() / PageReader.PAGE_BYTES, 1, range.count() - done);
             burst.add((long) count * PageReader.PAGE_BYTES);
             burst.end();
-            fetchAtOnce(source, new Calls.Range(range.file(), range.firstPage() + done, count), sink);
+            fetchAtOnce(source, rpc, new Calls.Range(range.file(), range.firstPage() + done, count), sink);
         }
     }
 
-    private void fetchAtOnce(String source, Calls.Range range, Consumer<byte[]> sink) {
+    private void fetchAtOnce(
+            String source, Rpc<Calls.Range, Calls.Pages> rpc, Calls.Range range, Consumer<byte[]> sink) {
         long beganMillis = platform.scheduler().monotonicMillis();
         long bytes = (long) range.count() * PageReader.PAGE_BYTES;
-        try (Network.Inbound<Calls.Pages> in = membership.network().open(source, Calls.PAGES, range)) {
+        try (Network.Inbound<Calls.Pages> in = membership.network().open(source, rpc, range)) {
             for (long received = 0; received < bytes; ) {
                 byte[] pages = in.next(tuning.silenceMillis).bytes();
                 sink.accept(pages);
@@ -199,6 +203,17 @@ public final class Stores {
                 }
                 return new Calls.Pages(pages);
             }));
+        }
+    }
+
+    private void sendLayer(Calls.Range range, Consumer<Calls.Pages> out) {
+        Calls.File name = range.file();
+        byte[] pages = serve(
+                name.part(),
+                replica -> replica.layers.read(name.shard(), name.epoch(), range.firstPage(), range.count()));
+        int messageBytes = tuning.messagePages * PageReader.PAGE_BYTES;
+        for (int at = 0; at < pages.length; at += messageBytes) {
+            out.accept(new Calls.Pages(Arrays.copyOfRange(pages, at, Math.min(pages.length, at + messageBytes))));
         }
     }
 

@@ -25,14 +25,20 @@ class GoldenBytesTest {
                                 new Calls.Range(file, 5, 6),
                                 new Calls.Pages(new byte[] {7}),
                                 new Calls.Checksum(part, 3, -4),
-                                new Inventory("a", 1, 2, true, List.of(new Inventory.File(3, 4, 5, false, null))))
+                                new Inventory(
+                                        "a",
+                                        1,
+                                        2,
+                                        true,
+                                        List.of(new Inventory.File(3, 4, 5, false, null)),
+                                        List.of(new Inventory.Layer(3, 4, 6, 2))))
                         .map(message -> HexFormat.of().formatHex(Wire.encode(message))))
                 .containsExactly(
                         "9f9f0102ffbf65616674657203677468726f75676804ff05ff",
                         "9f9f9f0102ff0304ff0506ff",
                         "9f4107ff",
                         "9f9f0102ff0323ff",
-                        "9f61610102f5819f030405f4f6ffff");
+                        "9f61610102f5819f030405f4f6ff819f03040602ffff");
     }
 
     /** The graph's own tests pin what is inside a section and inside a shard file. */

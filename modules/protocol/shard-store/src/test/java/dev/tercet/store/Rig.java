@@ -55,6 +55,7 @@ final class Rig implements AutoCloseable {
 
     final World world;
     final Set<String> leaders = new HashSet<>(Set.of("a-1", "b-1"));
+    final Set<String> storing = new HashSet<>();
     /** This node computes one edge more than the others, from now on. */
     String miscounting = "";
     /** Changes the platform of each node that boots from now on. */
@@ -279,8 +280,11 @@ final class Rig implements AutoCloseable {
         BooleanSupplier leads = () -> leaders.contains(name) && store.logged() >= progress.archived();
         while (true) {
             try {
+                if (storing.contains(name)) {
+                    store.store(() -> storing.contains(name));
+                }
                 store.makeWhole();
-                store.follow(() -> !leads.getAsBoolean());
+                store.follow(() -> !leads.getAsBoolean() && !storing.contains(name));
                 while (leads.getAsBoolean() && store.isWhole()) {
                     if (store.position() >= sealed || paused.contains(name)) {
                         platform.scheduler().sleep(100);
