@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.DiskOperation;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -38,7 +37,6 @@ class BusyFollowerTest {
     }
 
     @Test
-    @KnownBug(page = "slow-recovery-beyond-memory", failsWith = "redundant within five minutes")
     void aNodeThatReturnsCatchesUpUnderLoad() {
         world.machines().forEach(this::startWithSlowWrites);
         world.runFor(8_000);
@@ -54,7 +52,6 @@ class BusyFollowerTest {
             wasRedundant |= cluster.status().redundant();
         }
 
-        // The remedy is to stop sending.
         cluster.await(Status::redundant, 300_000);
         assertThat(wasRedundant).as("redundant within five minutes").isTrue();
     }

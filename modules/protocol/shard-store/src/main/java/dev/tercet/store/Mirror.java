@@ -1,5 +1,6 @@
 package dev.tercet.store;
 
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.graph.PageReader;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
@@ -74,6 +75,11 @@ final class Mirror {
         boolean isNear = twin.filter(other -> other.logged() <= replica.log.through() + lateEpochs)
                 .isPresent();
         for (int shard : replica.shape.shards()) {
+            if (mustGiveWay() && !isPastSchedule(shard)) {
+                lackingSinceMillis.remove(shard);
+                isNear = false;
+                continue;
+            }
             if (scheduler.monotonicMillis() - askedMillis > node.tuning.retryMillis) {
                 twin = replica.others.twin();
                 askedMillis = scheduler.monotonicMillis();
@@ -85,6 +91,24 @@ final class Mirror {
             }
         }
         isCurrent = isNear;
+    }
+
+    /**
+     * A hot replica that is behind must rewrite as much as the leaders do, and they may be using all of their disks' time.
+     * It gains because their nodes also take files, and this one then does not.
+     */
+    private boolean mustGiveWay() {
+        CopyThrottle throttle = node.membership.copyThrottle();
+        return node.replicas().stream()
+                .anyMatch(other -> !other.isStoring()
+                        && other.rewriter.isAtWork()
+                        && throttle.isLeftBehind(other.log.through(), node.tuning.quietMillis)
+                        && !node.membership
+                                .state()
+                                .record()
+                                .isFilling(
+                                        other.shape.part(),
+                                        node.membership.state().self()));
     }
 
     private boolean isPastSchedule(int shard) {

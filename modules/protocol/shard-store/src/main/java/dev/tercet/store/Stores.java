@@ -133,7 +133,7 @@ public final class Stores {
         return bytes / platform.tuning().disk().urgentScrubBytesPerMilli > tuning.awaitedScrubMillis;
     }
 
-    private Collection<Replica> replicas() {
+    Collection<Replica> replicas() {
         List<Replica> open = new ArrayList<>(stores.size());
         for (PartStore store : stores.values()) {
             Replica replica = store.opened();
