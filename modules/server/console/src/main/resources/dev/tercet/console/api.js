@@ -1,5 +1,6 @@
 // Requests to the node that served this page.
 
+import {renewIfDue} from './company.js';
 import {draftNames} from './drafts.js';
 import {signOut, token} from './session.js';
 
@@ -71,6 +72,7 @@ export async function askAll(path, field, at, onPage) {
 
 async function exchange(url, request, timeoutMs) {
   let response, body;
+  await renewIfDue();
   try {
     response = await fetch(url, {
       ...request,

@@ -2,6 +2,7 @@
 
 import {ask, seekQuorum, status} from './api.js';
 import {ignoreRepeatedClicks} from './clicks.js';
+import {arrive, hasReturned, offerCompanySignIn} from './company.js';
 import {agree, byId} from './dom.js';
 import {draftNames, writeDraft} from './drafts.js';
 import * as explore from './explore.js';
@@ -99,10 +100,12 @@ addEventListener('keydown', event => {
 addEventListener('hashchange', () => adoptToken() && location.reload());
 
 ignoreRepeatedClicks();
+if (hasReturned()) await arrive();
 adoptToken();
 if (token()) {
   start();
 } else {
   byId('sign-in').hidden = false;
   byId('sign-in-problem').textContent = whySignedOut();
+  offerCompanySignIn();
 }

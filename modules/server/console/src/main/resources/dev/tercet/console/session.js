@@ -8,13 +8,14 @@ export const storage = () => (sessionStorage.getItem('token') ? sessionStorage :
 export function keepToken(value, {onDevice = false} = {}) {
   sessionStorage.removeItem('reason');
   sessionStorage.removeItem('token');
+  sessionStorage.removeItem('company');
   (onDevice ? localStorage : sessionStorage).setItem('token', value);
 }
 
 /** The name in the token, which is a JWT. Only the node checks its signature. */
 export function me() {
   try {
-    return JSON.parse(atob(token().split('.')[1].replaceAll('-', '+').replaceAll('_', '/'))).sub;
+    return JSON.parse(sessionStorage.getItem('company'))?.name ?? JSON.parse(atob(token().split('.')[1].replaceAll('-', '+').replaceAll('_', '/'))).sub;
   } catch {
     return '';
   }
@@ -27,6 +28,7 @@ export function signOut(reason = '') {
   if (leaving) return;
   leaving = true;
   sessionStorage.removeItem('token');
+  sessionStorage.removeItem('company');
   localStorage.removeItem('token');
   sessionStorage.setItem('reason', reason);
   location.reload();

@@ -22,6 +22,7 @@ import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
@@ -86,9 +87,10 @@ public final class ApiServer implements AutoCloseable {
                         .routes());
         ReadAudit reads = new ReadAudit(audit, auditCounts);
         routes.addAll(new AnswerEndpoints(backend.answers(), reads, metrics, limits).routes());
+        routes.add(new SignInEndpoint(gate).route());
         routes.add(WrittenNumber.route());
         routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());
-        routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, reads, metrics, limits).route());
+        routes.add(new WatchEndpoint(backend.answers(), ticker, status, reads, metrics, limits).route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
         routes.addAll(new PrivacyEndpoints(backend.privacy(), backend.alerts(), audit).routes());
         routes.addAll(new TokenEndpoints(backend.operations(), gate, audit, metrics).routes());
@@ -128,6 +130,18 @@ public final class ApiServer implements AutoCloseable {
     /** Adds a certificate's expiry to {@code /metrics}. */
     public void exposeExpiry(String certificate, Instant expiry) {
         metrics.exposeExpiry(certificate, expiry);
+    }
+
+    /** New connections get this certificate, and open ones go on. The server must have started with TLS. */
+    public void useTls(SSLContext context) throws IOException {
+        try {
+            connector
+                    .getConnectionFactory(SslConnectionFactory.class)
+                    .getSslContextFactory()
+                    .reload(tls -> tls.setSslContext(context));
+        } catch (Exception e) {
+            throw new IOException("cannot use the new certificate", e);
+        }
     }
 
     public int port() {

@@ -34,7 +34,10 @@ final class ConsoleFiles {
                 throw new TercetException(
                         ErrorCode.NOT_FOUND, "there is nothing at this path; /openapi.json lists what there is");
             }
-            exchange.parameters().requireOnly(Set.of());
+            // A provider of single sign-on adds parameters of its own when it sends the browser back.
+            if (!exchange.path().equals("/") || !exchange.parameters().has("state")) {
+                exchange.parameters().requireOnly(Set.of());
+            }
             exchange.setHeader("Content-Security-Policy", POLICY);
             // A library's version is in its path.
             exchange.setHeader("Cache-Control", library ? "max-age=31536000, immutable" : "no-cache");

@@ -37,6 +37,11 @@ final class Gate {
         this.anonymous = anonymous;
     }
 
+    @Nullable
+    IdentityProvider provider() {
+        return tokens == null ? null : tokens.provider();
+    }
+
     /** Fails with UNAUTHENTICATED unless the request has a token with a good signature. */
     Token identify(Exchange exchange) {
         if (tokens == null) {
@@ -78,7 +83,7 @@ final class Gate {
                     "the token or its name has been revoked, or it is from before the cluster was restored;"
                             + " an operator gets a new one by naming this cluster to `tercet token create`");
         }
-        if (listed.add(token.id())) {
+        if (!IdentityProvider.isSignIn(token) && listed.add(token.id())) {
             background.execute(() -> list(token));
         }
         if (token.role() != Role.OPERATOR && !roles.contains(token.role())) {

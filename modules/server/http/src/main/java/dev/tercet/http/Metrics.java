@@ -33,6 +33,7 @@ final class Metrics {
 
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final Map<Served, Timer> timers = new ConcurrentHashMap<>();
+    private final Map<String, Instant> expiries = new ConcurrentHashMap<>();
     private final Counter records = Counter.builder("tercet.records")
             .description("Records acknowledged through this node")
             .register(registry);
@@ -84,7 +85,12 @@ final class Metrics {
     }
 
     void exposeExpiry(String certificate, Instant expiry) {
-        Gauge.builder("tercet.certificate.expiry.timestamp.seconds", expiry::getEpochSecond)
+        if (expiries.put(certificate, expiry) != null) {
+            return;
+        }
+        Gauge.builder(
+                        "tercet.certificate.expiry.timestamp.seconds",
+                        () -> expiries.getOrDefault(certificate, expiry).getEpochSecond())
                 .description("When a certificate that this node has loaded expires")
                 .tag("name", certificate)
                 .register(registry);

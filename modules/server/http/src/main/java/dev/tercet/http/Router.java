@@ -99,7 +99,7 @@ final class Router extends Handler.Abstract {
                 exchange.identify(gate.identify(exchange));
                 gate.authorize(exchange.token(), route.roles());
                 client.belongsTo(exchange.token().id());
-                exchange.keepChecking(() -> gate.authorize(exchange.token(), route.roles()));
+                exchange.keepChecking(() -> gate.authorize(gate.identify(exchange), route.roles()));
             }
             exchange.readParameters(route.values(segments));
             // An unknown path is a 404 whatever its query, so files check their own.

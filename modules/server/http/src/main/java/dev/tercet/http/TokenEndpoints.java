@@ -47,6 +47,9 @@ final class TokenEndpoints {
 
     /** A token can list only itself, so nothing gets on the list that the issuer did not sign. */
     private void register(Exchange exchange) throws IOException {
+        if (IdentityProvider.isSignIn(exchange.token())) {
+            throw Parameters.bad("sign-ins are not listed");
+        }
         try (Quota.Share _ = registrations.take(exchange.token().id(), 1)) {
             audit.recordWithinQuota(
                     exchange.token(),

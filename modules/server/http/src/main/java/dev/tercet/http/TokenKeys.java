@@ -15,8 +15,9 @@ import java.security.spec.ECGenParameterSpec;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.X509EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
-import java.util.regex.Matcher;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** The P-256 keys that sign and verify tokens, as PEM text. */
@@ -43,9 +44,17 @@ final class TokenKeys {
     }
 
     static ECPublicKey readPublic(Path file) throws IOException {
+        return readAllPublic(file).getFirst();
+    }
+
+    /** At least one. There are two while the token key is being replaced. */
+    static List<ECPublicKey> readAllPublic(Path file) throws IOException {
         try {
-            return (ECPublicKey)
-                    KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(block(file, PUBLIC)));
+            List<ECPublicKey> keys = new ArrayList<>();
+            for (byte[] block : blocks(file, PUBLIC)) {
+                keys.add((ECPublicKey) KeyFactory.getInstance("EC").generatePublic(new X509EncodedKeySpec(block)));
+            }
+            return keys;
         } catch (GeneralSecurityException e) {
             throw new IOException(file + " holds no public key for tokens; `tercet certs` makes one", e);
         }
@@ -53,8 +62,9 @@ final class TokenKeys {
 
     static ECPrivateKey readPrivate(Path file) throws IOException {
         try {
-            return (ECPrivateKey)
-                    KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(block(file, PRIVATE)));
+            return (ECPrivateKey) KeyFactory.getInstance("EC")
+                    .generatePrivate(
+                            new PKCS8EncodedKeySpec(blocks(file, PRIVATE).getFirst()));
         } catch (GeneralSecurityException e) {
             throw new IOException(file + " holds no private key for tokens; `tercet certs` makes one", e);
         }
@@ -65,12 +75,15 @@ final class TokenKeys {
         return "-----BEGIN " + type + "-----\n" + body + "\n-----END " + type + "-----\n";
     }
 
-    private static byte[] block(Path file, String type) throws IOException, InvalidKeySpecException {
-        Matcher found = Pattern.compile("-----BEGIN " + type + "-----([A-Za-z0-9+/\\s]+)")
-                .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
-        if (!found.find()) {
+    private static List<byte[]> blocks(Path file, String type) throws IOException, InvalidKeySpecException {
+        List<byte[]> found = Pattern.compile("-----BEGIN " + type + "-----([A-Za-z0-9+/=\\s]+)-----END")
+                .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+                .results()
+                .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+                .toList();
+        if (found.isEmpty()) {
             throw new InvalidKeySpecException("no PEM block of type " + type);
         }
-        return Base64.getMimeDecoder().decode(found.group(1));
+        return found;
     }
 }

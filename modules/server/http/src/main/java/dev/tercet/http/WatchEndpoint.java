@@ -11,7 +11,6 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * longer step in place of a queue.
  */
 final class WatchEndpoint {
-    private static final Set<Role> ROLES = Set.of(Role.ANALYST, Role.SERVICE);
     /** A watch looks its subscribers up at every advance of T, so it takes one more place for this many of them. */
     private static final int NUMBERS_PER_WATCHER = 50;
 
@@ -38,23 +36,15 @@ final class WatchEndpoint {
     private final Answers answers;
     private final Ticker ticker;
     private final RecentStatus status;
-    private final Gate gate;
     private final ReadAudit audit;
     private final Quota watchers;
     private final long frozenMs;
 
     WatchEndpoint(
-            Answers answers,
-            Ticker ticker,
-            RecentStatus status,
-            Gate gate,
-            ReadAudit audit,
-            Metrics metrics,
-            Limits limits) {
+            Answers answers, Ticker ticker, RecentStatus status, ReadAudit audit, Metrics metrics, Limits limits) {
         this.answers = answers;
         this.ticker = ticker;
         this.status = status;
-        this.gate = gate;
         this.audit = audit;
         this.watchers = metrics.quota("watchers", limits.watchers());
         this.frozenMs = limits.frozenMs();
@@ -96,7 +86,7 @@ final class WatchEndpoint {
 
     private boolean isStillAllowed(Exchange exchange) {
         try {
-            gate.authorize(exchange.token(), ROLES);
+            exchange.requireStillAllowed();
             return true;
         } catch (TercetException revokedOrExpired) {
             return false;

@@ -65,9 +65,11 @@ public final class Certificates {
     public static List<String> make(Topology topology, Path folder, List<String> aliases) throws IOException {
         List<Topology.Node> nodes =
                 topology.sites().stream().flatMap(site -> site.nodes().stream()).toList();
-        if (nodes.stream().anyMatch(node -> List.of(Secrets.AUTHORITY, "token").contains(node.name()))) {
+        if (nodes.stream()
+                .anyMatch(node ->
+                        List.of(Secrets.AUTHORITY, Secrets.HTTPS, "token").contains(node.name()))) {
             throw new TercetException(
-                    ErrorCode.BAD_REQUEST, "a node named ca or token would clash with the files of those names");
+                    ErrorCode.BAD_REQUEST, "a node named https, ca or token would clash with the files of those names");
         }
         List<String> made = new ArrayList<>();
         TokenIssuer.loadOrCreate(folder);

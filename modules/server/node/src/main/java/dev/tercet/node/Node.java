@@ -137,6 +137,7 @@ public final class Node {
         Optional<Path> tlsFolder = Optional.ofNullable(options.secrets()).filter(_ -> secrets.tls() != null);
         Counters counters = new Counters();
         try (ApiServer server = serveClients(data);
+                SecretsWatch _ = new SecretsWatch(options.secrets(), secrets, server).start();
                 ClockOffset offset = new ClockOffset(options.clockOffsetFile());
                 HostScheduler scheduler = new HostScheduler(offset);
                 DirectMemoryWatch _ = DirectMemoryWatch.start(scheduler::halt);

@@ -8,6 +8,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -43,14 +45,36 @@ final class Pem {
     }
 
     static PrivateKey key(Path folder, String name) throws IOException, GeneralSecurityException {
-        String algorithm = certificates(folder, name).getFirst().getPublicKey().getAlgorithm();
+        PublicKey certified = certificates(folder, name).getFirst().getPublicKey();
         try (PemReader in = new PemReader(Files.newBufferedReader(keyFile(folder, name)))) {
             PemObject key = in.readPemObject();
             if (key == null || !key.getType().equals(KEY_TYPE)) {
                 throw new GeneralSecurityException(keyFile(folder, name) + " holds no unencrypted PKCS#8 key");
             }
-            return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(key.getContent()));
+            PrivateKey found = KeyFactory.getInstance(certified.getAlgorithm())
+                    .generatePrivate(new PKCS8EncodedKeySpec(key.getContent()));
+            if (!arePair(found, certified)) {
+                throw new GeneralSecurityException(
+                        keyFile(folder, name) + " is not the key of " + certificateFile(folder, name));
+            }
+            return found;
         }
+    }
+
+    /** The two files are replaced one after the other, and no handshake would succeed in between. */
+    private static boolean arePair(PrivateKey key, PublicKey certified) throws GeneralSecurityException {
+        Signature signature = Signature.getInstance(
+                switch (key.getAlgorithm()) {
+                    case "EC" -> "SHA256withECDSA";
+                    case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
+                    default -> key.getAlgorithm();
+                });
+        signature.initSign(key);
+        signature.update((byte) 0);
+        byte[] signed = signature.sign();
+        signature.initVerify(certified);
+        signature.update((byte) 0);
+        return signature.verify(signed);
     }
 
     /** The certificate goes last, since its presence says that both are there. */

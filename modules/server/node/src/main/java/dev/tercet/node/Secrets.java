@@ -14,6 +14,7 @@ import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -27,11 +28,14 @@ import org.slf4j.LoggerFactory;
  * What a node's secrets folder holds.
  *
  * @param tokens null only if there is no folder at all
- * @param tls null without certificates
- * @param expiries of the node's certificate and of the authority's
+ * @param tls for clients; null without certificates
+ * @param expiries of the node's certificate, the authority's, and any that HTTPS has for itself
  */
 record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls, Map<String, Instant> expiries) {
     static final String AUTHORITY = "ca";
+    /** Names a certificate for clients alone, such as one from the company's own authority. */
+    static final String HTTPS = "https";
+
     private static final Logger LOG = LoggerFactory.getLogger(Secrets.class);
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
 
@@ -51,19 +55,28 @@ record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls, Map<String, In
                 Pem.certificateFile(folder, AUTHORITY), Pem.certificateFile(folder, node), Pem.keyFile(folder, node));
         List<Path> missing = tlsFiles.stream().filter(Files::notExists).toList();
         if (missing.size() == tlsFiles.size()) {
+            if (hasOwnHttps(folder)) {
+                throw mistake("a certificate for HTTPS also needs " + missing.getFirst() + "; `tercet certs` makes it");
+            }
             return new Secrets(Tokens.load(folder), null, Map.of());
         }
         if (!missing.isEmpty()) {
             throw mistake("TLS also needs " + missing.getFirst() + "; `tercet certs` makes it");
         }
         try {
-            return new Secrets(
-                    Tokens.load(folder),
-                    tls(folder, node),
-                    Map.of("node", expiry(folder, node), AUTHORITY, expiry(folder, AUTHORITY)));
+            Map<String, Instant> expiries =
+                    new HashMap<>(Map.of("node", expiry(folder, node), AUTHORITY, expiry(folder, AUTHORITY)));
+            if (hasOwnHttps(folder)) {
+                expiries.put(HTTPS, expiry(folder, HTTPS));
+            }
+            return new Secrets(Tokens.load(folder), tls(folder, expiries.containsKey(HTTPS) ? HTTPS : node), expiries);
         } catch (GeneralSecurityException e) {
             throw mistake("cannot use the certificate of " + node + " in " + folder + ": " + e.getMessage());
         }
+    }
+
+    static boolean hasOwnHttps(Path folder) {
+        return Files.exists(Pem.certificateFile(folder, HTTPS)) || Files.exists(Pem.keyFile(folder, HTTPS));
     }
 
     /** Data folders are copied into backups, and a private key must not go with them. */
@@ -90,14 +103,14 @@ record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls, Map<String, In
     }
 
     /** The earliest in the file, since a chain is no good once any of its certificates has expired. */
-    private static Instant expiry(Path folder, String name) throws IOException, GeneralSecurityException {
+    static Instant expiry(Path folder, String name) throws IOException, GeneralSecurityException {
         return Pem.certificates(folder, name).stream()
                 .map(certificate -> certificate.getNotAfter().toInstant())
                 .min(Instant::compareTo)
                 .orElseThrow(() -> mistake(Pem.certificateFile(folder, name) + " holds no certificate"));
     }
 
-    private static SSLContext tls(Path folder, String node) throws IOException, GeneralSecurityException {
+    static SSLContext tls(Path folder, String node) throws IOException, GeneralSecurityException {
         List<X509Certificate> chain = Pem.certificates(folder, node);
         Instant expiry = expiry(folder, node);
         if (expiry.isBefore(Instant.now().plus(EXPIRY_WARNING))) {

@@ -139,14 +139,14 @@ class SecretsTest {
         return contents;
     }
 
-    private static Topology topology(String... names) {
+    static Topology topology(String... names) {
         List<Topology.Node> nodes = Stream.of(names)
                 .map(name -> new Topology.Node(name, name + ".example", 7000, 7100))
                 .toList();
         return new Topology(List.of(Topology.halvard().sites().getFirst().withNodes(nodes)), List.of(), null);
     }
 
-    private static HttpClient client(Path secrets) throws Exception {
+    static HttpClient client(Path secrets) throws Exception {
         KeyStore trusted = KeyStore.getInstance("PKCS12");
         trusted.load(null, null);
         trusted.setCertificateEntry("ca", Pem.certificates(secrets, "ca").getFirst());
@@ -157,7 +157,7 @@ class SecretsTest {
         return HttpClient.newBuilder().sslContext(context).build();
     }
 
-    private static int status(HttpClient client, String url) throws Exception {
+    static int status(HttpClient client, String url) throws Exception {
         return client.send(HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.discarding())
                 .statusCode();
     }
