@@ -23,6 +23,7 @@ import socket
 import ssl
 import threading
 import time
+import typing
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -37,6 +38,8 @@ _NUMBERS_PER_QUESTION = 1_000
 _REQUEST_TIMEOUT_S = 30
 _PROBE_EVERY_S = 1
 _PROBE_TIMEOUT_S = 3
+# A node sends something every 2 s, even while T stands still.
+_WATCH_SILENCE_S = 10
 _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 2.0
 _TOO_NARROW = "is too narrow for this batch"
@@ -45,6 +48,10 @@ _ATTEMPT_LIFE_S = 2 * _REQUEST_TIMEOUT_S
 # An acknowledged batch is held for this long, as far as the memory allows, and is then looked up.
 _HOLD_S = 10
 _MOST_HELD_BYTES = 64 << 20
+# After these, a change may have been made all the same.
+_MAY_HAVE_LANDED = {"in_doubt", "no_reply", "no_quorum", "internal", "corrupt", "fenced"}
+
+Json = typing.Dict[str, typing.Any]
 
 
 class TercetError(Exception):
@@ -88,9 +95,11 @@ class Client:
 
     `watermark` is the highest T or stamp seen. Every question carries it, so answers never go backward, and they
     include what this client has ingested. To ingest, give the URLs of one site: only that site recognises a retry.
+    With `local`, answers are at the T that the node knows, and wait for no other site.
     """
 
-    def __init__(self, urls, token=None, ca=None, patience_s=60):
+    def __init__(self, urls, token=None, ca=None, patience_s=60, local: bool = False):
+        self._local = local
         self._urls = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
         if not self._urls:
             raise ValueError("there is no node to ask")
@@ -219,16 +228,16 @@ class Client:
             rows += self._ask("/v1/subscribers", numbers=some, at=at)["subscribers"]
         return _frame(rows, ["subscriber", "triangles", "contacts", "clustering"], at)
 
-    def surges(self, window_s=60, limit=20):
-        answer = self._ask("/v1/surges", window_s=window_s, limit=limit)
+    def surges(self, window_s=60, limit=20, max_contacts: int | None = None, at: int | None = None):
+        answer = self._ask("/v1/surges", window_s=window_s, limit=limit, max_contacts=max_contacts, at=at)
         return _frame(answer["subscribers"], ["subscriber", "closed"], answer["watermark"])
 
-    def rings(self, window_s=60, limit=20):
-        answer = self._ask("/v1/rings", window_s=window_s, limit=limit)
+    def rings(self, window_s=60, limit=20, at: int | None = None):
+        answer = self._ask("/v1/rings", window_s=window_s, limit=limit, at=at)
         return _frame(answer["rings"], ["members", "closed"], answer["watermark"])
 
     def export(self, table, at=None):
-        """All of "subscribers" or "edges" at one T, in one frame. It needs an operator's token."""
+        """All of "subscribers" or "edges" at one T, in one frame. It needs a service's or an operator's token."""
         pages = list(self.export_pages(table, at))
         whole = pd.concat(pages, ignore_index=True)
         whole.attrs = pages[0].attrs
@@ -243,6 +252,138 @@ class Client:
             cursor = page["next"]
             if cursor is None:
                 return
+
+    def subscriber(self, number: int | str, at: int | None = None) -> Json:
+        """One number's counts as a dict, in a single request."""
+        return self._ask(f"/v1/subscribers/{_number(number)}", at=at)
+
+    def contacts(self, number: int | str, at: int | None = None) -> pd.DataFrame:
+        return self._listing(f"/v1/subscribers/{_number(number)}/contacts", "contacts", ["subscriber", "first_seen"], at)
+
+    def triangles(self, number: int | str, at: int | None = None) -> pd.DataFrame:
+        return self._listing(f"/v1/subscribers/{_number(number)}/triangles", "triangles", ["members", "closed_at"], at)
+
+    def history(self, number: int | str | None = None, window_s: int = 60, points: int = 60, at: int | None = None) -> pd.DataFrame:
+        """Evenly spaced past counts of a subscriber, or of the whole graph."""
+        answer = self._ask("/v1/history", number=None if number is None else _number(number), window_s=window_s, points=points, at=at)
+        return _frame(answer["points"], ["stamp", "triangles", "edges"], answer["watermark"])
+
+    def changes(self, since: int, at: int | None = None) -> pd.DataFrame:
+        """Those who have changed after the watermark of an export or of earlier changes. One who has left has zeros."""
+        pages = list(_pages(lambda cursor: self._ask("/v1/changes", since=since, at=at, cursor=cursor)))
+        rows = {row[0]: row for page in pages for row in page["rows"]}
+        return _frame(list(rows.values()), pages[0]["columns"], pages[0]["watermark"], "int64")
+
+    def watch(self, numbers: typing.Iterable[int | str] = (), after: int | None = None) -> typing.Iterator[Json]:
+        """Yields a dict for each advance of T, without gaps, also across nodes. `after` is the last watermark already seen."""
+        query = _given(numbers=",".join(str(_number(number)) for number in numbers) or None, consistency="local")
+
+        def connect(url: str) -> typing.Any:
+            headers = {**self._headers, **({"Last-Event-ID": str(after)} if after else {})}
+            return self._open(urllib.request.Request(f"{url}/v1/watch?{urllib.parse.urlencode(query)}", headers=headers))
+
+        after = after or self.count()["watermark"]
+        while True:
+            with self._retry(connect) as events, contextlib.suppress(OSError, http.client.HTTPException, ValueError):
+                for event in (json.loads(line[len("data:") :]) for line in events if line.startswith(b"data:")):
+                    # This node's T stands still, and another's may not.
+                    if "since" not in event:
+                        break
+                    after = event["watermark"]
+                    self.watermark = max(self.watermark, event["watermark"])
+                    yield event
+            self._urls.append(self._urls.pop(0))
+            time.sleep(_FIRST_PAUSE_S)
+
+    def alerts(self, state: str | None = None, number: int | str | None = None, owner: str | None = None, since: int | None = None) -> pd.DataFrame:
+        """The highest score first. `state` may list several, with commas between them."""
+        query = {"state": state, "number": None if number is None else _number(number), "owner": owner, "since": since}
+        pages = list(_pages(lambda cursor: self.call("GET", "/v1/alerts", limit=_NUMBERS_PER_QUESTION, cursor=cursor, **query)))
+        columns = ["id", "members", "formed", "updated", "score", "closed", "reason", "state", "owner", "watched"]
+        return _frame([alert for page in pages for alert in page["alerts"]], columns, pages[0]["watermark"])
+
+    def alert(self, alert_id: int | str) -> Json:
+        """With its evidence and notes."""
+        return self.call("GET", _path("/v1/alerts", alert_id))
+
+    def edit_alert(self, alert_id: int | str, **edit: typing.Any) -> Json:
+        """Takes `state`, `owner` and `note`, and the conditions `if_state`, `if_owner` and `if_edges`."""
+        body = {"edit_id": str(uuid.uuid4()), **edit}
+        return self._change("PATCH", _path("/v1/alerts", alert_id), {}, body, is_repeatable=True)
+
+    def alert_feed(self, after: str = "0") -> Json:
+        """The next `alerts` in the order in which they were raised, and the `after` to go on with."""
+        return self.call("GET", "/v1/alert-feed", after=after)
+
+    def listed(self, name: str) -> pd.DataFrame:
+        """The numbers on the list "allow" or "watch"."""
+        return pd.DataFrame(self.call("GET", _path("/v1/lists", name))["numbers"], columns=["subscriber", "author", "stamp", "note", "threshold"])
+
+    def add_to_list(self, name: str, number: int | str, note: str | None = None, threshold: int | None = None) -> None:
+        self.call("PUT", _path("/v1/lists", name, _number(number)), _given(note=note, threshold=threshold))
+
+    def remove_from_list(self, name: str, number: int | str) -> None:
+        self.call("DELETE", _path("/v1/lists", name, _number(number)))
+
+    def erase(self, number: int | str) -> Json:
+        """Erases a subscriber for good. This client's later answers are without it."""
+        receipt = self.call("DELETE", f"/v1/subscribers/{_number(number)}")
+        self.watermark = max(self.watermark, receipt.get("done") or receipt["stamp"])
+        return receipt
+
+    def status(self) -> Json:
+        return self.call("GET", "/v1/status")
+
+    def call(self, method: str, path: str, body: Json | None = None, **query: typing.Any) -> Json:
+        """Any call of /openapi.json that replies in JSON, as in `call("PUT", "/v1/retention", retention_s=86400, confirm=True)`.
+
+        A change goes to the next node only if it surely was not made, and otherwise fails with "in_doubt".
+        """
+        query = {name: str(value).lower() if isinstance(value, bool) else value for name, value in _given(**query).items()}
+        if method.upper() != "GET":
+            return self._change(method.upper(), path, query, body, is_repeatable=False)
+        return self._retry(lambda url: self._json("GET", self._live(url) + path, query))
+
+    def _change(self, method: str, path: str, query: Json, body: Json | None, is_repeatable: bool) -> Json:
+        doubts: list[TercetError] = []
+
+        def attempt(url: str) -> Json | None:
+            target = self._live(url) + path
+            try:
+                return self._json(method, target, query, body)
+            except TercetError as error:
+                if error.may_be_saved and error.code in _MAY_HAVE_LANDED:
+                    doubts.append(error)
+                    if not is_repeatable:
+                        return None
+                raise
+
+        try:
+            answer = self._retry(attempt)
+            if answer is not None:
+                return answer
+        except TercetError:
+            # A later refusal says nothing about an earlier attempt that got no reply.
+            if not doubts:
+                raise
+        raise TercetError("in_doubt", f"the change may have been made, or may still be: {doubts[-1].detail}", may_be_saved=True)
+
+    def _live(self, url: str) -> str:
+        """Any server may say 200, and a paused node would carry a change out whenever it woke."""
+        if self._json("GET", url + "/livez", {}, timeout_s=_PROBE_TIMEOUT_S) != {"live": True}:
+            raise TercetError("no_reply", f"{url} does not reply as a Tercet node does")
+        return url
+
+    def _json(self, method: str, url: str, query: Json, body: Json | None = None, timeout_s: float = _REQUEST_TIMEOUT_S) -> Json:
+        data = None if body is None else json.dumps(body).encode()
+        headers = {**self._headers, "Content-Type": "application/json"}
+        return self._load(urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", data, headers, method=method), timeout_s)
+
+    def _listing(self, path: str, field: str, columns: list[str], at: int | None) -> pd.DataFrame:
+        pages = list(_pages(lambda cursor: self._ask(path, limit=_NUMBERS_PER_QUESTION, at=at, cursor=cursor)))
+        frame = _frame([row for page in pages for row in page[field]], columns, pages[0]["watermark"])
+        frame[columns[-1]] = frame[columns[-1]].astype("Int64")
+        return frame
 
     def _review(self) -> int:
         """Looks up the held batches that are due, or all of them after an outage. Returns the highest new stamp, or 0.
@@ -364,6 +505,8 @@ class Client:
         query = {name: value for name, value in query.items() if value is not None}
         if "at" not in query:
             query["min_watermark"] = self.watermark
+        if self._local:
+            query["consistency"] = "local"
 
         def ask(url):
             try:
@@ -442,20 +585,49 @@ class Client:
             request.data = _unless_given_up(body, claim)
             request.add_header("Content-Length", str(len(body)))
             request.add_header("Content-Type", "application/octet-stream")
-        try:
-            with urllib.request.urlopen(request, timeout=_REQUEST_TIMEOUT_S, context=self._tls) as reply:
-                answer = json.load(reply)
-        except urllib.error.HTTPError as reply:
-            raise _problem(reply) from None
-        except urllib.error.URLError as error:
-            # Only connecting and sending fail in this way, so the node cannot have the whole request.
-            raise TercetError("no_reply", f"{url}: {error}") from None
-        except (OSError, http.client.HTTPException, ValueError) as error:
-            raise TercetError("no_reply", f"{url}: {error}", may_be_saved=True) from None
+        answer = self._load(request, _REQUEST_TIMEOUT_S)
         proof = "watermark" if body is None and "/v1/batches/" not in url else "stamp"
         if not isinstance(answer, dict) or not isinstance(answer.get(proof), int):
             raise TercetError("no_reply", f"{url} replied without a {proof}, so it is not a Tercet node", may_be_saved=True)
         return answer
+
+    def _load(self, request: urllib.request.Request, timeout_s: float) -> typing.Any:
+        with self._open(request, timeout_s) as reply:
+            try:
+                return json.load(reply)
+            except (OSError, http.client.HTTPException, ValueError) as error:
+                raise TercetError("no_reply", f"{request.host}: {error}", may_be_saved=True) from None
+
+    def _open(self, request: urllib.request.Request, timeout_s: float = _WATCH_SILENCE_S) -> typing.Any:
+        try:
+            return urllib.request.urlopen(request, timeout=timeout_s, context=self._tls)
+        except urllib.error.HTTPError as reply:
+            raise _problem(reply) from None
+        except urllib.error.URLError as error:
+            # Only connecting and sending fail in this way, so the node cannot have the whole request.
+            raise TercetError("no_reply", f"{request.host}: {error}") from None
+        except (OSError, http.client.HTTPException, ValueError) as error:
+            raise TercetError("no_reply", f"{request.host}: {error}", may_be_saved=True) from None
+
+
+def _pages(ask: typing.Callable[[str | None], Json]) -> typing.Iterator[Json]:
+    page = ask(None)
+    yield page
+    while page["next"] is not None:
+        page = ask(page["next"])
+        yield page
+
+
+def _given(**values: typing.Any) -> Json:
+    return {name: value for name, value in values.items() if value is not None}
+
+
+def _path(start: str, *segments: int | str) -> str:
+    return "/".join([start, *(urllib.parse.quote(str(segment), safe="") for segment in segments)])
+
+
+def _number(number: int | str) -> int:
+    return int(_numbers(pd.Series([number], dtype=object))[0])
 
 
 def _unless_given_up(body, claim):

@@ -73,6 +73,18 @@ class StandInTest(unittest.TestCase):
         self.assertEqual([query["called_at"] for query in sent], [["1772636760000"], ["1772636820000"], ["1772636760000"]])
         self.assertEqual([query.get("backfill") for query in sent], [None, None, ["true"]])
 
+    def test_a_change_that_may_have_been_made_is_not_sent_again(self):
+        def node(outcome):
+            return self.serve(lambda path: (200, {"live": True}) if path.startswith("/livez") else sent.append(path) or outcome)
+
+        sent = []
+        refusing, doubtful = (node((503, {"code": code, "detail": "-"})) for code in ["not_ready", "no_quorum"])
+        working = node((200, {"moves": 0}))
+        self.assertEqual(tercet.Client([NOBODY, refusing, working]).call("POST", "/v1/replan"), {"moves": 0})
+        with self.assertRaisesRegex(tercet.TercetError, "in_doubt"):
+            tercet.Client([doubtful, working]).call("POST", "/v1/replan")
+        self.assertEqual(len(sent), 3)
+
     def test_any_node_with_a_quorum_is_preferred_to_a_local_answer(self):
         no_quorum = (503, {"code": "no_quorum", "detail": "it is alone"})
         isolated = self.serve(lambda path: (200, {"watermark": 400}) if "consistency=local" in path else no_quorum)
@@ -264,6 +276,35 @@ class ClientTest(unittest.TestCase):
         self.assertTrue(self.client.export("edges", at=before["watermark"]).query("a in @MEMBERS").empty)
         self.assertLessEqual(set(MEMBERS), set(self.client.surges(900, limit=100)["subscriber"]))
         self.assertEqual(list(self.client.rings(900).columns), ["members", "closed"])
+
+    def test_listings_changes_watches_lists_and_erasures(self):
+        a, b, c = (65_000_001_000 + i for i in range(3))
+        start = self.client.count()["watermark"]
+        stamp = self.client.ingest([(a, b), (b, c), (a, c)])
+
+        self.assertEqual(self.client.subscriber(f"+{a}")["triangles"], 1)
+        self.assertEqual(self.client.contacts(a)["subscriber"].tolist(), [b, c])
+        self.assertEqual(self.client.triangles(a)["members"].tolist(), [[a, b, c]])
+        self.assertEqual(self.client.history(a, window_s=1, points=2)["edges"].iloc[-1], 2)
+        self.assertEqual(sorted(self.client.changes(start).values.tolist()), [[a, 1, 2], [b, 1, 2], [c, 1, 2]])
+        events = tercet.Client([NOBODY, self.url], self.token, patience_s=PATIENCE_S).watch([a], after=start)
+        self.assertEqual(next(event for event in events if event["watermark"] >= stamp)["subscribers"][0]["triangles"], 1)
+        events.close()
+
+        self.client.add_to_list("watch", b, note="seen before", threshold=50)
+        self.assertEqual(self.client.listed("watch").query("subscriber == @b")["threshold"].tolist(), [50])
+        self.client.remove_from_list("watch", b)
+        self.assertNotIn(b, self.client.listed("watch")["subscriber"].tolist())
+        self.assertTrue(self.client.alerts(number=c + 1).empty)
+        for call in [lambda: self.client.alert(10**9), lambda: self.client.edit_alert(10**9, state="fraud")]:
+            self.assertRaisesRegex(tercet.TercetError, "not_found", call)
+        self.assertIn("after", self.client.alert_feed())
+        self.assertIn("nodes", self.client.status())
+        self.assertEqual(self.client.call("GET", "/v1/written-number", text="+47 912 34 567")["subscriber"], 4791234567)
+
+        self.client.erase(a)
+        self.client.erase(b)
+        self.assertEqual(sorted(self.client.changes(stamp).values.tolist()), [[a, 0, 0], [b, 0, 0], [c, 0, 0]])
 
     def test_a_batch_whose_reply_is_lost_keeps_its_stamp_at_the_next_node(self):
         stamps = []
