@@ -85,6 +85,15 @@ public interface Operations {
      */
     LostStamps acceptLoss(String site, int lane);
 
+    /** Asks every node. */
+    Releases releases();
+
+    /**
+     * Raises the cluster's format, after which no older release can run in it. Fails with CONFLICT unless every node is up
+     * and knows that format. It may be repeated.
+     */
+    void raiseFormat(int format);
+
     /** The tokens that were registered or used. One that expired a month ago is dropped. */
     List<ListedToken> tokens();
 

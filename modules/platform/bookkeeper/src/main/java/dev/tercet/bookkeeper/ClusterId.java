@@ -51,7 +51,7 @@ final class ClusterId {
     /** What a node shows to voters and bookies. To a voter of format 5, which expects none, it is a negative length. */
     static byte[] badge(long cluster) {
         return ByteBuffer.allocate(BADGE_BYTES)
-                .putInt(-Build.FORMAT)
+                .putInt(-Build.PROTOCOL)
                 .putLong(cluster)
                 .array();
     }
@@ -59,7 +59,7 @@ final class ClusterId {
     /** Whether the badge is of this format, and not known to be another cluster's. */
     static boolean accepts(long cluster, byte[] badge) {
         ByteBuffer shown = ByteBuffer.wrap(badge);
-        return badge.length >= BADGE_BYTES && shown.getInt() == -Build.FORMAT && !differ(cluster, shown.getLong());
+        return badge.length >= BADGE_BYTES && shown.getInt() == -Build.PROTOCOL && !differ(cluster, shown.getLong());
     }
 
     static String toString(long cluster) {

@@ -1,5 +1,6 @@
 package dev.tercet.platform;
 
+import java.nio.charset.StandardCharsets;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -9,6 +10,8 @@ import java.util.Optional;
 public final class FolderCheck {
     /** The file that gives a folder its first label. It holds no data, so a crash may tear it anywhere. */
     public static final String IDENTITY = "identity";
+
+    public static final String IDENTITY_TEXT = "Every file in this folder starts with such a label.\n";
 
     private static final String ADVICE = ". Nothing was changed. Start the node on its own data folder or an empty one";
 
@@ -47,13 +50,19 @@ public final class FolderCheck {
         return owner;
     }
 
-    /** Whether the folder's {@link #IDENTITY} is from an older format, whose builds would still accept the folder. */
-    public static boolean isOfAnOlderFormat(Disk disk) {
+    /**
+     * Makes builds of any older format refuse the folder, for good.
+     *
+     * @param disk not a {@link LabelledDisk}
+     */
+    public static void raiseFormat(Disk disk, Owner owner, int format) {
         try (Disk.File file = disk.open(IDENTITY)) {
-            return Label.read(file)
-                    .filter(label -> label.format() < Label.FORMAT)
-                    .isPresent();
+            if (Label.read(file).filter(label -> label.format() >= format).isPresent()) {
+                return;
+            }
         }
+        String label = new String(new Label(format, owner, IDENTITY).encode(), StandardCharsets.ISO_8859_1);
+        disk.replace(IDENTITY, (label + IDENTITY_TEXT).getBytes(StandardCharsets.ISO_8859_1));
     }
 
     /** Fails with CONFLICT unless the folder is empty or the expected owner's. */

@@ -19,11 +19,12 @@ import java.util.regex.Pattern;
  * tercet FORMAT CLUSTER NODE PATH CRC-32C
  * </pre>
  *
- * @param format that of the build which began the file
+ * @param format the oldest that the build which began the file could run in. In {@link FolderCheck#IDENTITY} it is the
+ *     cluster's, which shuts older builds out of the whole folder.
  * @param path without the suffix, which begins at the first dot of the file's name
  */
 record Label(int format, Owner owner, String path) {
-    static final int FORMAT = Build.FORMAT;
+    static final int FORMAT = Build.OLDEST_LIVE_FORMAT;
 
     private static final int MAX_BYTES = 1024;
     private static final Pattern LINE =

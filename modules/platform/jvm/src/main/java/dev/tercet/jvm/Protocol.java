@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How calls look in gRPC. A message is the bytes of {@code Wire}; a failure is a trailer with its code. The format is
+ * How calls look in gRPC. A message is the bytes of {@code Wire}; a failure is a trailer with its code. {@link Build#PROTOCOL} is
  * part of every method's name, so a node of an incompatible release serves nothing that we ask for.
  */
 final class Protocol {
@@ -28,7 +28,7 @@ final class Protocol {
     /** The node that the caller means. A certificate names only hosts, and several nodes may share one. */
     static final Metadata.Key<String> CALLEE = Metadata.Key.of("tercet-callee", Metadata.ASCII_STRING_MARSHALLER);
 
-    private static final String VERSION = "tercet.v" + Build.FORMAT;
+    private static final String VERSION = "tercet.v" + Build.PROTOCOL;
     private static final Metadata.Key<String> CODE = Metadata.Key.of("tercet-code", Metadata.ASCII_STRING_MARSHALLER);
 
     /** Trailers are limited to 8 KiB, and a character may take nine bytes there. */

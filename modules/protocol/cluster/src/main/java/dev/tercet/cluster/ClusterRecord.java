@@ -117,7 +117,8 @@ public record ClusterRecord(
                         0,
                         RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1),
                         Assignment.of(layout.plan()),
-                        topology.sites().size())),
+                        topology.sites().size(),
+                        FORMAT)),
                 Territory.founding(topology),
                 0);
     }
@@ -176,9 +177,9 @@ public record ClusterRecord(
     }
 
     /** The next version, which builds of an older format refuse. */
-    public ClusterRecord inThisFormat() {
+    public ClusterRecord inFormat(int newer) {
         ObjectNode fields = Json.MAPPER.valueToTree(this);
-        return Json.MAPPER.convertValue(fields.put("format", FORMAT).put("version", version + 1), ClusterRecord.class);
+        return Json.MAPPER.convertValue(fields.put("format", newer).put("version", version + 1), ClusterRecord.class);
     }
 
     /** The same version, marked as an operator's change. */
@@ -238,7 +239,7 @@ public record ClusterRecord(
                 .filter(some -> some.number() >= schedule.oldest())
                 .toList();
         return new ClusterRecord(
-                format,
+                Math.max(format, next.format()),
                 version + 1,
                 seed,
                 origin,

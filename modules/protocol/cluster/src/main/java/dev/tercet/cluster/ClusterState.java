@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
@@ -43,6 +44,13 @@ public final class ClusterState {
         this.record = record;
         this.progress = progress;
         this.watermarkMovedMillis = scheduler.monotonicMillis();
+    }
+
+    /** A build that went on in a newer format would compute other bytes, and drop the record's new fields. */
+    public void requireKnownFormat(ClusterRecord committed) {
+        if (committed.format() > Build.FORMAT) {
+            throw scheduler.halt("the cluster now has format " + committed.format() + ", and release " + Build.VERSION + " does not know it");
+        }
     }
 
     /** This node's name. */
@@ -139,6 +147,7 @@ public final class ClusterState {
         if (committed.version() <= record.version() || isRemoved) {
             return;
         }
+        requireKnownFormat(committed);
         isRemoved = committed.topology().node(self).isEmpty();
         if (!isRemoved) {
             boolean isNewTopology = !committed.topology().equals(record.topology());

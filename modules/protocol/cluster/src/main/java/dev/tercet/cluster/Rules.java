@@ -11,18 +11,23 @@ import dev.tercet.model.RetentionPolicy;
  * @param retention how long edges stay
  * @param assignment which duty holds and counts what
  * @param sites the lanes of the first so many sites are read
+ * @param format that of whatever replicas compute from the epoch and compare; 0 in rules from before format 9
  */
-public record Rules(int number, RetentionPolicy retention, Assignment assignment, int sites) {
+public record Rules(int number, RetentionPolicy retention, Assignment assignment, int sites, int format) {
     public Rules withRetention(RetentionPolicy other) {
-        return new Rules(number, other, assignment, sites);
+        return new Rules(number, other, assignment, sites, format);
     }
 
     public Rules with(Assignment other) {
-        return new Rules(number, retention, other, sites);
+        return new Rules(number, retention, other, sites, format);
     }
 
     public Rules withSites(int more) {
-        return new Rules(number, retention, assignment, more);
+        return new Rules(number, retention, assignment, more, format);
+    }
+
+    public Rules withFormat(int newer) {
+        return new Rules(number, retention, assignment, sites, newer);
     }
 
     boolean lacksStart() {
@@ -30,11 +35,11 @@ public record Rules(int number, RetentionPolicy retention, Assignment assignment
     }
 
     Rules numbered(int other) {
-        return new Rules(other, retention, assignment, sites);
+        return new Rules(other, retention, assignment, sites, format);
     }
 
     /** With the epoch from which they hold filled in. */
     Rules startingAt(long epoch) {
-        return new Rules(number, retention.startingAt(epoch), assignment.startingAt(epoch), sites);
+        return new Rules(number, retention.startingAt(epoch), assignment.startingAt(epoch), sites, format);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.Releases;
 import dev.tercet.alerts.Alerting;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
@@ -37,6 +38,7 @@ final class ControlPlane implements Operations {
     private final long newRulesMillis;
     private final TokenRegistry tokens;
     private final Revocations revocations;
+    private final Finalizer finalizer;
     private final int seenVersion;
 
     /** Starts its background tasks. */
@@ -68,6 +70,7 @@ final class ControlPlane implements Operations {
         changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);
+        finalizer = new Finalizer(platform, membership, editor);
         seenVersion = ANY_VERSION;
         platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals, departures)::run);
         platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
@@ -88,6 +91,7 @@ final class ControlPlane implements Operations {
         this.newRulesMillis = other.newRulesMillis;
         this.tokens = other.tokens;
         this.revocations = other.revocations;
+        this.finalizer = other.finalizer;
         this.changes = other.changes.havingSeen(seenVersion);
         this.seenVersion = seenVersion;
     }
@@ -105,6 +109,16 @@ final class ControlPlane implements Operations {
                 Privacy.fingerprint("cluster", record.seed()),
                 record.settings().stampOf(record.firstEpoch()),
                 record.version());
+    }
+
+    @Override
+    public Releases releases() {
+        return finalizer.releases();
+    }
+
+    @Override
+    public void raiseFormat(int format) {
+        finalizer.raiseFormat(format);
     }
 
     @Override

@@ -89,7 +89,7 @@ final class Joiner {
         alarm.requireNone(scheduler.await(reads.get(4)));
         checkMembership(record);
         check.accept(record.settings());
-        if (record.format() < Build.FORMAT) {
+        if (record.format() < Build.OLDEST_LIVE_FORMAT) {
             new Upgrade(platform).raiseFormat(record);
             return tryToJoin(onDisk);
         }
@@ -98,7 +98,7 @@ final class Joiner {
             scheduler.await(registry.write(ClusterRecord.KEY, Json.write(record.joinedBy(site)), document.version()));
             return tryToJoin(onDisk);
         }
-        scheduler.offload(() -> claim(labelled.disk()));
+        scheduler.offload(() -> claim(labelled.disk(), record));
         Progress progress = Progress.of(scheduler.await(reads.get(1)), record);
         // Two restores of one backup with one seed file differ only in their registries.
         String cluster = Long.toHexString(Numbers.hash(
@@ -119,6 +119,7 @@ final class Joiner {
                                 2 * everyMillis,
                                 joined.network(),
                                 () -> membership.state().record().topology().nodeNames()));
+        new Upgrade(platform).follow(membership, Founding.owner(record, name));
         return new Joined(joined, membership);
     }
 
@@ -164,18 +165,16 @@ final class Joiner {
         }
     }
 
-    /** Gives the folder a label of this format, even if the node never stores anything else. */
-    private void claim(Disk disk) {
+    /** Gives the folder a label of the cluster's format, even if the node never stores anything else. */
+    private void claim(Disk disk, ClusterRecord record) {
         Founding.withdraw(disk);
-        byte[] text = "Every file in this folder starts with such a label.\n".getBytes(StandardCharsets.UTF_8);
-        if (FolderCheck.isOfAnOlderFormat(platform.disk())) {
-            disk.replace(FolderCheck.IDENTITY, text);
-        }
+        byte[] text = FolderCheck.IDENTITY_TEXT.getBytes(StandardCharsets.UTF_8);
         try (Disk.File file = disk.open(FolderCheck.IDENTITY)) {
             if (file.size() == 0) {
                 file.append(text, 0, text.length);
                 file.sync();
             }
         }
+        FolderCheck.raiseFormat(platform.disk(), Founding.owner(record, name), record.format());
     }
 }

@@ -1,5 +1,11 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.Releases;
+import dev.tercet.platform.Mutex;
+import dev.tercet.cluster.Membership;
+import dev.tercet.platform.Owner;
+import dev.tercet.platform.FolderCheck;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
@@ -17,21 +23,43 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a stopped cluster of an older format over, by raising the format of its record. That shuts the older builds out
- * for good, so a node that was started among them by mistake must not do it.
+ * One node's part in raising the cluster's format, which shuts older builds out for good. In a running cluster, an
+ * operator does that through the {@link Finalizer}. A cluster that is too old to run beside this build is taken over
+ * once it has stopped, and not by a node that was started among the old ones by mistake.
  */
 record Upgrade(Platform platform) {
     private static final Logger LOG = LoggerFactory.getLogger(Upgrade.class);
+
+    /** A node answers this even before it has joined. */
     private static final Rpc<Boolean, Boolean> HELLO = new Rpc<>("upgrade.hello", Boolean.class, Boolean.class);
+
+    static final Rpc<Boolean, Releases.Node> RELEASE = new Rpc<>("upgrade.release", Boolean.class, Releases.Node.class);
+    /** The node makes its data folder refuse builds that are older than the format. */
+    static final Rpc<Integer, Boolean> COMMIT = new Rpc<>("upgrade.commit", Integer.class, Boolean.class);
 
     void serve() {
         platform.network().serve(HELLO, hello -> hello);
     }
 
+    /** For a node that has joined. */
+    void follow(Membership membership, Owner owner) {
+        Scheduler scheduler = platform.scheduler();
+        membership.network().serve(RELEASE, _ -> new Releases.Node(owner.node(), Build.VERSION, Build.FORMAT, platform.heapBytes() >> 20, Build.JAVA));
+        Mutex relabelling = new Mutex(scheduler);
+        membership.network().serve(COMMIT, format -> {
+            requireReadable(format);
+            relabelling.run(() -> scheduler.offload(() -> FolderCheck.raiseFormat(platform.disk(), owner, format)));
+            return true;
+        });
+    }
+
     /** Before anything else is read, since the rest of another format's record may not parse. */
     static void requireReadable(byte[] record) {
         record Head(int format) {}
-        int format = Json.read(record, Head.class).format;
+        requireReadable(Json.read(record, Head.class).format);
+    }
+
+    private static void requireReadable(int format) {
         if (!Build.reads(format)) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
@@ -53,9 +81,9 @@ record Upgrade(Platform platform) {
                     "the cluster has format " + record.format() + ", and is upgraded once most of " + voters
                             + " run format " + Build.FORMAT);
         }
-        byte[] raised = Json.write(record.inThisFormat());
+        byte[] raised = Json.write(record.inFormat(Build.OLDEST_LIVE_FORMAT));
         if (platform.scheduler().await(platform.registry().write(ClusterRecord.KEY, raised, record.version()))) {
-            LOG.info("Upgraded the cluster from format {} to format {}", record.format(), Build.FORMAT);
+            LOG.info("Upgraded the cluster from format {} to format {}", record.format(), Build.OLDEST_LIVE_FORMAT);
         }
     }
 

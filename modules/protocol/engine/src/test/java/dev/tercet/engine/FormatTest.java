@@ -1,5 +1,8 @@
 package dev.tercet.engine;
 
+import dev.tercet.cluster.Schedule;
+import dev.tercet.api.Releases;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,6 +40,36 @@ class FormatTest {
                 assertThat(cluster.refusalOf(cluster.world.machine("a-1")))
                         .contains("the cluster has format " + format, Build.VERSION);
             }
+        }
+    }
+
+    @Test
+    void theFormatIsNotRaisedWhileANodeIsDownOrDoesNotKnowIt() {
+        try (Cluster cluster = new Cluster().startAll()) {
+            cluster.operate(operations -> operations.raiseFormat(Build.FORMAT));
+            assertThatThrownBy(() -> cluster.operate(operations -> operations.raiseFormat(Build.FORMAT + 1)))
+                    .hasMessageContaining("does not know format");
+            cluster.world.machine("c-2").kill();
+            assertThatThrownBy(() -> cluster.operate(operations -> operations.raiseFormat(Build.FORMAT + 1)))
+                    .hasMessageContaining("[c-2] do not answer");
+
+            Releases releases = cluster.call("a-1", engine -> engine.operations().releases());
+            assertThat(releases.silent()).containsExactly("c-2");
+            assertThat(releases.nodes()).hasSize(cluster.world.machines().size() - 1);
+            assertThat(releases.format()).isEqualTo(Build.FORMAT);
+            assertThat(identityOf(cluster.world.machine("a-1"))).startsWith("tercet " + Build.FORMAT + " ");
+        }
+    }
+
+    @Test
+    void aRunningNodeStopsRatherThanChangeARecordOfANewerFormat() {
+        try (Cluster cluster = new Cluster().startAll()) {
+            ClusterRecord raised = cluster.record().withRules(rules -> rules.withFormat(Build.FORMAT + 1), Schedule.FIRST);
+            cluster.world.putDocument(ClusterRecord.KEY, new Registry.Document(raised.version(), Json.write(raised)));
+
+            assertThatThrownBy(() -> cluster.call("a-1", engine -> engine.operations().revoke("nils", true)));
+            assertThat(cluster.world.machine("a-1").haltReason().orElseThrow()).contains("now has format");
+            assertThat(cluster.record().version()).isEqualTo(raised.version());
         }
     }
 

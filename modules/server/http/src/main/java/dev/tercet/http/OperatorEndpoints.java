@@ -47,6 +47,8 @@ final class OperatorEndpoints {
                 Route.post("/v1/triples/cancel", this::cancelReassignment).taking(SEEN),
                 Route.post("/v1/sites/{site}/regions/{region}", this::moveRegion)
                         .taking(SEEN),
+                Route.get("/v1/upgrade", exchange -> exchange.reply(operations.releases())),
+                Route.post("/v1/upgrade/{format}/finalize", this::raiseFormat),
                 Route.post("/v1/dispute/end", this::endDispute),
                 Route.post("/v1/sites/{site}/lanes/{lane}/accept-loss", this::acceptLoss),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
@@ -118,6 +120,13 @@ final class OperatorEndpoints {
         String region = exchange.parameters().name("region");
         note(exchange, "move-region", region + " to " + site);
         exchange.reply(Map.of("moves", orders(exchange).moveRegion(region, site)));
+    }
+
+    private void raiseFormat(Exchange exchange) throws IOException {
+        int format = (int) exchange.parameters().integer("format", 1, Integer.MAX_VALUE);
+        note(exchange, "finalize", "format " + format);
+        operations.raiseFormat(format);
+        exchange.reply(Map.of("finalized", true));
     }
 
     private void endDispute(Exchange exchange) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import dev.tercet.api.Releases;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
@@ -181,6 +182,14 @@ final class FakeCluster implements Ingest, Answers, Operations {
         return new ExportPage(
                 resolve(moment), ExportTable.SUBSCRIBERS.columns(), new long[][] {{71, since, limit}}, null);
     }
+
+    @Override
+    public Releases releases() {
+        return new Releases(9, Topology.halvard(), List.of(new Releases.Node("oslo-1", "0.2.0", 9, 608, "25.0.3")), List.of("lagos-1"));
+    }
+
+    @Override
+    public void raiseFormat(int format) {}
 
     @Override
     public synchronized Status status() {

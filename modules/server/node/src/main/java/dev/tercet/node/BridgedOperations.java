@@ -1,5 +1,6 @@
 package dev.tercet.node;
 
+import dev.tercet.api.Releases;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
@@ -115,5 +116,15 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
     @Override
     public long reserveRecords(Token token, long wanted) {
         return bridge.call(backend -> backend.operations().reserveRecords(token, wanted));
+    }
+
+    @Override
+    public Releases releases() {
+        return bridge.call(backend -> backend.operations().releases());
+    }
+
+    @Override
+    public void raiseFormat(int format) {
+        bridge.run(backend -> backend.operations().raiseFormat(format));
     }
 }

@@ -32,6 +32,7 @@ import picocli.CommandLine.HelpCommand;
             StatusCommand.class,
             SiteCommand.class,
             ReplanCommand.class,
+            UpgradeCommand.class,
             EndDisputeCommand.class,
             AcceptLossCommand.class,
             PlanCommand.class,

@@ -1,5 +1,6 @@
 package dev.tercet.client;
 
+import java.nio.charset.StandardCharsets;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
@@ -146,6 +147,17 @@ public final class NodeClient extends Requests {
             throw notANode();
         }
         return saved;
+    }
+
+    /** In Prometheus's text format. */
+    public String metrics() {
+        return new String(exchange(request("/metrics", REPLY_TIMEOUT)), StandardCharsets.UTF_8);
+    }
+
+    /** Another node, reached in the same way. */
+    public NodeClient at(String host, int port) {
+        String name = host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host;
+        return new NodeClient(transport, URI.create(url.getScheme() + "://" + name + ":" + port), null);
     }
 
     public boolean isLive() {

@@ -1,5 +1,6 @@
 package dev.tercet.client;
 
+import dev.tercet.api.Releases;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
@@ -196,6 +197,15 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     /** See {@link Operations#cancelReassignment}. */
     public int cancelReassignment() {
         return Json.read(order("/v1/triples/cancel", new byte[0]), Replanned.class).moves;
+    }
+
+    public Releases releases() {
+        return get("/v1/upgrade", Releases.class);
+    }
+
+    /** See {@link Operations#raiseFormat}. */
+    public void raiseFormat(int format) {
+        post("/v1/upgrade/" + format + "/finalize", new byte[0]);
     }
 
     /** See {@link Operations#endDispute}. */

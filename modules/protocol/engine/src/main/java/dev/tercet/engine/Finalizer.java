@@ -1,0 +1,98 @@
+package dev.tercet.engine;
+
+import dev.tercet.model.TercetException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Platform;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.api.Releases;
+import dev.tercet.cluster.Membership;
+import java.util.stream.Stream;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.model.ErrorCode;
+/**
+ * Raises the format of a running cluster, once every node has a release that knows it (journal/cluster-format.md).
+ *
+ * <p>Every node first shuts older builds out of its data folder. Then one write raises the record's format, and adds
+ * rules with it, from whose first epoch the replicas compute in it. An old build that has joined on an empty folder in
+ * between stops as soon as it sees that record.
+ */
+final class Finalizer {
+    private static final Logger LOG = LoggerFactory.getLogger(Finalizer.class);
+
+    private final Scheduler scheduler;
+    private final Network network;
+    private final ClusterState state;
+    private final RecordEditor editor;
+    private final long timeoutMillis;
+
+    Finalizer(Platform platform, Membership membership, RecordEditor editor) {
+        this.scheduler = platform.scheduler();
+        this.network = membership.network();
+        this.state = membership.state();
+        this.editor = editor;
+        this.timeoutMillis = platform.tuning().deadlines().refusalMillis;
+    }
+
+    Releases releases() {
+        ClusterRecord record = state.record();
+        Map<String, Releases.Node> replies = askAll(record, Upgrade.RELEASE, true);
+        return new Releases(record.format(), record.topology(), List.copyOf(replies.values()), silent(record, replies));
+    }
+
+    void raiseFormat(int format) {
+        editor.refresh();
+        ClusterRecord record = state.record();
+        if (record.format() >= format) {
+            return;
+        }
+        Map<String, Releases.Node> releases = askAll(record, Upgrade.RELEASE, true);
+        refuseFor(silent(record, releases), "do not answer; start or remove them first");
+        refuseFor(
+                releases.values().stream().filter(node -> node.format() < format).map(Releases.Node::name).toList(),
+                "run a release that does not know format " + format + "; upgrade them first");
+        refuseFor(
+                silent(record, askAll(record, Upgrade.COMMIT, format)),
+                "did not confirm it. The others can no longer go back, so start those nodes and finalize again");
+        editor.change(present -> present.format() >= format
+                ? present
+                : present.withRules(rules -> rules.withFormat(format), state.progress().schedule()));
+        LOG.info("Upgraded the cluster from format {} to format {}", record.format(), format);
+    }
+
+    /** Has the replies of those that answer. */
+    private <Q, R> Map<String, R> askAll(ClusterRecord record, Rpc<Q, R> rpc, Q question) {
+        Map<String, CompletableFuture<R>> calls = new LinkedHashMap<>();
+        activeNodes(record).forEach(node -> calls.put(node, network.call(node, rpc, question, timeoutMillis)));
+        Map<String, R> replies = new LinkedHashMap<>();
+        calls.forEach((node, call) -> {
+            try {
+                replies.put(node, scheduler.await(call));
+            } catch (TercetException e) {
+                LOG.info("{} has not answered {}: {}", node, rpc.name(), e.getMessage());
+            }
+        });
+        return replies;
+    }
+
+    private static List<String> silent(ClusterRecord record, Map<String, ?> replies) {
+        return activeNodes(record).filter(node -> !replies.containsKey(node)).toList();
+    }
+
+    private static Stream<String> activeNodes(ClusterRecord record) {
+        return record.topology().nodeNames().stream().filter(node -> !record.isRetired(record.topology().siteOf(node)));
+    }
+
+    private static void refuseFor(List<String> nodes, String why) {
+        if (!nodes.isEmpty()) {
+            throw new TercetException(ErrorCode.CONFLICT, "the format is not raised, because " + nodes + " " + why);
+        }
+    }
+}
