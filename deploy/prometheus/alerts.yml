@@ -129,6 +129,12 @@ groups:
         annotations:
           summary: "The {{ $labels.name }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Other nodes will then refuse it."
 
+      - alert: TercetTokenExpiring
+        expr: min by (role) (tercet_token_expiry_timestamp_seconds{role=~"ingest|service|operator"}) - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A token in use with the role {{ $labels.role }} expires in {{ $value | humanizeDuration }}; `tercet token list` says whose."
+
       # T advances without records, so nothing else shows that a producer has stopped. A site that is never fed raises nothing.
       - alert: TercetFeedSilent
         expr: |

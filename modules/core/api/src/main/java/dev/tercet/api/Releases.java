@@ -1,7 +1,8 @@
 package dev.tercet.api;
 
-import java.util.List;
 import dev.tercet.model.Topology;
+import java.util.List;
+
 /**
  * What a cluster runs, so that a newer release can judge whether it could run there.
  *

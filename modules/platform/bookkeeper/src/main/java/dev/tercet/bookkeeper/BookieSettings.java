@@ -1,6 +1,7 @@
 package dev.tercet.bookkeeper;
 
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Listening;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,8 +24,10 @@ final class BookieSettings {
         server.setAdvertisedAddress(self.host());
         server.setBookiePort(self.bookiePort());
         server.setAllowLoopback(true);
-        // Any value makes the bookie bind its advertised address instead of all addresses.
-        server.setListeningInterface("advertised");
+        if (!Listening.isEverywhere()) {
+            // Any value makes the bookie bind its advertised address instead of all addresses.
+            server.setListeningInterface("advertised");
+        }
         server.setServerNumIOThreads(2);
         server.setNumAddWorkerThreads(1);
         server.setNumReadWorkerThreads(2);

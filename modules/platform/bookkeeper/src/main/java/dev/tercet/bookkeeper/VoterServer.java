@@ -8,6 +8,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Listening;
 import dev.tercet.platform.Registry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -181,7 +182,10 @@ final class VoterServer implements AutoCloseable {
         // No one address may take all of the connections.
         int perAddress = ConnectionCap.PER_PORT / 2;
         clients.configure(
-                new InetSocketAddress(self.host(), self.registryPort()), perAddress, -1, credentials.usesTls());
+                new InetSocketAddress(Listening.hostOf(self), self.registryPort()),
+                perAddress,
+                -1,
+                credentials.usesTls());
         if (clients instanceof NettyServerCnxnFactory secure) {
             // It counts a connection towards the other caps only after the TLS handshake.
             secure.setOutstandingHandshakeLimit(perAddress);
@@ -189,6 +193,7 @@ final class VoterServer implements AutoCloseable {
         } else {
             peer.setCnxnFactory(clients);
         }
+        peer.setQuorumListenOnAllIPs(Listening.isEverywhere());
         started = true;
         peer.start();
     }

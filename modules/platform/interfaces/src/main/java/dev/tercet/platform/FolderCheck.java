@@ -1,9 +1,9 @@
 package dev.tercet.platform;
 
-import java.nio.charset.StandardCharsets;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 
 /** Reads the label of every file before a node uses its data folder. It changes nothing. */

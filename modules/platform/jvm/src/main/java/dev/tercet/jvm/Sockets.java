@@ -3,6 +3,7 @@ package dev.tercet.jvm;
 import dev.tercet.jvm.tunnel.ConnectionLimit;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Listening;
 import io.grpc.ChannelCredentials;
 import io.grpc.HandlerRegistry;
 import io.grpc.InsecureChannelCredentials;
@@ -89,7 +90,7 @@ final class Sockets implements AutoCloseable {
 
     Server listen(Topology.Node self, HandlerRegistry handlers) throws IOException {
         return NettyServerBuilder.forAddress(
-                        new InetSocketAddress(InetAddress.getByName(self.host()), self.port()), asServer)
+                        new InetSocketAddress(InetAddress.getByName(Listening.hostOf(self)), self.port()), asServer)
                 .channelFactory(Sockets::limitedListener)
                 .handshakeTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .bossEventLoopGroup(loops)

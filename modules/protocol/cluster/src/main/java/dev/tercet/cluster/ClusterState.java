@@ -1,7 +1,7 @@
 package dev.tercet.cluster;
 
-import dev.tercet.model.Build;
 import dev.tercet.model.Assignment;
+import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
@@ -49,7 +49,8 @@ public final class ClusterState {
     /** A build that went on in a newer format would compute other bytes, and drop the record's new fields. */
     public void requireKnownFormat(ClusterRecord committed) {
         if (committed.format() > Build.FORMAT) {
-            throw scheduler.halt("the cluster now has format " + committed.format() + ", and release " + Build.VERSION + " does not know it");
+            throw scheduler.halt("the cluster now has format " + committed.format() + ", and release " + Build.VERSION
+                    + " does not know it");
         }
     }
 

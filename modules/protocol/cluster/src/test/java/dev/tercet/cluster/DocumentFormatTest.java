@@ -54,7 +54,7 @@ class DocumentFormatTest {
                             "leaving":["a-2"],"given_up":["b-2"]},
                  "revocations":[{"id_or_name":"id"},{"id_or_name":"nils","issued_up_to":5}],
                 "rules":[{"number":0,"retention":{"eras":[]},
-                "assignment":{"owners":[0,0,1,1],"held":[3,6],"stale":[0,0],"settled_at":0},"sites":2}],
+                "assignment":{"owners":[0,0,1,1],"held":[3,6],"stale":[0,0],"settled_at":0},"sites":2,"format":9}],
                 "territory":{"seats":[0,1]}}""");
     }
 

@@ -1,9 +1,9 @@
 package dev.tercet.engine;
 
-import dev.tercet.api.Releases;
 import dev.tercet.alerts.Alerting;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
+import dev.tercet.api.Releases;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.cluster.AgreedClock;

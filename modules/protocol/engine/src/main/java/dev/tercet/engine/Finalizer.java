@@ -1,22 +1,23 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.Releases;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.tercet.platform.Rpc;
-import dev.tercet.platform.Platform;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import dev.tercet.cluster.ClusterState;
-import dev.tercet.api.Releases;
-import dev.tercet.cluster.Membership;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import dev.tercet.cluster.ClusterRecord;
-import dev.tercet.model.ErrorCode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Raises the format of a running cluster, once every node has a release that knows it (journal/cluster-format.md).
  *
@@ -56,14 +57,18 @@ final class Finalizer {
         Map<String, Releases.Node> releases = askAll(record, Upgrade.RELEASE, true);
         refuseFor(silent(record, releases), "do not answer; start or remove them first");
         refuseFor(
-                releases.values().stream().filter(node -> node.format() < format).map(Releases.Node::name).toList(),
+                releases.values().stream()
+                        .filter(node -> node.format() < format)
+                        .map(Releases.Node::name)
+                        .toList(),
                 "run a release that does not know format " + format + "; upgrade them first");
         refuseFor(
                 silent(record, askAll(record, Upgrade.COMMIT, format)),
                 "did not confirm it. The others can no longer go back, so start those nodes and finalize again");
         editor.change(present -> present.format() >= format
                 ? present
-                : present.withRules(rules -> rules.withFormat(format), state.progress().schedule()));
+                : present.withRules(
+                        rules -> rules.withFormat(format), state.progress().schedule()));
         LOG.info("Upgraded the cluster from format {} to format {}", record.format(), format);
     }
 
@@ -87,7 +92,8 @@ final class Finalizer {
     }
 
     private static Stream<String> activeNodes(ClusterRecord record) {
-        return record.topology().nodeNames().stream().filter(node -> !record.isRetired(record.topology().siteOf(node)));
+        return record.topology().nodeNames().stream()
+                .filter(node -> !record.isRetired(record.topology().siteOf(node)));
     }
 
     private static void refuseFor(List<String> nodes, String why) {

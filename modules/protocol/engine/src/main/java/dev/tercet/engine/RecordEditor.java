@@ -73,7 +73,8 @@ final class RecordEditor {
     }
 
     private ClusterRecord read() {
-        ClusterRecord record = Json.read(scheduler.await(registry.read(ClusterRecord.KEY)).bytes(), ClusterRecord.class);
+        ClusterRecord record =
+                Json.read(scheduler.await(registry.read(ClusterRecord.KEY)).bytes(), ClusterRecord.class);
         state.requireKnownFormat(record);
         return record;
     }

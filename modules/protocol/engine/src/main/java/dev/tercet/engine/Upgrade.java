@@ -1,19 +1,19 @@
 package dev.tercet.engine;
 
 import dev.tercet.api.Releases;
-import dev.tercet.platform.Mutex;
-import dev.tercet.cluster.Membership;
-import dev.tercet.platform.Owner;
-import dev.tercet.platform.FolderCheck;
-import dev.tercet.platform.Scheduler;
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Membership;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.FolderCheck;
+import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Network;
+import dev.tercet.platform.Owner;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +44,12 @@ record Upgrade(Platform platform) {
     /** For a node that has joined. */
     void follow(Membership membership, Owner owner) {
         Scheduler scheduler = platform.scheduler();
-        membership.network().serve(RELEASE, _ -> new Releases.Node(owner.node(), Build.VERSION, Build.FORMAT, platform.heapBytes() >> 20, Build.JAVA));
+        membership
+                .network()
+                .serve(
+                        RELEASE,
+                        _ -> new Releases.Node(
+                                owner.node(), Build.VERSION, Build.FORMAT, platform.heapBytes() >> 20, Build.JAVA));
         Mutex relabelling = new Mutex(scheduler);
         membership.network().serve(COMMIT, format -> {
             requireReadable(format);

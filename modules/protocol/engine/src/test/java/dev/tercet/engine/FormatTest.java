@@ -1,14 +1,14 @@
 package dev.tercet.engine;
 
-import dev.tercet.cluster.Schedule;
-import dev.tercet.api.Releases;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tercet.api.Releases;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Schedule;
 import dev.tercet.fakes.DiskFaults;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
@@ -53,7 +53,8 @@ class FormatTest {
             assertThatThrownBy(() -> cluster.operate(operations -> operations.raiseFormat(Build.FORMAT + 1)))
                     .hasMessageContaining("[c-2] do not answer");
 
-            Releases releases = cluster.call("a-1", engine -> engine.operations().releases());
+            Releases releases =
+                    cluster.call("a-1", engine -> engine.operations().releases());
             assertThat(releases.silent()).containsExactly("c-2");
             assertThat(releases.nodes()).hasSize(cluster.world.machines().size() - 1);
             assertThat(releases.format()).isEqualTo(Build.FORMAT);
@@ -64,10 +65,12 @@ class FormatTest {
     @Test
     void aRunningNodeStopsRatherThanChangeARecordOfANewerFormat() {
         try (Cluster cluster = new Cluster().startAll()) {
-            ClusterRecord raised = cluster.record().withRules(rules -> rules.withFormat(Build.FORMAT + 1), Schedule.FIRST);
+            ClusterRecord raised =
+                    cluster.record().withRules(rules -> rules.withFormat(Build.FORMAT + 1), Schedule.FIRST);
             cluster.world.putDocument(ClusterRecord.KEY, new Registry.Document(raised.version(), Json.write(raised)));
 
-            assertThatThrownBy(() -> cluster.call("a-1", engine -> engine.operations().revoke("nils", true)));
+            assertThatThrownBy(
+                    () -> cluster.call("a-1", engine -> engine.operations().revoke("nils", true)));
             assertThat(cluster.world.machine("a-1").haltReason().orElseThrow()).contains("now has format");
             assertThat(cluster.record().version()).isEqualTo(raised.version());
         }

@@ -81,6 +81,7 @@ public final class ApiServer implements AutoCloseable {
                 backend.operations(),
                 requests,
                 metrics.quota("anonymous requests", limits.connections() / 4));
+        metrics.expose(gate.inUse());
         IngestQuota quota = new IngestQuota(backend.operations(), requests);
         routes.addAll(
                 new IngestEndpoints(backend.ingest(), backend.alerts(), quota, status, auditCounts, metrics, limits)

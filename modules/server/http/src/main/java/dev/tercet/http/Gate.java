@@ -23,6 +23,7 @@ final class Gate {
     private final Operations operations;
     private final Executor background;
     private final Quota anonymous;
+    private final TokensInUse inUse = new TokensInUse();
     /** The ids of the tokens that this node has added to the cluster's list, or is adding. */
     private final Set<String> listed = ConcurrentHashMap.newKeySet();
 
@@ -35,6 +36,10 @@ final class Gate {
         this.operations = operations;
         this.background = background;
         this.anonymous = anonymous;
+    }
+
+    TokensInUse inUse() {
+        return inUse;
     }
 
     @Nullable
@@ -83,8 +88,11 @@ final class Gate {
                     "the token or its name has been revoked, or it is from before the cluster was restored;"
                             + " an operator gets a new one by naming this cluster to `tercet token create`");
         }
-        if (!IdentityProvider.isSignIn(token) && listed.add(token.id())) {
-            background.execute(() -> list(token));
+        if (!IdentityProvider.isSignIn(token)) {
+            inUse.note(token);
+            if (listed.add(token.id())) {
+                background.execute(() -> list(token));
+            }
         }
         if (token.role() != Role.OPERATOR && !roles.contains(token.role())) {
             throw new TercetException(

@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import dev.tercet.api.Role;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.platform.Counters;
@@ -80,6 +81,15 @@ final class Metrics {
             FunctionCounter.builder("tercet.feed.fetched.bytes", counters, all -> all.fetchedBytes(content))
                     .description("What this node's feeds have fetched from other sites")
                     .tag("kind", content.id())
+                    .register(registry);
+        }
+    }
+
+    void expose(TokensInUse tokens) {
+        for (Role role : Role.values()) {
+            Gauge.builder("tercet.token.expiry.timestamp.seconds", () -> tokens.firstExpiryS(role))
+                    .description("When the first of the tokens expires that this node has accepted in the last hour")
+                    .tag("role", role.id())
                     .register(registry);
         }
     }

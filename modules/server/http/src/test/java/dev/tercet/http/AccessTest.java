@@ -73,6 +73,18 @@ class AccessTest extends Served {
     }
 
     @Test
+    void aMetricHasTheFirstExpiryOfTheTokensInUse() throws IOException {
+        for (long expiryS : List.of(4_100_000_000L, 4_000_000_000L)) {
+            call(
+                    "GET /v1/status",
+                    issuer.issue("switch", Role.INGEST, Instant.ofEpochSecond(expiryS), null)
+                            .token());
+        }
+        assertThat(metric("tercet_token_expiry_timestamp_seconds{role=\"ingest\"}"))
+                .isEqualTo(4e9);
+    }
+
+    @Test
     void onlyAnOperatorRevokesTheOlderTokens() throws IOException {
         String analyst = issuer.issue("kari", Role.ANALYST).token();
         assertThat(call("POST /v1/tokens/revoke-older", analyst).status()).isEqualTo(403);

@@ -1,11 +1,11 @@
 package dev.tercet.http;
 
-import dev.tercet.api.Releases;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Releases;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
@@ -185,7 +185,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
 
     @Override
     public Releases releases() {
-        return new Releases(9, Topology.halvard(), List.of(new Releases.Node("oslo-1", "0.2.0", 9, 608, "25.0.3")), List.of("lagos-1"));
+        return new Releases(
+                9,
+                Topology.halvard(),
+                List.of(new Releases.Node("oslo-1", "0.2.0", 9, 608, "25.0.3")),
+                List.of("lagos-1"));
     }
 
     @Override

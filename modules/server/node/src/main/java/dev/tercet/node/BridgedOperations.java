@@ -1,7 +1,7 @@
 package dev.tercet.node;
 
-import dev.tercet.api.Releases;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Releases;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.Topology;

@@ -20,6 +20,7 @@ import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.FolderCheck;
+import dev.tercet.platform.Listening;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scrubber;
 import dev.tercet.platform.tuning.Tuning;
@@ -70,8 +71,11 @@ public final class Node {
         Secrets.requireOutside(options.secrets(), options.data());
         this.bridge = new Bridge(
                 options.linkCounters() == null ? UnaryOperator.identity() : new LinkCounters(options.linkCounters()));
+        if (options.listenAll()) {
+            Listening.everywhere();
+        }
         if (!options.insecure()) {
-            secrets.requireSafeToListenAt(self.host());
+            secrets.requireSafeToListenAt(Listening.hostOf(self));
             secrets.requireSafeToListenAt(httpHost());
         }
     }
@@ -236,7 +240,7 @@ public final class Node {
     }
 
     private String httpHost() {
-        return Objects.requireNonNullElse(options.httpHost(), self.host());
+        return Objects.requireNonNullElse(options.httpHost(), Listening.hostOf(self));
     }
 
     private int threads() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param config the topology, as JSON
  * @param insecure listen beyond loopback even without certificates
+ * @param listenAll listen on every address, and not only on the node's host in the topology
  * @param secrets holds {@code token.pub}, and for TLS {@code ca.pem}, {@code NAME.pem} and {@code NAME.key}
  * @param httpHost where clients are served; by default the node's host in the topology
  * @param memoryMb the budget for the graph and the tallies; by default a share of the machine
@@ -21,6 +22,7 @@ public record NodeOptions(
         String name,
         Path data,
         boolean insecure,
+        boolean listenAll,
         @Nullable Path secrets,
         @Nullable String httpHost,
         long memoryMb,

@@ -52,6 +52,7 @@ class NodeTest {
         String example = Files.readString(Path.of("../../../deploy/five-sites.json"));
         Path config =
                 Files.writeString(folder.resolve("cluster.json"), example.replace("oslo-1.example.net", osloHost));
-        Node.run(new NodeOptions(config, name, folder.resolve("data"), false, null, httpHost, 0, 0, null, null, 0));
+        Node.run(new NodeOptions(
+                config, name, folder.resolve("data"), false, false, null, httpHost, 0, 0, null, null, 0));
     }
 }

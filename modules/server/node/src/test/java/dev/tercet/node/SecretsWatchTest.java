@@ -1,21 +1,22 @@
 package dev.tercet.node;
 
-import dev.tercet.http.TokenIssuer;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Path;
-import java.net.http.HttpClient;
-import dev.tercet.api.Role;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import dev.tercet.http.ApiServer;
-import java.util.function.UnaryOperator;
-import java.util.List;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import dev.tercet.http.Limits;
-import dev.tercet.http.Tokens;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Role;
+import dev.tercet.http.ApiServer;
+import dev.tercet.http.Limits;
+import dev.tercet.http.TokenIssuer;
+import dev.tercet.http.Tokens;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SecretsWatchTest {
     @TempDir
@@ -27,8 +28,10 @@ class SecretsWatchTest {
         Certificates.make(SecretsTest.topology("a"), folder, List.of());
         Certificates.make(SecretsTest.topology("web"), company, List.of());
         Secrets secrets = Secrets.load(folder, "a");
-        try (ApiServer server = serve(secrets); SecretsWatch watch = new SecretsWatch(folder, secrets, server);
-                HttpClient early = SecretsTest.client(folder); HttpClient browser = SecretsTest.client(company)) {
+        try (ApiServer server = serve(secrets);
+                SecretsWatch watch = new SecretsWatch(folder, secrets, server);
+                HttpClient early = SecretsTest.client(folder);
+                HttpClient browser = SecretsTest.client(company)) {
             String url = "https://127.0.0.1:" + server.port() + "/livez";
             Files.copy(company.resolve("web.pem"), folder.resolve("https.pem"));
             Files.copy(folder.resolve("a.key"), folder.resolve("https.key"));
@@ -46,16 +49,21 @@ class SecretsWatchTest {
     void twoTokenKeysOverlapAndTheOldOnesTokensEndWithIt() throws Exception {
         Path keys = folder.resolve(Tokens.PUBLIC_KEY_FILE);
         String old = TokenIssuer.loadOrCreate(folder).issue("old", Role.ANALYST).token();
-        String fresh = TokenIssuer.loadOrCreate(folder.resolve("new")).issue("new", Role.ANALYST).token();
+        String fresh = TokenIssuer.loadOrCreate(folder.resolve("new"))
+                .issue("new", Role.ANALYST)
+                .token();
         String newKey = Files.readString(folder.resolve("new").resolve(Tokens.PUBLIC_KEY_FILE));
         Secrets secrets = Secrets.load(folder, "a");
         Tokens tokens = secrets.tokens();
-        try (ApiServer server = serve(secrets); SecretsWatch watch = new SecretsWatch(folder, secrets, server)) {
+        try (ApiServer server = serve(secrets);
+                SecretsWatch watch = new SecretsWatch(folder, secrets, server)) {
             assertThatThrownBy(() -> tokens.verify(fresh)).hasMessageContaining("not one of this cluster's");
             for (String text : List.of(Files.readString(keys) + newKey, "")) {
                 Files.writeString(keys, text);
                 watch.look();
-                assertThat(List.of(tokens.verify(old).name(), tokens.verify(fresh).name())).containsExactly("old", "new");
+                assertThat(List.of(
+                                tokens.verify(old).name(), tokens.verify(fresh).name()))
+                        .containsExactly("old", "new");
             }
             Files.writeString(keys, newKey);
             watch.look();
@@ -66,7 +74,8 @@ class SecretsWatchTest {
 
     private ApiServer serve(Secrets secrets) throws IOException {
         return ApiServer.start(
-                new ApiServer.Options("127.0.0.1", 0, secrets.tls(), secrets.tokens(), folder.resolve("audit"), Limits.forHeap(0)),
+                new ApiServer.Options(
+                        "127.0.0.1", 0, secrets.tls(), secrets.tokens(), folder.resolve("audit"), Limits.forHeap(0)),
                 new Bridge(UnaryOperator.identity()).outside());
     }
 }

@@ -36,6 +36,11 @@ final class NodeCommand implements Callable<Void> {
     @Option(names = "--insecure", description = "Listen beyond loopback even without certificates.")
     private boolean insecure;
 
+    // This lets a node run where its host is not an address of its own. It is off so that a node opens no port on a
+    // network that nobody has named. Turn it on in a container or behind NAT (journal/containers.md).
+    @Option(names = "--listen-all", description = "Listen on every address. Other nodes still dial the node's host.")
+    private boolean listenAll;
+
     @Option(
             names = "--http-host",
             paramLabel = "HOST",
@@ -86,6 +91,7 @@ final class NodeCommand implements Callable<Void> {
                 name,
                 data,
                 insecure,
+                listenAll,
                 secrets,
                 httpHost,
                 memoryMb,

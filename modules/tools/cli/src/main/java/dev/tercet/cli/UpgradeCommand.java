@@ -1,48 +1,62 @@
 package dev.tercet.cli;
 
-import dev.tercet.model.TercetException;
-import dev.tercet.client.TercetClient;
+import dev.tercet.api.Releases;
 import dev.tercet.client.NodeClient;
-import java.util.regex.Pattern;
+import dev.tercet.client.TercetClient;
+import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Build;
-import org.jspecify.annotations.Nullable;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import dev.tercet.model.Topology;
-import dev.tercet.local.LocalCluster;
 import java.util.Map;
-import java.nio.file.Path;
-import dev.tercet.api.Releases;
 import java.util.Optional;
-import dev.tercet.model.ErrorCode;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "upgrade", description = "Check an upgrade to this release, and make it final.")
 final class UpgradeCommand {
-    private static final Pattern BUILD = Pattern.compile("(?m)^tercet_build_info\\{format=\"(\\d+)\",version=\"([^\"]*)\"");
-    private static final Pattern HEAP_POOL = Pattern.compile("(?m)^jvm_memory_max_bytes\\{area=\"heap\".*} ([0-9.E]+)$");
+    private static final Pattern BUILD =
+            Pattern.compile("(?m)^tercet_build_info\\{format=\"(\\d+)\",version=\"([^\"]*)\"");
+    private static final Pattern HEAP_POOL =
+            Pattern.compile("(?m)^jvm_memory_max_bytes\\{area=\"heap\".*} ([0-9.E]+)$");
 
-    @Command(name = "check", description = "Say whether this release can run on the cluster's machines. It changes nothing.")
+    @Command(
+            name = "check",
+            description = "Say whether this release can run on the cluster's machines. It changes nothing.")
     int check(
-            @Option(names = "--config", paramLabel = "FILE", description = "The cluster's configuration, if it has format 8 or older and is not a local one.")
-            @Nullable Path config,
-            @Mixin Target target, @Mixin Output output) {
+            @Option(
+                            names = "--config",
+                            paramLabel = "FILE",
+                            description =
+                                    "The cluster's configuration, if it has format 8 or older and is not a local one.")
+                    @Nullable
+                    Path config,
+            @Mixin Target target,
+            @Mixin Output output) {
         UpgradeCheck check = UpgradeCheck.of(releases(target, config));
         output.print(check, check::describe);
         return (check.ok() ? Exit.DONE : Exit.FAILED).code();
     }
 
-    @Command(name = "finalize", description = "Raise the cluster's format to this release's. There is then no way back.")
+    @Command(
+            name = "finalize",
+            description = "Raise the cluster's format to this release's. There is then no way back.")
     void raiseFormat(@Mixin Target target, @Mixin Output output) {
         TercetClient client = target.client();
         try {
             client.raiseFormat(Build.FORMAT);
         } catch (TercetException e) {
             throw e.code() == ErrorCode.NOT_FOUND
-                    ? new TercetException(ErrorCode.CONFLICT, "the cluster is too old to upgrade without a stop; see `tercet upgrade check`")
+                    ? new TercetException(
+                            ErrorCode.CONFLICT,
+                            "the cluster is too old to upgrade without a stop; see `tercet upgrade check`")
                     : e;
         }
         int format = Math.max(Build.FORMAT, client.releases().format());
@@ -62,7 +76,8 @@ final class UpgradeCommand {
             } else if (directory != null && LocalCluster.exists(directory)) {
                 return fromMetrics(client, LocalCluster.open(directory).topology());
             }
-            throw new TercetException(ErrorCode.BAD_REQUEST, "a cluster of format 8 or older cannot describe itself; add --config");
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "a cluster of format 8 or older cannot describe itself; add --config");
         }
     }
 
@@ -72,7 +87,8 @@ final class UpgradeCommand {
         List<String> silent = new ArrayList<>();
         for (String name : topology.nodeNames()) {
             Topology.Node node = topology.node(name).orElseThrow();
-            described(name, client.nodes().getFirst().at(node.host(), node.httpPort())).ifPresentOrElse(nodes::add, () -> silent.add(name));
+            described(name, client.nodes().getFirst().at(node.host(), node.httpPort()))
+                    .ifPresentOrElse(nodes::add, () -> silent.add(name));
         }
         int format = nodes.stream().mapToInt(Releases.Node::format).min().orElse(Build.OLDEST_LIVE_FORMAT - 1);
         return new Releases(format, topology, nodes, silent);
@@ -81,9 +97,16 @@ final class UpgradeCommand {
     private static Optional<Releases.Node> described(String name, NodeClient node) {
         try {
             String metrics = node.metrics();
-            double heapBytes = HEAP_POOL.matcher(metrics).results().mapToDouble(pool -> Double.parseDouble(pool.group(1))).sum();
-            return BUILD.matcher(metrics).results().findFirst()
-                    .map(build -> new Releases.Node(name, build.group(2), Integer.parseInt(build.group(1)), (long) heapBytes >> 20, ""));
+            double heapBytes = HEAP_POOL
+                    .matcher(metrics)
+                    .results()
+                    .mapToDouble(pool -> Double.parseDouble(pool.group(1)))
+                    .sum();
+            return BUILD.matcher(metrics)
+                    .results()
+                    .findFirst()
+                    .map(build -> new Releases.Node(
+                            name, build.group(2), Integer.parseInt(build.group(1)), (long) heapBytes >> 20, ""));
         } catch (TercetException silent) {
             return Optional.empty();
         }

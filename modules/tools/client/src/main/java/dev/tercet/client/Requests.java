@@ -1,6 +1,5 @@
 package dev.tercet.client;
 
-import dev.tercet.api.Releases;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
@@ -8,6 +7,7 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
+import dev.tercet.api.Releases;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.Json;

@@ -4,6 +4,7 @@ import dev.tercet.model.Addresses;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
+import dev.tercet.platform.Listening;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -86,7 +87,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
         this.counters = counters;
         self = topology.node(node).orElseThrow();
         ownSite = topology.siteName(topology.siteOf(node));
-        ownAddress = InetAddress.getByName(self.host());
+        ownAddress = Listening.isEverywhere() ? InetAddress.getLoopbackAddress() : InetAddress.getByName(self.host());
         topology.sites().forEach(site -> resentBytes.put(site.name(), new LongAdder()));
     }
 
@@ -107,7 +108,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
                         .handler(limit)
                         .childOption(ChannelOption.SO_KEEPALIVE, true)
                         .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_SECONDS),
-                new InetSocketAddress(ownAddress, self.tunnelPort()));
+                new InetSocketAddress(Listening.hostOf(self), self.tunnelPort()));
         loop.scheduleWithFixedDelay(this::tick, 0, Tunnel.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
