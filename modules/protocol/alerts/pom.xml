@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
+      <artifactId>tercet-closing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
       <artifactId>tercet-query</artifactId>
     </dependency>
   </dependencies>

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.tercet.model.Edges;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -222,18 +221,6 @@ public interface Alerts {
 
     /** Sends every later alert there, or nowhere if it is null. */
     WebhookStatus setWebhook(@Nullable Webhook webhook);
-
-    /**
-     * Comes before a backfill is saved, and returns a ticket. Until that is given to {@link #endBackfill}, alerts about the
-     * stamps that the batch can get say that they may be false.
-     */
-    long beginBackfill();
-
-    /** For a batch that is marked, or surely not saved. */
-    void endBackfill(long ticket);
-
-    /** Says that these records, which were saved with this stamp, are old ones, so that they raise no alert. */
-    void markBackfill(long stamp, Edges records);
 
     /**
      * Takes the numbers' edges up to the stamp out of all alerts, and the numbers out of notes and lists. Every node that

@@ -23,6 +23,7 @@ final class Intersector {
     private final Rows rows;
     private final Entries changing;
     private final CreditSums sums;
+    private final ClueFinder clues;
     private final RowSet nearRow;
     private final LongList scratch = new LongList();
     private final LongList farRow = new LongList();
@@ -31,13 +32,21 @@ final class Intersector {
     private int changesTo;
 
     /** @param changing all of the group's changing entries, in both directions, sorted */
-    Intersector(ShardGroup group, HalfEpoch half, Hubs hubs, Rows rows, Entries changing, CreditSums sums) {
+    Intersector(
+            ShardGroup group,
+            HalfEpoch half,
+            Hubs hubs,
+            Rows rows,
+            Entries changing,
+            CreditSums sums,
+            ClueFinder clues) {
         this.group = group;
         this.half = half;
         this.hubs = hubs;
         this.rows = rows;
         this.changing = changing;
         this.sums = sums;
+        this.clues = clues;
         nearRow = new RowSet(group.sharding.multiplier());
     }
 
@@ -80,6 +89,7 @@ final class Intersector {
             }
             readFarRow(inbox, offer, nearEnd, false);
             nearRow.keepPresent(farRow);
+            clues.look(rows, row, nearEnd, farEnd, farRow);
             group.duty.creditTriangles(farEnd, nearEnd, farRow, sums);
         }
     }
@@ -103,6 +113,7 @@ final class Intersector {
                         nearEnd,
                         farRowStarts[offer - first],
                         farRowStarts[offer - first + 1]);
+                clues.look(rows, row, nearEnd, inbox.offers.neighbour(offer), farRow);
             }
         }
     }

@@ -50,6 +50,7 @@ public final class Pass {
 
     private Due due = Due.RECORDS;
     private int round;
+    private int looks;
 
     Pass(ShardGroup group, HalfEpoch half, Valuation valuation) {
         this.valuation = valuation;
@@ -66,6 +67,11 @@ public final class Pass {
     public List<Message> deduplicate(Edges records) {
         start(due == Due.RECORDS);
         strands.begin(half, hubs, group.grouping.strandsFor(records.size()));
+        strands.all()
+                .forEach(strand -> strand.clues.begin(
+                        half.epoch(),
+                        valuation.usualDate(),
+                        looks / strands.all().size()));
         deal(records);
         strands.run(Strand::takeRecords);
         return hubs.isEmpty() ? offer() : send(Due.FORWARDED);
@@ -115,6 +121,25 @@ public final class Pass {
                 .add(Changes.Cause.MOVE_OUT, hubs.lost)
                 .add(Changes.Cause.MOVE_IN, hubs.gained);
         return new Outcome(Credits.join(strands.map(strand -> strand.sums.toCredits(half.sign()))), log.toList());
+    }
+
+    /** Lets it look for {@link Clue}s at so many edges. Call it before the first step. */
+    public void allowLooks(int edges) {
+        looks = edges;
+    }
+
+    public int looksTaken() {
+        return looks
+                - strands.all().stream()
+                        .mapToInt(strand -> strand.clues.looksLeft)
+                        .sum();
+    }
+
+    /** Those among the edges that this group has intersected so far. */
+    public List<Clue> clues() {
+        return strands.all().stream()
+                .flatMap(strand -> strand.clues.found.stream())
+                .toList();
     }
 
     /** Each record goes to the strand in whose rows the {@link Deduplicator} looks it up. */

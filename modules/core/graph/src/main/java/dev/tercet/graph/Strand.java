@@ -11,6 +11,7 @@ final class Strand {
     final Shipper shipper;
     final CreditSums sums;
     final ChangeList log;
+    final ClueFinder clues = new ClueFinder();
 
     /** Those that it looks up, until it has. */
     Edges records = new Edges(0);
@@ -54,7 +55,7 @@ final class Strand {
             changing = Entries.merge(changing, Entries.merge(inbox.offers, Entries.merge(inbox.asks, inbox.entries)));
             sums.expect(changing.size());
         }
-        new Intersector(group, half, hubs, rows, changing, sums).run(inbox);
+        new Intersector(group, half, hubs, rows, changing, sums, clues).run(inbox);
         if (needsRound) {
             shipper.answer(inbox, changing, hasOffers);
         }

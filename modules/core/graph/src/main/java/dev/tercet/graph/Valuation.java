@@ -36,6 +36,10 @@ public final class Valuation {
         return new Valuation(null, 0, date, new Parcel());
     }
 
+    int usualDate() {
+        return usualDate;
+    }
+
     long faded(long state) {
         return Value.faded(state, kept);
     }

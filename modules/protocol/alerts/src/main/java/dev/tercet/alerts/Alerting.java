@@ -24,7 +24,7 @@ public final class Alerting {
     private final AlertStore store;
     private final Deliveries deliveries;
     private final Lifecycle lifecycle;
-    private final Backfills backfills;
+
     private final Scanner scanner;
     private final Inbox inbox;
 
@@ -38,11 +38,10 @@ public final class Alerting {
         store = new AlertStore(platform, files, handover);
         deliveries = new Deliveries(platform, store);
         lifecycle = new Lifecycle(platform, store);
-        backfills = new Backfills(platform, membership);
-        Graph graph =
-                new CountedGraph(membership.state(), answerer, platform.tuning().alerts());
-        scanner = new Scanner(platform, membership, graph, store, lifecycle, backfills);
-        inbox = new Inbox(platform, membership, store, lifecycle, backfills, deliveries, answerer::watermark);
+
+        Graph graph = new CountedGraph(platform, membership, answerer);
+        scanner = new Scanner(platform, membership, graph, store, lifecycle);
+        inbox = new Inbox(platform, membership, store, lifecycle, deliveries, answerer::watermark);
         platform.scope().spawn("alert handover", handover::run);
     }
 
@@ -104,7 +103,7 @@ public final class Alerting {
     private void keepTidy() {
         while (true) {
             platform.scheduler().sleep(platform.tuning().alerts().upkeepMillis);
-            backfills.tidy();
+
             try {
                 if (membership.peers().isSiteLeader()) {
                     scanner.watch(isFirst());

@@ -2,17 +2,44 @@ package dev.tercet.alerts;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.closing.ClueBox;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Membership;
+import dev.tercet.graph.Clue;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.query.Answerer;
+import dev.tercet.query.Contacts;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The cluster's own graph, reached by the queries that analysts use. */
-record CountedGraph(ClusterState state, Answerer answerer, AlertTuning tuning) implements Graph {
+final class CountedGraph implements Graph {
+    private final Scheduler scheduler;
+    private final AlertTuning tuning;
+    private final long cluesTimeoutMillis;
+    private final Membership membership;
+    private final ClusterState state;
+    private final Answerer answerer;
+
+    CountedGraph(Platform platform, Membership membership, Answerer answerer) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().alerts();
+        this.cluesTimeoutMillis = platform.tuning().query().lookupTimeoutMillis;
+        this.membership = membership;
+        this.state = membership.state();
+        this.answerer = answerer;
+    }
+
     @Override
     public List<Answers.Point> growth(long stamp, int seconds) {
         return answerer.history(0, seconds, Math.min(seconds, tuning.lookBackS) + 1, Moment.asOf(stamp))
@@ -45,13 +72,58 @@ record CountedGraph(ClusterState state, Answerer answerer, AlertTuning tuning) i
     }
 
     @Override
-    public List<List<Contact>> contacts(long stamp, long since, List<Long> numbers, int limit) {
+    public List<List<Link>> contacts(long stamp, long since, List<Long> numbers, int limit) {
         Settings settings = state.record().settings();
         long[] asked = numbers.stream().mapToLong(number -> number).toArray();
-        return answerer.contacts().of(asked, settings.epochAt(stamp), settings.epochAt(since), 0, limit).stream()
-                .map(row -> Stream.of(row)
-                        .map(contact -> new Contact(contact.number(), settings.stampOf(contact.epoch())))
+        List<Contacts.Contact[]> rows =
+                answerer.contacts().of(asked, settings.epochAt(stamp), settings.epochAt(since), 0, limit);
+        Dates kept = Dates.keptAt(stamp);
+        return scheduler.offload(() -> IntStream.range(0, asked.length)
+                .mapToObj(i -> Stream.of(rows.get(i))
+                        .map(contact -> Link.between(
+                                asked[i],
+                                contact.number(),
+                                settings.stampOf(contact.epoch()),
+                                kept.fade(contact.date())))
                         .toList())
+                .toList());
+    }
+
+    @Override
+    public List<Clue> clues(long after, long stamp, int limit) {
+        Settings settings = state.record().settings();
+        List<String> nodes = IntStream.range(
+                        0, state.record().topology().sites().size())
+                .boxed()
+                .flatMap(site -> membership.peers().liveNodes(site).stream())
+                .toList();
+        // Two sites find each clue, and not all of their nodes compute.
+        var ask = new ClueBox.Ask(
+                settings.epochAt(after),
+                settings.epochAt(stamp),
+                Math.min(limit, 4 * limit / Math.max(1, nodes.size())));
+        List<CompletableFuture<ClueBox.Found>> calls = nodes.stream()
+                .map(node -> membership.crossSite().call(node, ClueBox.RPC, ask, cluesTimeoutMillis))
+                .toList();
+        Map<Link.Ends, Clue> found = new LinkedHashMap<>();
+        for (CompletableFuture<ClueBox.Found> call : calls) {
+            try {
+                scheduler
+                        .await(call)
+                        .clues()
+                        .forEach(clue -> found.merge(Link.Ends.of(clue.one(), clue.other()), clue, Clues::joined));
+            } catch (TercetException silent) {
+                // The other site of each duty has usually found the same.
+            }
+        }
+        return List.copyOf(found.values());
+    }
+
+    @Override
+    public List<Link> sample(long stamp) {
+        Edges edges = answerer.contacts().sample(state.record().settings().epochAt(stamp), tuning.sampledEdges);
+        return IntStream.range(0, edges.size())
+                .mapToObj(i -> Link.between(edges.first(i), edges.second(i)))
                 .toList();
     }
 
@@ -62,7 +134,7 @@ record CountedGraph(ClusterState state, Answerer answerer, AlertTuning tuning) i
         int[] dates =
                 answerer.contacts().datesOf(edges, state.record().settings().epochAt(stamp));
         return IntStream.range(0, dates.length)
-                .mapToObj(i -> links.get(i).withDate(dates[i]))
+                .mapToObj(i -> links.get(i).withDate(Dates.keptAt(stamp).fade(dates[i])))
                 .toList();
     }
 }

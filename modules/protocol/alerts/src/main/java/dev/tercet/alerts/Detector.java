@@ -17,29 +17,28 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the rings that gained edges in one window. It reads a bounded part of the graph, and uses no randomness.
+ * Finds the rings that gained edges in one window. It reads a bounded part of the graph, and uses no randomness. What it
+ * makes of a group follows from the dates of the calls, so it does not matter when their records came.
  *
  * <ol>
- *   <li>It picks {@link Suspects} among those who closed the most triangles.
+ *   <li>It starts from {@link Clues}, and from {@link Suspects} among those who closed the most triangles.
  *   <li>Their contacts are read and searched for groups. A promising group's other members are then read too.
- *   <li>A group's score is its {@link Surprise}, less what chance gives in a network of this size. It is lowered further
- *       if sudden groups of its size are common, as new households are.
+ *   <li>A {@link Group} must be sudden, tightly knit and whole, and have no {@link Acquaintance}. Its score is its {@link
+ *       Surprise}, less what chance gives in a network of this size.
  * </ol>
  */
 final class Detector {
     /** Such a group has one chance in a thousand to appear anywhere by coincidence. */
     private static final double MIN_SCORE = 3;
 
-    /** A group with this much surprise is read in full and remembered. With a watched member it raises an alert. */
-    private static final double PROMISING = 3;
+    /** The search has picked each member from many, so a larger group needs more. */
+    private static final double SCORE_PER_MEMBER = 1;
 
-    /** This many look-alikes halve a group's surprise. */
-    private static final double HALVING_LOOK_ALIKES = 20;
+    /** About this many edges of a network make one group in which a coincidence could happen just now. */
+    private static final int EDGES_PER_CHANCE = 10_000;
 
-    /** About this many recent edges make one group in which a coincidence could happen. */
-    private static final int EDGES_PER_CHANCE = 100;
-
-    private static final int MAX_READS = 3;
+    /** The ends of an edge, its triangles, the rest of their group, and that group's fringe. */
+    private static final int MAX_READS = 4;
 
     /** Runs computation without holding up the node's other tasks. */
     interface Offload {
@@ -50,10 +49,10 @@ final class Detector {
     private final AlertTuning tuning;
     private final int windowS;
     private final Offload offload;
-    private final Pace pace = new Pace();
-    private final Memory memory;
-    private List<Link> earlyStages = List.of();
-    private boolean hasScanned;
+    private final Inflow inflow = new Inflow();
+    private final Clues clues;
+    private Set<Link.Ends> searched = Set.of();
+    private long searchedAt;
     private boolean wasCutShort;
 
     Detector(Graph graph, AlertTuning tuning, Offload offload) {
@@ -65,73 +64,66 @@ final class Detector {
         this.graph = graph;
         this.tuning = tuning;
         this.offload = offload;
-        this.memory = new Memory(tuning);
+        this.clues = new Clues(graph, tuning, offload);
     }
 
     /**
+     * @param scanned the stamp of the last scan whose rings were saved
      * @param oldest the graph knows no stamps before this one
-     * @param backfills picks the edges that came in a backfill
      */
-    List<Ring> scan(long stamp, long oldest, Lists lists, Function<List<Link>, Set<Link>> backfills) {
-        int unknownS = Math.clamp((stamp - pace.knownThrough()) / 1000, 1, tuning.lookBackS);
-        pace.add(graph.growth(stamp, unknownS), graph.retentionS(), stamp - tuning.memoryMillis);
-        hasScanned = true;
+    List<Ring> scan(long scanned, long stamp, long oldest, Lists lists) {
+        int unknownS = Math.clamp((stamp - inflow.knownThrough()) / 1000, 1, tuning.lookBackS);
+        inflow.add(graph.growth(stamp, unknownS), graph.retentionS(), stamp - 2_000L * tuning.lookBackS);
         long windowStart = stamp - windowS * 1000L;
-        long since = Math.min(windowStart, pace.reachOf(tuning.lookBackEdges, oldest));
+        long since = Math.min(windowStart, inflow.reachOf(tuning.lookBackEdges, oldest));
         Set<Long> leftOut = new HashSet<>(lists.numbers(ListName.ALLOW));
         lists.erasures().stream()
                 .filter(erasure -> erasure.stamp() > stamp)
                 .forEach(erasure -> leftOut.add(erasure.number()));
         Set<Long> watched = lists.numbers(ListName.WATCH);
 
+        wasCutShort = false;
+        clues.done(scanned >= searchedAt ? searched : Set.of());
+        searched = Set.of();
+        boolean hasClues = clues.fetch(scanned, stamp);
+        List<Answers.Subscriber> suspects =
+                new Suspects(graph, tuning, windowS, offload).at(stamp, inflow, leftOut, watched);
+        if (!hasClues && suspects.isEmpty()) {
+            return List.of();
+        }
+        Pace pace = Pace.of(graph, inflow, stamp);
+        Set<Link.Ends> seeds = clues.best(stamp, pace);
+        List<Long> ends = seeds.stream()
+                .flatMap(seed -> Stream.of(seed.low(), seed.high()))
+                .filter(number -> !leftOut.contains(number))
+                .distinct()
+                .toList();
+        wasCutShort = clues.isFull();
+        List<Answers.Subscriber> unread = Stream.concat(suspects.stream(), counts(stamp, ends).stream())
+                .distinct()
+                .toList();
+
         Neighbourhood neighbourhood = new Neighbourhood(leftOut);
         List<Group> groups = List.of();
-        wasCutShort = false;
-        List<Answers.Subscriber> unread =
-                new Suspects(graph, tuning, windowS, offload).at(stamp, pace, leftOut, watched);
         for (int reads = 1; !unread.isEmpty(); reads++) {
-            read(neighbourhood, unread, stamp, since, backfills);
+            read(neighbourhood, unread, stamp, since);
             GroupSearch search = new GroupSearch(neighbourhood, pace);
-            groups = offload.run(() -> search.groups(windowStart).stream()
-                    .filter(group -> group.surprise().digits() >= PROMISING)
+            List<Group> found = offload.run(() -> search.groups(windowStart, seeds).stream()
+                    .filter(group -> group.promise() >= 1
+                            || (isWatched(group, watched) && group.surprise().digits() >= Group.PROMISING_DIGITS))
+                    .sorted(Comparator.comparingDouble(
+                            group -> -group.surprise().digits()))
                     .toList());
             wasCutShort |= offload.run(search::wasCutShort);
-            List<Long> more = reads == MAX_READS ? List.of() : toRead(groups, watched, neighbourhood);
-            unread = graph.isLongAgo(stamp) ? graph.latestCounts(more) : graph.counts(stamp, more);
+            groups = found;
+            unread = reads == MAX_READS
+                    ? List.of()
+                    : counts(stamp, offload.run(() -> toRead(found, watched, neighbourhood)));
         }
-        List<Group> found = groups;
-        List<Ring> rings = offload.run(() -> judge(found, neighbourhood, lists.thresholds(), stamp));
-        earlyStages = offload.run(() -> unraised(found, rings));
+        List<Ring> rings = judge(groups, neighbourhood, pace, lists.thresholds(), stamp);
+        searched = seeds;
+        searchedAt = stamp;
         return rings;
-    }
-
-    /**
-     * Takes up recent alerts' evidence and early stages before the first scan, so that their rings are seen to grow.
-     *
-     * @param links oldest first
-     */
-    void recall(List<Link> links, long stamp) {
-        long lookBack = stamp - tuning.lookBackS * 1000L;
-        if (!links.isEmpty() && links.getFirst().stamp() <= lookBack) {
-            int seconds = (int) ((stamp - links.getFirst().stamp()) / 1000) + 2;
-            List<Answers.Point> earlier = graph.growth(stamp, seconds).stream()
-                    .filter(point -> point.stamp() < lookBack)
-                    .toList();
-            pace.add(earlier, graph.retentionS(), stamp - tuning.memoryMillis);
-        }
-        offload.run(() -> {
-            memory.remember(links);
-            return true;
-        });
-    }
-
-    /** The bursts that the last scan has remembered, though they raised nothing. */
-    List<Link> earlyStages() {
-        return earlyStages;
-    }
-
-    boolean hasScanned() {
-        return hasScanned;
     }
 
     /** Whether the last scan left out suspects or edges, because they cost too much. */
@@ -140,18 +132,21 @@ final class Detector {
     }
 
     void forget(List<Erasure> erasures) {
-        offload.run(() -> {
-            erasures.forEach(memory::forget);
-            return true;
-        });
+        if (!erasures.isEmpty()) {
+            offload.run(() -> {
+                clues.forget(erasures.stream().map(Erasure::number).collect(Collectors.toSet()));
+                return true;
+            });
+        }
     }
 
-    private void read(
-            Neighbourhood neighbourhood,
-            List<Answers.Subscriber> wanted,
-            long stamp,
-            long since,
-            Function<List<Link>, Set<Link>> backfills) {
+    private List<Answers.Subscriber> counts(long stamp, List<Long> numbers) {
+        return numbers.isEmpty()
+                ? List.of()
+                : graph.isLongAgo(stamp) ? graph.latestCounts(numbers) : graph.counts(stamp, numbers);
+    }
+
+    private void read(Neighbourhood neighbourhood, List<Answers.Subscriber> wanted, long stamp, long since) {
         List<Long> numbers = new ArrayList<>();
         long room = tuning.contactsPerRead;
         for (Answers.Subscriber one : wanted) {
@@ -160,109 +155,117 @@ final class Detector {
             } else if (one.contacts() <= room) {
                 room -= one.contacts();
                 numbers.add(one.subscriber());
-            } else if (one.contacts() <= tuning.contactsPerRead / tuning.suspects) {
+            } else if (one.contacts() <= tuning.contactsPerRead / (2 * tuning.suspects)) {
                 // Each suspect is sure of an even share, so that busy ones cannot hide the others.
                 numbers.add(one.subscriber());
             } else {
                 wasCutShort = true;
             }
         }
-        List<List<Graph.Contact>> rows = graph.contacts(stamp, since, numbers, tuning.hubContacts);
-        Set<Link> old = backfills.apply(offload.run(() -> IntStream.range(0, rows.size())
-                .boxed()
-                .flatMap(i -> rows.get(i).stream().map(contact -> link(numbers.get(i), contact)))
-                .filter(link -> link.stamp() != Link.OLD)
-                .toList()));
+        List<List<Link>> rows = graph.contacts(stamp, since, numbers, tuning.hubContacts);
         offload.run(() -> {
-            for (int i = 0; i < rows.size(); i++) {
-                long number = numbers.get(i);
-                neighbourhood.add(
-                        number,
-                        rows.get(i).stream()
-                                .map(contact -> dated(number, contact, old))
-                                .toList());
-            }
+            IntStream.range(0, rows.size()).forEach(i -> neighbourhood.add(numbers.get(i), rows.get(i)));
             return true;
         });
     }
 
-    private Graph.Contact dated(long number, Graph.Contact contact, Set<Link> backfilled) {
-        long stamp = contact.stamp() == Link.OLD ? memory.stampOf(number, contact.number()) : contact.stamp();
-        return new Graph.Contact(contact.number(), backfilled.contains(link(number, contact)) ? Link.OLD : stamp);
-    }
-
-    private static Link link(long number, Graph.Contact contact) {
-        return new Link(Math.min(number, contact.number()), Math.max(number, contact.number()), contact.stamp());
-    }
-
-    /** The other members of promising groups, and the contacts of watched numbers, the recent ones first. */
+    /** The other members of promising groups, the contacts of watched numbers, and the fringes of groups that may be rings. */
     private List<Long> toRead(List<Group> groups, Set<Long> watched, Neighbourhood neighbourhood) {
         List<Long> reached =
                 neighbourhood.read().stream().filter(watched::contains).toList();
         return Stream.of(
-                        groups.stream()
-                                .sorted(Comparator.comparingDouble(
-                                        group -> -group.surprise().digits()))
-                                .flatMap(group -> group.members().stream()),
+                        groups.stream().flatMap(group -> group.members().stream()),
                         reached.stream().flatMap(number -> neighbourhood.recentOf(number).keySet().stream()),
-                        reached.stream().flatMap(number -> neighbourhood.rowOf(number).stream()))
+                        reached.stream().flatMap(number -> neighbourhood.rowOf(number).stream()),
+                        groups.stream()
+                                .filter(Group::isKnitEnough)
+                                .flatMap(group -> group.fringe(neighbourhood).keySet().stream()))
                 .flatMap(Function.identity())
                 .filter(number -> !neighbourhood.read().contains(number))
                 .distinct()
-                .limit(tuning.suspects)
+                .limit(2L * tuning.suspects)
                 .toList();
     }
 
-    /** At most a page of links, from the most surprising groups. */
-    private List<Link> unraised(List<Group> groups, List<Ring> rings) {
-        Set<List<Long>> raised = rings.stream().map(Ring::members).collect(Collectors.toSet());
-        return groups.stream()
-                .filter(group -> !raised.contains(group.members()))
-                .sorted(Comparator.comparingDouble(group -> -group.surprise().digits()))
-                .flatMap(group -> group.surprise().sudden().stream())
-                .distinct()
-                .limit(tuning.stageLinksPerPage)
-                .toList();
-    }
-
-    private List<Ring> judge(List<Group> groups, Neighbourhood neighbourhood, Map<Long, Integer> watched, long stamp) {
-        memory.age(stamp);
-        groups.forEach(group -> memory.remember(group.surprise().sudden()));
-        double chance = StrictMath.log10(
-                Math.max(1_000, pace.arrivals(stamp - tuning.lookBackS * 1000L, stamp) / EDGES_PER_CHANCE));
-        List<Group> sudden = groups.stream()
+    private List<Ring> judge(
+            List<Group> groups, Neighbourhood neighbourhood, Pace pace, Map<Long, Integer> watched, long stamp) {
+        long windowStart = stamp - windowS * 1000L;
+        List<Group> sudden = offload.run(() -> groups.stream()
                 .filter(group -> group.isMostlySudden() && neighbourhood.read().containsAll(group.members()))
-                .toList();
-        sudden.stream()
-                .filter(group -> group.surprise().digits() - chance >= MIN_SCORE)
-                .forEach(group -> memory.sight(group, stamp));
-        List<Ring> rings = new ArrayList<>();
-        for (Group group : sudden) {
-            double score = group.surprise().digits() / (1 + memory.lookAlikes(group) / HALVING_LOOK_ALIKES) - chance;
-            boolean isWatched = !Collections.disjoint(group.members(), watched.keySet());
-            if (score >= MIN_SCORE || isWatched) {
-                rings.add(new Ring(
-                        group.members(),
-                        group.links(),
-                        neighbourhood.linksOutOf(group.members()),
-                        group.surprise().sudden().getLast().stamp(),
-                        Math.round(10 * Math.max(score, MIN_SCORE)) / 10.0,
-                        group.closed(),
-                        group.reason(neighbourhood, pace) + (isWatched ? " A member is on the watch-list." : "")));
-            }
-        }
-        for (long number : neighbourhood.read()) {
-            Integer threshold = watched.get(number);
-            if (threshold != null) {
-                WatchedTriangles closed = WatchedTriangles.of(number, neighbourhood, stamp);
-                memory.remember(closed.closings());
-                if (closed.isDue(threshold, stamp - windowS * 1000L)
+                .toList());
+        clues.lookAgain(
+                offload.run(() -> sudden.stream()
+                        .filter(group -> !group.isKnitEnough())
+                        .filter(group -> group.links().stream().anyMatch(link -> link.stamp() > windowStart))
+                        .toList()),
+                stamp);
+        List<Group> ofStrangers = ofStrangers(
+                offload.run(() -> sudden.stream()
+                        .filter(group -> score(group)
+                                        >= MIN_SCORE
+                                                + SCORE_PER_MEMBER
+                                                        * group.members().size()
+                                && group.isKnitEnough()
+                                && !group.isACorner(neighbourhood))
+                        .map(group -> Acquaintance.of(group, neighbourhood))
+                        .toList()),
+                stamp);
+        return offload.run(() -> {
+            List<Ring> rings = sudden.stream()
+                    .filter(group -> isWatched(group, watched.keySet()) || ofStrangers.contains(group))
+                    .map(group -> new Ring(
+                            group.members(),
+                            group.links(),
+                            neighbourhood.linksOutOf(group.members()),
+                            group.surprise().sudden().stream()
+                                    .mapToLong(Link::stamp)
+                                    .filter(known -> known != Link.OLD)
+                                    .max()
+                                    .orElse(stamp),
+                            Math.round(10 * Math.max(score(group), MIN_SCORE)) / 10.0,
+                            group.closed(),
+                            group.reason(neighbourhood, pace)
+                                    + (isWatched(group, watched.keySet()) ? " A member is on the watch-list." : "")))
+                    .collect(Collectors.toCollection(ArrayList::new));
+            for (long number : neighbourhood.read()) {
+                Integer threshold = watched.get(number);
+                if (threshold != null
                         && rings.stream().noneMatch(ring -> ring.members().contains(number))) {
-                    rings.add(closed.ring(neighbourhood, MIN_SCORE));
+                    WatchedTriangles closed = WatchedTriangles.of(number, neighbourhood, windowStart);
+                    if (closed.triangles().size() >= threshold) {
+                        rings.add(closed.ring(neighbourhood, MIN_SCORE));
+                    }
                 }
             }
-        }
-        rings.sort(Comparator.comparingDouble(Ring::score).reversed());
-        return rings;
+            rings.sort(Comparator.comparingDouble(Ring::score).reversed());
+            return rings;
+        });
+    }
+
+    /** One question serves all groups, so a scan that has found many does not fall behind. */
+    private List<Group> ofStrangers(List<Acquaintance> pasts, long stamp) {
+        List<Long> friends = offload.run(() -> pasts.stream()
+                .flatMap(past -> past.friends().entrySet().stream()
+                        .sorted(Comparator.comparingInt(
+                                friend -> -friend.getValue().size()))
+                        .limit(tuning.surgers / pasts.size()))
+                .map(Map.Entry::getKey)
+                .distinct()
+                .toList());
+        Map<Long, Long> contacts = counts(stamp, friends).stream()
+                .filter(friend -> friend.contacts() <= tuning.hubContacts)
+                .collect(Collectors.toMap(Answers.Subscriber::subscriber, Answers.Subscriber::contacts));
+        return offload.run(() -> pasts.stream()
+                .filter(past -> past.areStrangers(contacts, inflow.size()))
+                .map(Acquaintance::group)
+                .toList());
+    }
+
+    private double score(Group group) {
+        return group.surprise().digits() - StrictMath.log10(Math.max(1_000, (double) inflow.size() / EDGES_PER_CHANCE));
+    }
+
+    private static boolean isWatched(Group group, Set<Long> watched) {
+        return !Collections.disjoint(group.members(), watched);
     }
 }

@@ -24,7 +24,7 @@ final class Draft {
     private final NavigableMap<Long, PageName> names = new TreeMap<>();
     private final NavigableMap<Long, List<StoredAlert>> loaded = new TreeMap<>();
     private final NavigableMap<Long, List<StoredAlert>> changed = new TreeMap<>();
-    private final NavigableMap<Long, EarlyStages.Sheet> changedStages = new TreeMap<>();
+
     private Lists lists;
     private long lastId;
     private long erasedThrough;
@@ -33,7 +33,9 @@ final class Draft {
         this.base = base;
         this.reader = reader;
         this.alertsPerPage = alertsPerPage;
-        base.manifest().value().pages().forEach(name -> names.put(name.page(), name));
+        base.manifest().value().pages().stream()
+                .filter(name -> !name.holdsStages())
+                .forEach(name -> names.put(name.page(), name));
         this.lists = base.lists();
         this.lastId = base.lastId();
         this.erasedThrough = base.manifest().value().erasedThrough();
@@ -49,16 +51,6 @@ final class Draft {
 
     void setLists(Lists others) {
         lists = others;
-    }
-
-    /** Those of the base, oldest first. */
-    List<PageName> stagePages() {
-        return List.copyOf(names.tailMap(PageName.FIRST_STAGES).values());
-    }
-
-    /** A page that is left empty goes. */
-    void setStages(long page, EarlyStages.Sheet sheet) {
-        changedStages.put(page, sheet);
     }
 
     void setErasedThrough(long stamp) {
@@ -118,7 +110,7 @@ final class Draft {
 
     boolean hasChanges() {
         return !changed.isEmpty()
-                || !changedStages.isEmpty()
+                || names.size() < base.manifest().value().pages().size()
                 || !lists.equals(base.lists())
                 || erasedThrough != base.manifest().value().erasedThrough();
     }
@@ -133,12 +125,7 @@ final class Draft {
                 copies.add(encode(page, version, new Page(alerts)));
             }
         });
-        changedStages.forEach((page, sheet) -> {
-            pages.remove(page);
-            if (!sheet.links().isEmpty()) {
-                copies.add(encode(page, version, sheet));
-            }
-        });
+
         if (!lists.equals(base.lists())) {
             copies.add(encode(PageName.LISTS, version, lists));
         }
@@ -174,8 +161,8 @@ final class Draft {
 
     /** Those that hold alerts. */
     private NavigableSet<Long> pages() {
-        NavigableSet<Long> pages = new TreeSet<>(names.subMap(PageName.LISTS, false, PageName.FIRST_STAGES, false)
-                .navigableKeySet());
+        NavigableSet<Long> pages =
+                new TreeSet<>(names.tailMap(PageName.LISTS, false).navigableKeySet());
         pages.addAll(changed.keySet());
         changed.keySet().stream().filter(page -> sizeOf(page) == 0).forEach(pages::remove);
         return pages;

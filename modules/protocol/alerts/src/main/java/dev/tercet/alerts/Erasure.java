@@ -1,8 +1,4 @@
 package dev.tercet.alerts;
 
 /** A number whose records up to a stamp must be forgotten. */
-record Erasure(long number, long stamp) {
-    boolean covers(Link link) {
-        return link.touches(number) && link.stamp() <= stamp;
-    }
-}
+record Erasure(long number, long stamp) {}

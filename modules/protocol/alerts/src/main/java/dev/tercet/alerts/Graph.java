@@ -1,12 +1,11 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Answers;
+import dev.tercet.graph.Clue;
 import java.util.List;
 
 /** All that the detector needs to know about the graph. Each call is about the graph as it was at a stamp. */
 interface Graph {
-    /** @param stamp {@link Link#OLD} if it is not after the stamp asked about */
-    record Contact(long number, long stamp) {}
 
     /** The size of the whole graph at each second of a span that ends at the stamp, or less often if the span is long. */
     List<Answers.Point> growth(long stamp, int seconds);
@@ -25,8 +24,14 @@ interface Graph {
     /** Whether the stamp is so far behind T that counts there cost much more than those of a scan on time. */
     boolean isLongAgo(long stamp);
 
-    /** In the order asked, each list ascending. */
-    List<List<Contact>> contacts(long stamp, long since, List<Long> numbers, int limit);
+    /** Each number's links, by their other ends. Only those that arrived after {@code since} have stamps. */
+    List<List<Link>> contacts(long stamp, long since, List<Long> numbers, int limit);
+
+    /** The strongest of those that are still known, among the edges that arrived between the two stamps. */
+    List<Clue> clues(long after, long stamp, int limit);
+
+    /** The links from some random numbers to larger ones, without stamps or dates. */
+    List<Link> sample(long stamp);
 
     /** The same links, in the same order, with the dates of their first calls. */
     List<Link> dated(long stamp, List<Link> links);

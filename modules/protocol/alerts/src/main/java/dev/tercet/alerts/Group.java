@@ -1,9 +1,13 @@
 package dev.tercet.alerts;
 
+import dev.tercet.model.Dates;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -13,6 +17,90 @@ import java.util.stream.Collectors;
  * @param links all edges among them, old ones too
  */
 record Group(List<Long> members, List<Link> links, Surprise surprise) {
+    /** Within two minutes, five numbers need this many links. Households of four then never raise an alert. */
+    private static final double QUICK_LINKS = 8;
+
+    /** Innocent groups get there too, given time. With this, an hour needs 14 links, and a day 20. */
+    private static final double MORE_LINKS_PER_TENFOLD = 4;
+
+    /** With this much surprise a group is worth reading in full. With a watched member it raises an alert. */
+    static final double PROMISING_DIGITS = 3;
+
+    /** The share of its pairs that must be linked rises from this, within two minutes, to the next within twenty. */
+    private static final double QUICK_DENSITY = 0.6;
+
+    /** A class or a group chat has many new links, but many of its pairs have none. */
+    private static final double SLOW_DENSITY = 0.74;
+
+    /** From 1 on, the rest of this group is worth reading: its members could have half of the links that a ring needs. */
+    double promise() {
+        return surprise.digits() < PROMISING_DIGITS ? 0 : 2 * pairs() / linksNeeded();
+    }
+
+    /** Whether it formed within two minutes. */
+    boolean isQuick() {
+        return surprise.digits() >= PROMISING_DIGITS && slowness() == 0;
+    }
+
+    /** Whether it has enough sudden links for the time that they took, and for its size. */
+    boolean isKnitEnough() {
+        return surprise.sudden().size() >= linksNeeded()
+                && links.size() >= pairs() * (QUICK_DENSITY + (SLOW_DENSITY - QUICK_DENSITY) * Math.min(1, slowness()));
+    }
+
+    /**
+     * The other numbers that two or more quiet members were linked to while it formed, and how many each. Those of busy
+     * members are left out, since they coincide by chance.
+     */
+    Map<Long, Integer> fringe(Neighbourhood neighbourhood) {
+        List<Link> sudden = surprise.sudden();
+        int from = 2 * sudden.getFirst().date() - sudden.getLast().date() - Dates.MINUTE;
+        Map<Long, Integer> ties = new TreeMap<>();
+        members.stream()
+                .filter(neighbourhood::isQuiet)
+                .forEach(member -> neighbourhood.recentOf(member).forEach((other, link) -> {
+                    if (link.date() >= from) {
+                        ties.merge(other, 1, Integer::sum);
+                    }
+                }));
+        members.forEach(ties::remove);
+        ties.values().removeIf(count -> count < 2);
+        return ties;
+    }
+
+    /**
+     * Whether it is only the densest corner of something larger and looser: a class, or a ring that is not whole yet.
+     * Victims whom the members share are no such thing, since they do not call each other.
+     */
+    boolean isACorner(Neighbourhood neighbourhood) {
+        Map<Long, Integer> fringe = fringe(neighbourhood);
+        int ties = fringe.entrySet().stream()
+                .filter(other -> !Collections.disjoint(
+                        fringe.keySet(), neighbourhood.recentOf(other.getKey()).keySet()))
+                .mapToInt(Map.Entry::getValue)
+                .sum();
+        return 3 * ties > links.size();
+    }
+
+    long spanMillis() {
+        List<Link> sudden = surprise.sudden();
+        return sudden.getLast().minute() - sudden.getFirst().minute();
+    }
+
+    private double linksNeeded() {
+        return QUICK_LINKS + MORE_LINKS_PER_TENFOLD * slowness();
+    }
+
+    /** 0 for two minutes or less, and one more for each tenfold of that. */
+    private double slowness() {
+        List<Link> sudden = surprise.sudden();
+        return StrictMath.log10(Math.max(1, minutes(sudden.getFirst(), sudden.getLast()) / 2.0));
+    }
+
+    private int pairs() {
+        return members.size() * (members.size() - 1) / 2;
+    }
+
     /** False of old friends who have gained a few links, or one new member. */
     boolean isMostlySudden() {
         return 2 * surprise.sudden().size() > links.size();
@@ -31,17 +119,14 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
         List<Link> sudden = surprise.sudden();
         int size = members.size();
         int stages = surprise.bursts().size();
-        String span = span(sudden.getLast().stamp() - sudden.getFirst().stamp());
-        double share = surprise.bursts().stream()
-                .mapToDouble(burst ->
-                        pace.share(burst.getFirst().stamp(), burst.getLast().stamp(), burst.size()))
-                .sum();
+        String span = span(sudden.getFirst(), sudden.getLast());
+        double share = surprise.bursts().stream().mapToDouble(pace::share).sum();
         long newcomers = members.stream()
                 .filter(member -> neighbourhood.contactsOf(member)
                         == links.stream().filter(link -> link.touches(member)).count())
                 .count();
-        return size + " numbers made " + sudden.size() + " of their " + size * (size - 1) / 2
-                + " possible links, whose first records were received "
+        return size + " numbers made " + sudden.size() + " of their " + pairs()
+                + " possible links, whose first calls were made "
                 + (stages == 1 ? "within " + span : "in " + stages + " bursts over " + span)
                 + ", while the rest of the network gained "
                 + (share < 0.001 ? "under 0.1" : String.format(Locale.ROOT, "%.1f", 100 * share)) + "% of its links. "
@@ -61,8 +146,13 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
                 .sum();
     }
 
-    static String span(long millis) {
-        long seconds = Math.max(1, Math.ceilDiv(millis, 1000));
-        return seconds < 120 ? seconds + " s" : seconds < 7_200 ? seconds / 60 + " min" : seconds / 3_600 + " h";
+    static String span(Link first, Link last) {
+        int minutes = minutes(first, last);
+        return minutes < 120 ? minutes + " min" : Math.ceilDiv(minutes, 60) + " h";
+    }
+
+    /** Those of the two calls are both counted. */
+    private static int minutes(Link first, Link last) {
+        return (last.date() - first.date()) / Dates.MINUTE + 1;
     }
 }

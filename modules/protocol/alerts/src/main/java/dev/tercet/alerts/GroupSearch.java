@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -66,13 +67,13 @@ final class GroupSearch {
         this.paceWithoutCrowds = pace;
     }
 
-    /** The groups that have gained an edge after the stamp. A costly group cannot hide the cheaper ones. */
-    List<Group> groups(long after) {
+    /** The groups that have gained an edge after the stamp, or have one of these. A costly group cannot hide the cheaper ones. */
+    List<Group> groups(long after, Set<Link.Ends> seeds) {
         Set<Link> crowds = new HashSet<>();
         for (long number : neighbourhood.read()) {
             Deque<Long> others = new ArrayDeque<>();
-            neighbourhood.recentOf(number).forEach((other, stamp) -> {
-                if (stamp > after) {
+            neighbourhood.recentOf(number).forEach((other, link) -> {
+                if (link.stamp() > after || seeds.contains(link.ends())) {
                     others.add(other);
                 }
             });
@@ -169,10 +170,7 @@ final class GroupSearch {
     }
 
     private Link link(long one, long other) {
-        return new Link(
-                Math.min(one, other),
-                Math.max(one, other),
-                neighbourhood.recentOf(one).getOrDefault(other, Link.OLD));
+        return Objects.requireNonNull(neighbourhood.recentOf(one).get(other));
     }
 
     private Group judge(NavigableSet<Long> members) {

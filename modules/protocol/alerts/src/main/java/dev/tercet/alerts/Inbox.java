@@ -3,7 +3,6 @@ package dev.tercet.alerts;
 import dev.tercet.api.Alerts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.Dates;
-import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -38,7 +37,7 @@ final class Inbox implements Alerts {
     private final Membership membership;
     private final AlertStore store;
     private final Lifecycle lifecycle;
-    private final Backfills backfills;
+
     private final Deliveries deliveries;
     private final LongSupplier confirmedWatermark;
 
@@ -47,7 +46,6 @@ final class Inbox implements Alerts {
             Membership membership,
             AlertStore store,
             Lifecycle lifecycle,
-            Backfills backfills,
             Deliveries deliveries,
             LongSupplier confirmedWatermark) {
         this.scheduler = platform.scheduler();
@@ -55,7 +53,7 @@ final class Inbox implements Alerts {
         this.membership = membership;
         this.store = store;
         this.lifecycle = lifecycle;
-        this.backfills = backfills;
+
         this.deliveries = deliveries;
         this.confirmedWatermark = confirmedWatermark;
     }
@@ -167,21 +165,6 @@ final class Inbox implements Alerts {
     public WebhookStatus setWebhook(@Nullable Webhook webhook) {
         deliveries.sendTo(webhook, refusalOnceAbandoned());
         return deliveries.status();
-    }
-
-    @Override
-    public long beginBackfill() {
-        return backfills.begin();
-    }
-
-    @Override
-    public void endBackfill(long ticket) {
-        backfills.end(ticket);
-    }
-
-    @Override
-    public void markBackfill(long stamp, Edges records) {
-        backfills.mark(stamp, records);
     }
 
     @Override

@@ -6,7 +6,6 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,26 +25,22 @@ final class Lifecycle {
     private final AlertTuning tuning;
     private final AlertStore store;
     private final Ages ages;
-    private final EarlyStages stages;
 
     Lifecycle(Platform platform, AlertStore store) {
         this.platform = platform;
         this.tuning = platform.tuning().alerts();
         this.store = store;
         this.ages = new Ages(platform);
-        this.stages = new EarlyStages(platform, store);
     }
 
     /**
      * Adds each ring to the alert that it belongs to, or raises a new one. The two are told apart inside the change, so
      * a ring is raised once even if two nodes scan the same time, or one scans it again after a failover.
-     *
-     * @param early the links of the bursts that have raised nothing
      */
-    void raise(List<Ring> rings, List<Link> early, long scannedAt) {
+    void raise(List<Ring> rings, long scannedAt) {
         store.change(draft -> {
             requireNoErasureMissed(draft, rings, scannedAt);
-            stages.add(draft, early, scannedAt);
+
             NavigableMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
             for (Ring ring : rings) {
                 List<StoredAlert> related = known.values().stream()
@@ -64,26 +59,6 @@ final class Lifecycle {
 
     private List<StoredAlert> raised(Draft draft, Ring ring) {
         return makeRoom(draft) ? List.of(draft.add(ring)) : List.of();
-    }
-
-    /** The links of alerts and early stages since the stamp, oldest first. Of too many alerts, those of the later ones. */
-    List<Link> evidenceSince(long stamp) {
-        List<Link> links = store.read(draft -> {
-            List<Link> found = new ArrayList<>();
-            for (var page : draft.base().pages().reversed().entrySet()) {
-                if (found.size() < tuning.rememberedEdges
-                        && page.getValue().alerts().stream().anyMatch(alert -> alert.updated() >= stamp)) {
-                    store.page(page.getKey()).alerts().stream()
-                            .flatMap(alert -> alert.links().stream())
-                            .filter(link -> link.stamp() >= stamp)
-                            .forEach(found::add);
-                }
-            }
-            stages.links(draft).filter(link -> link.stamp() >= stamp).forEach(found::add);
-            return found;
-        });
-        return platform.scheduler()
-                .offload(() -> links.stream().sorted(Link.OLDEST_FIRST).toList());
     }
 
     /**
@@ -119,9 +94,7 @@ final class Lifecycle {
             for (PageName name : draft.base().withoutSkeleton()) {
                 found.addAll(erasedAmong(store.page(name)::mentions, erasedAt));
             }
-            for (PageName name : draft.stagePages()) {
-                found.addAll(erasedAmong(stages.mentions(draft, name), erasedAt));
-            }
+
             return found;
         });
         forget(
@@ -179,7 +152,7 @@ final class Lifecycle {
                     .filter(erasure -> erasure.stamp() <= scannedThrough)
                     .toList();
             passed.forEach(erasure -> draft.setErasedThrough(erasure.stamp()));
-            stages.expire(draft, passed, scannedThrough);
+
             draft.setLists(draft.lists()
                     .withErasures(pending.stream()
                             .filter(erasure -> erasure.stamp() > scannedThrough)
@@ -218,7 +191,7 @@ final class Lifecycle {
         long members = Stream.concat(summary.members().stream(), ring.members().stream())
                 .distinct()
                 .count();
-        return alert.lastActive() >= ring.formed() - tuning.memoryMillis
+        return alert.lastActive() >= ring.formed() - tuning.quietMillis
                 && summary.formed() >= ring.formed() - tuning.keepMillis / 2
                 && !(summary.isClosed() && members > Ring.MAX_MEMBERS);
     }

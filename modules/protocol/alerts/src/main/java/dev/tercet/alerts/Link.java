@@ -11,12 +11,12 @@ import java.util.Objects;
 /**
  * An edge between two members of a group, with its stamp or {@link #OLD}.
  *
- * @param date of its first call (see {@link Dates}). It gets that when it becomes evidence
+ * @param date of its first call (see {@link Dates}). Only a live one can be sudden
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 @JsonPropertyOrder({"low", "high", "stamp", "date"})
 record Link(long low, long high, long stamp, int date) {
-    /** The stamp of an edge that is too old to be dated, or that came in a backfill. */
+    /** The stamp of an edge that had arrived too long before a scan read it. */
     static final long OLD = 0;
 
     static final Comparator<Link> OLDEST_FIRST =
@@ -30,6 +30,14 @@ record Link(long low, long high, long stamp, int date) {
 
     Link(long low, long high, long stamp) {
         this(low, high, stamp, Dates.NONE);
+    }
+
+    static Link between(long one, long other) {
+        return between(one, other, OLD, Dates.NONE);
+    }
+
+    static Link between(long one, long other, long stamp, int date) {
+        return new Link(Math.min(one, other), Math.max(one, other), stamp, date);
     }
 
     static Link of(Alerts.Edge edge) {
@@ -53,6 +61,24 @@ record Link(long low, long high, long stamp, int date) {
 
     Ends ends() {
         return new Ends(low, high);
+    }
+
+    long otherThan(long number) {
+        return number == low ? high : low;
+    }
+
+    /** The start of the minute of its first call. */
+    long minute() {
+        return Dates.stampOf(date);
+    }
+
+    /** Whether it arrived in the minute of its first call, so that its stamp tells the time more closely. */
+    boolean arrivedAtOnce() {
+        return Dates.live(Dates.of(stamp)) == date;
+    }
+
+    long calledAt() {
+        return arrivedAtOnce() ? stamp : minute();
     }
 
     boolean touches(long number) {

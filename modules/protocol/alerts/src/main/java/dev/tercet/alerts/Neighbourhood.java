@@ -1,20 +1,23 @@
 package dev.tercet.alerts;
 
+import dev.tercet.model.Dates;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 
-/** The part of the graph that one scan has read: all contacts of some numbers, and the stamps of the recent ones. */
+/** The part of the graph that one scan has read: all contacts of some numbers, and which of those links are <i>recent</i>: live, and young enough to have their minutes. */
 final class Neighbourhood {
-    private final SequencedMap<Long, long[]> contacts = new LinkedHashMap<>();
-    private final Map<Long, Map<Long, Long>> recent = new HashMap<>();
+    private final SequencedMap<Long, List<Link>> contacts = new LinkedHashMap<>();
+    private final Map<Long, Map<Long, Link>> recent = new HashMap<>();
     private final Set<Long> leftOut;
 
     Neighbourhood(Set<Long> leftOut) {
@@ -22,12 +25,13 @@ final class Neighbourhood {
     }
 
     /** @param row ascending */
-    void add(long number, List<Graph.Contact> row) {
-        contacts.put(number, row.stream().mapToLong(Graph.Contact::number).toArray());
-        for (Graph.Contact contact : row) {
-            if (contact.stamp() != Link.OLD && !leftOut.contains(contact.number())) {
-                recent.computeIfAbsent(number, _ -> new HashMap<>()).put(contact.number(), contact.stamp());
-                recent.computeIfAbsent(contact.number(), _ -> new HashMap<>()).put(number, contact.stamp());
+    void add(long number, List<Link> row) {
+        contacts.put(number, row);
+        for (Link link : row) {
+            long other = link.otherThan(number);
+            if (Dates.isLive(link.date()) && !leftOut.contains(other)) {
+                recent.computeIfAbsent(number, _ -> new HashMap<>()).put(other, link);
+                recent.computeIfAbsent(other, _ -> new HashMap<>()).put(number, link);
             }
         }
     }
@@ -45,11 +49,11 @@ final class Neighbourhood {
     }
 
     int contactsOf(long number) {
-        return contacts.getOrDefault(number, new long[0]).length;
+        return contacts.getOrDefault(number, List.of()).size();
     }
 
-    /** The stamps of a number's recent edges, by their other end. Of one that was not read, only some are known. */
-    Map<Long, Long> recentOf(long number) {
+    /** A number's recent links, by their other end. Of one that was not read, only some are known. */
+    Map<Long, Link> recentOf(long number) {
         return recent.getOrDefault(number, Map.of());
     }
 
@@ -57,41 +61,47 @@ final class Neighbourhood {
     List<Link> linksOutOf(List<Long> members) {
         List<Link> links = new ArrayList<>();
         for (long member : members) {
-            recentOf(member).forEach((other, stamp) -> {
+            recentOf(member).forEach((other, link) -> {
                 if (!members.contains(other) && isQuiet(member) && isQuiet(other)) {
-                    links.add(new Link(Math.min(member, other), Math.max(member, other), stamp));
+                    links.add(link);
                 }
             });
         }
         return links;
     }
 
-    private boolean isQuiet(long number) {
+    boolean isQuiet(long number) {
         return contacts.containsKey(number) && recentOf(number).size() < Ring.MAX_MEMBERS;
     }
 
     /** Those of a number that was read, apart from any that are left out. */
-    List<Long> rowOf(long number) {
-        return Arrays.stream(contacts.getOrDefault(number, new long[0]))
-                .boxed()
-                .filter(other -> !leftOut.contains(other))
+    List<Link> linksOf(long number) {
+        return contacts.getOrDefault(number, List.of()).stream()
+                .filter(link -> !leftOut.contains(link.otherThan(number)))
                 .toList();
+    }
+
+    List<Long> rowOf(long number) {
+        return linksOf(number).stream().map(link -> link.otherThan(number)).toList();
     }
 
     List<Link> linksAmong(Collection<Long> members) {
         List<Link> links = new ArrayList<>();
         for (long low : members) {
             for (long high : members) {
-                if (low < high && (lists(low, high) || lists(high, low))) {
-                    links.add(new Link(low, high, recentOf(low).getOrDefault(high, Link.OLD)));
+                if (low < high) {
+                    find(low, high).or(() -> find(high, low)).ifPresent(links::add);
                 }
             }
         }
         return links;
     }
 
-    boolean lists(long number, long other) {
-        long[] row = contacts.get(number);
-        return row != null && Arrays.binarySearch(row, other) >= 0;
+    /** In the first number's row, if that was read. */
+    Optional<Link> find(long number, long other) {
+        List<Link> row = contacts.getOrDefault(number, List.of());
+        int at = Collections.binarySearch(
+                row, Link.between(number, other), Comparator.comparingLong(link -> link.otherThan(number)));
+        return at < 0 ? Optional.empty() : Optional.of(row.get(at));
     }
 }

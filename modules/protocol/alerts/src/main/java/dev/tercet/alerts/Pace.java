@@ -1,88 +1,81 @@
 package dev.tercet.alerts;
 
-import dev.tercet.api.Answers;
+import dev.tercet.model.Dates;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
-/** How many edges had arrived in the whole network by each second, which is what "sudden" is measured against. */
-final class Pace {
-    /** A network that is almost empty is judged as if it had this many old edges. */
-    private static final double PRIOR_EDGES = 1_000;
+/**
+ * What share of the network's edges began in any span, which is what "sudden" is measured against. It goes by the dates
+ * of a sample, so it does not depend on when the records came.
+ *
+ * @param sampled how many of the sample's live links had begun by each minute
+ * @param leftOut the same for links that do not count
+ */
+record Pace(Inflow inflow, NavigableMap<Long, Long> sampled, int sampleSize, NavigableMap<Long, Long> leftOut) {
+    /** One busy number must not stand for the whole network. */
+    private static final int SAMPLED_PER_NUMBER = 32;
 
-    private final NavigableMap<Long, Long> arrived;
-
-    /** How many edges of each stamp do not count. */
-    private final NavigableMap<Long, Long> leftOut = new TreeMap<>();
-
-    private long size;
-
-    Pace() {
-        this(new TreeMap<>(Map.of(0L, 0L)));
+    static Pace of(Graph graph, Inflow inflow, long stamp) {
+        Map<Long, Integer> taken = new HashMap<>();
+        List<Link> sample = graph.dated(
+                stamp,
+                graph.sample(stamp).stream()
+                        .filter(link -> taken.merge(link.low(), 1, Integer::sum) <= SAMPLED_PER_NUMBER)
+                        .toList());
+        return new Pace(
+                inflow,
+                count(sample.stream().filter(link -> Dates.isLive(link.date())), Link::minute),
+                sample.size(),
+                new TreeMap<>());
     }
 
-    private Pace(NavigableMap<Long, Long> arrived) {
-        this.arrived = arrived;
-    }
-
-    /** A view of the network without these edges, which holds until the next {@link #add}. */
+    /** A view of the network without these links. */
     Pace without(Collection<Link> links) {
-        Pace rest = new Pace(arrived);
-        links.forEach(link -> rest.leftOut.merge(link.stamp(), 1L, Long::sum));
-        rest.size = size - links.size();
-        return rest;
+        return new Pace(inflow, sampled, sampleSize, count(links.stream(), Link::calledAt));
     }
 
     /**
-     * The counts show arrivals less departures. Under retention, departures are taken to be as many as they can be in a
-     * steady state, since too slow a pace would make everything look sudden.
+     * The share of all other edges that began while these did. For calls that came at once, stamps narrow that to seconds,
+     * which matters in a network that is only minutes old.
      *
-     * @param retentionS 0 if edges stay for ever
+     * @param burst earliest first
      */
-    void add(List<Answers.Point> points, long retentionS, long keepAfter) {
-        for (Answers.Point point : points) {
-            long millis = point.stamp() - knownThrough();
-            if (millis > 0) {
-                long departed = retentionS == 0 ? 0 : (long) (size * Math.min(1, millis / (1000.0 * retentionS)));
-                arrived.put(
-                        point.stamp(), arrived.lastEntry().getValue() + Math.max(0, point.edges() - size + departed));
-                size = point.edges();
-            }
+    double share(List<Link> burst) {
+        long from = burst.getFirst().minute();
+        long through = Dates.stampOf(burst.getLast().date() + Dates.MINUTE) - 1;
+        double others = (double) sum(sampled, from, through) / Math.max(1, sampleSize) * inflow.size()
+                - sum(leftOut, from, through);
+        if (burst.stream().allMatch(Link::arrivedAtOnce)) {
+            long first = burst.getFirst().stamp();
+            long last = burst.getLast().stamp();
+            others = Math.min(others, inflow.arrivals(first, last) - sum(leftOut, first, last));
         }
-        arrived.subMap(0L, false, Math.max(0, keepAfter), false).clear();
+        long size = inflow.size() - sum(leftOut, 0, Long.MAX_VALUE);
+        return Math.max(0, others - burst.size()) / (Math.max(0, size - burst.size()) + Inflow.PRIOR_EDGES);
     }
 
-    long knownThrough() {
-        return arrived.lastKey();
-    }
-
-    /** The edges that arrived between two stamps, with both rounded outward to a second that is known. */
-    long arrivals(long from, long through) {
-        Map.Entry<Long, Long> after = Objects.requireNonNullElseGet(arrived.ceilingEntry(through), arrived::lastEntry);
-        Map.Entry<Long, Long> before = arrived.floorEntry(Math.max(0, from - 1));
-        long count = after.getValue() - before.getValue();
-        for (Map.Entry<Long, Long> edges :
-                leftOut.tailMap(before.getKey(), false).entrySet()) {
-            count -= edges.getKey() <= after.getKey() ? edges.getValue() : 0;
+    /** Running totals, so that a span takes two look-ups. */
+    private static NavigableMap<Long, Long> count(Stream<Link> links, ToLongFunction<Link> time) {
+        NavigableMap<Long, Long> totals = new TreeMap<>();
+        long[] times = links.mapToLong(time).sorted().toArray();
+        for (int i = 0; i < times.length; i++) {
+            totals.put(times[i], i + 1L);
         }
-        return Math.max(0, count);
+        return totals;
     }
 
-    /** The share of the network's edges that arrived between two stamps, apart from some that are being judged. */
-    double share(long from, long through, int own) {
-        return Math.max(0, arrivals(from, through) - own) / (Math.max(0, size - own) + PRIOR_EDGES);
+    private static long sum(NavigableMap<Long, Long> totals, long from, long through) {
+        return totalAt(totals, through) - totalAt(totals, from - 1);
     }
 
-    /** The earliest stamp after which no more than this many edges have arrived, but not before the oldest. */
-    long reachOf(long arrivals, long oldest) {
-        long least = arrived.lastEntry().getValue() - arrivals;
-        return arrived.tailMap(oldest, true).entrySet().stream()
-                .filter(point -> point.getValue() >= least)
-                .map(Map.Entry::getKey)
-                .findFirst()
-                .orElse(oldest);
+    private static long totalAt(NavigableMap<Long, Long> totals, long time) {
+        Map.Entry<Long, Long> total = totals.floorEntry(time);
+        return total == null ? 0 : total.getValue();
     }
 }

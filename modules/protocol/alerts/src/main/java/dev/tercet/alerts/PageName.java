@@ -17,8 +17,8 @@ record PageName(long page, int version, String hash) {
     /** The page of the {@link Lists}. Pages of alerts follow it. */
     static final long LISTS = 0;
 
-    /** The pages of {@link EarlyStages} come from here on, far beyond those of any alert. */
-    static final long FIRST_STAGES = 1L << 62;
+    /** From here on, format 8 kept edges that had raised no alert yet. The next change drops those pages. */
+    private static final long FIRST_STAGES = 1L << 62;
 
     static final String PATTERN = "\\d+-\\d+-[0-9a-f]{16}";
 

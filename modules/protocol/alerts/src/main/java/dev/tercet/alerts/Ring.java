@@ -1,7 +1,6 @@
 package dev.tercet.alerts;
 
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,18 +16,6 @@ record Ring(
         List<Long> members, List<Link> links, List<Link> ties, long formed, double score, long closed, String reason) {
     /** This bounds the size of an alert. Of a larger group, only the lowest numbers are shown. */
     static final int MAX_MEMBERS = 100;
-
-    /** The same ring with each of its links, and then each of its ties, replaced by the next of the others. */
-    Ring with(Iterator<Link> others) {
-        return new Ring(
-                members,
-                Stream.generate(others::next).limit(links.size()).toList(),
-                Stream.generate(others::next).limit(ties.size()).toList(),
-                formed,
-                score,
-                closed,
-                reason);
-    }
 
     /** Whether the two share most of the smaller one's members. */
     boolean isPartOf(Summary alert) {

@@ -9,11 +9,9 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +34,7 @@ final class Scanner {
     private final Graph graph;
     private final AlertStore store;
     private final Lifecycle lifecycle;
-    private final Backfills backfills;
+
     private final Document<Position> position;
     private long scannedThrough;
     private @Nullable String standIn;
@@ -44,13 +42,7 @@ final class Scanner {
     private int stillRounds;
     private int costlyFailures;
 
-    Scanner(
-            Platform platform,
-            Membership membership,
-            Graph graph,
-            AlertStore store,
-            Lifecycle lifecycle,
-            Backfills backfills) {
+    Scanner(Platform platform, Membership membership, Graph graph, AlertStore store, Lifecycle lifecycle) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().alerts();
@@ -59,14 +51,15 @@ final class Scanner {
         this.graph = graph;
         this.store = store;
         this.lifecycle = lifecycle;
-        this.backfills = backfills;
+
         this.position = new Document<>(platform, "alerts-scanned", Position.class, new Position(0, null));
     }
 
     void run(BooleanSupplier isInCharge) {
         while (true) {
             state.changed().await(isInCharge);
-            // A node that is no longer in charge drops its memory of edges, since it would miss erasures.
+            // A node that is no longer in charge drops the edges that it meant to look at again, since it would miss
+            // erasures.
             Detector detector = new Detector(graph, tuning, timetable.windowS(), scheduler::offload);
             while (isInCharge.getAsBoolean()) {
                 try {
@@ -149,34 +142,18 @@ final class Scanner {
         }
         long stamp = nextStamp();
         long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
-        if (!detector.hasScanned()) {
-            detector.recall(lifecycle.evidenceSince(stamp - tuning.memoryMillis), stamp);
-        }
-        Backfills.ForScan loads = backfills.forScan();
-        List<Ring> rings = detector.scan(stamp, oldest, store.index().lists(), loads::old).stream()
-                .map(loads::qualified)
-                .toList();
+        List<Ring> rings =
+                detector.scan(scannedThrough, stamp, oldest, store.index().lists());
         if (detector.wasCutShort()) {
             LOG.debug("The scan for rings at {} left out what cost too much", stamp);
             platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);
         }
-        if (!rings.isEmpty() || !detector.earlyStages().isEmpty()) {
-            lifecycle.raise(dated(rings, stamp), detector.earlyStages(), stamp);
+        if (!rings.isEmpty()) {
+            lifecycle.raise(rings, stamp);
         }
         learn(position.change(old -> new Position(Math.max(old.scannedThrough, stamp), old.standIn)));
         detector.forget(store.index().lists().erasures());
         lifecycle.expire(state.watermarkMillis(), scannedThrough);
-    }
-
-    /** One question serves all rings, so a scan that has found many does not fall behind. */
-    private List<Ring> dated(List<Ring> rings, long stamp) {
-        Iterator<Link> dated = graph.dated(
-                        stamp,
-                        rings.stream()
-                                .flatMap(ring -> Stream.concat(ring.links().stream(), ring.ties().stream()))
-                                .toList())
-                .iterator();
-        return rings.stream().map(ring -> ring.with(dated)).toList();
     }
 
     /** Scans that have fallen behind stop overlapping, which doubles their speed. */

@@ -20,7 +20,7 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
     private record Suspect(Answers.Subscriber counts, double lead) {}
 
     /** Watched numbers first, and then those who are furthest ahead. */
-    List<Answers.Subscriber> at(long stamp, Pace pace, Set<Long> leftOut, Set<Long> watched) {
+    List<Answers.Subscriber> at(long stamp, Inflow inflow, Set<Long> leftOut, Set<Long> watched) {
         long windowStart = stamp - windowS * 1000L;
         // Most who surge close one triangle, which says too little to be worth a look-up.
         List<Answers.Surge> surges = withWatched(graph.surges(stamp, windowS, tuning.surgers), watched, stamp).stream()
@@ -31,7 +31,7 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
         boolean isLate = graph.isLongAgo(stamp);
         List<Answers.Subscriber> now = isLate ? graph.latestCounts(numbers) : graph.counts(stamp, numbers);
         List<Answers.Subscriber> before = isLate ? guessedBefore(surges, now) : graph.counts(windowStart, numbers);
-        double growth = Math.max(MIN_GROWTH, pace.share(windowStart + 1, stamp, 0));
+        double growth = Math.max(MIN_GROWTH, inflow.share(windowStart + 1, stamp));
         return offload.run(() -> IntStream.range(0, numbers.size())
                 .filter(i -> now.get(i).contacts() <= tuning.hubContacts)
                 .mapToObj(i -> new Suspect(

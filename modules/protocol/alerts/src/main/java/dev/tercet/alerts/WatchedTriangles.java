@@ -1,13 +1,15 @@
 package dev.tercet.alerts;
 
+import dev.tercet.model.Dates;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * The triangles of a watched number that have closed within the last hour. They count however old their other edges are,
+ * The triangles of a watched number that have closed within one hour. They count however old their other edges are,
  * so this finds what the search for sudden groups cannot: a number that is linked to both ends of many old edges.
  *
  * @param triangles the latest first
@@ -15,36 +17,41 @@ import java.util.TreeSet;
 record WatchedTriangles(long number, List<Triangle> triangles) {
     private static final long HOUR_MILLIS = 3_600_000;
 
-    record Triangle(long one, long other, Link closing) {}
+    record Triangle(long one, long other, Link closing, long arrived) {}
 
-    /** The number and its contacts must have been read. A triangle with two unread corners is missed. */
-    static WatchedTriangles of(long number, Neighbourhood neighbourhood, long stamp) {
+    /** The fullest hour that has an edge which arrived after the stamp. The number and its contacts must have been read.
+     * A triangle with two unread corners is missed. */
+    static WatchedTriangles of(long number, Neighbourhood neighbourhood, long after) {
         List<Long> contacts = neighbourhood.rowOf(number);
         List<Triangle> triangles = new ArrayList<>();
         for (long one : contacts) {
             for (long other : neighbourhood.rowOf(one)) {
-                if (neighbourhood.lists(number, other)
+                if (neighbourhood.find(number, other).isPresent()
                         && (one < other || !neighbourhood.read().contains(other))) {
-                    Link closing = neighbourhood.linksAmong(List.of(number, one, other)).stream()
-                            .max(Link.OLDEST_FIRST)
-                            .orElseThrow();
-                    if (closing.stamp() != Link.OLD && closing.stamp() > stamp - HOUR_MILLIS) {
-                        triangles.add(new Triangle(one, other, closing));
+                    List<Link> sides = neighbourhood.linksAmong(List.of(number, one, other));
+                    Link closing = Collections.max(sides, Comparator.comparingInt(Link::date));
+                    if (Dates.isLive(closing.date())) {
+                        triangles.add(new Triangle(
+                                one,
+                                other,
+                                closing,
+                                Collections.max(sides, Link.OLDEST_FIRST).stamp()));
                     }
                 }
             }
         }
-        triangles.sort(Comparator.comparing(Triangle::closing, Link.OLDEST_FIRST.reversed()));
-        return new WatchedTriangles(number, triangles);
-    }
-
-    List<Link> closings() {
-        return triangles.stream().map(Triangle::closing).toList();
-    }
-
-    /** Whether the threshold has been reached, and a triangle has closed since the stamp. */
-    boolean isDue(int threshold, long after) {
-        return triangles.size() >= threshold && triangles.getFirst().closing.stamp() > after;
+        triangles.sort(Comparator.comparingInt(triangle -> -triangle.closing.date()));
+        List<Triangle> fullest = List.of();
+        int fresh = 0;
+        for (int first = 0, end = 0; first < triangles.size(); first++) {
+            long from = triangles.get(first).closing.minute() - HOUR_MILLIS;
+            for (; end < triangles.size() && triangles.get(end).closing.minute() >= from; end++) {
+                fresh += triangles.get(end).arrived > after ? 1 : 0;
+            }
+            fullest = fresh > 0 && end - first > fullest.size() ? triangles.subList(first, end) : fullest;
+            fresh -= triangles.get(first).arrived > after ? 1 : 0;
+        }
+        return new WatchedTriangles(number, fullest);
     }
 
     /** The number and the corners of its latest triangles, as many as an alert holds. The reason names no number. */
@@ -53,7 +60,7 @@ record WatchedTriangles(long number, List<Triangle> triangles) {
         triangles.stream()
                 .takeWhile(_ -> members.size() + 2 <= Ring.MAX_MEMBERS)
                 .forEach(triangle -> members.addAll(List.of(triangle.one, triangle.other)));
-        long formed = triangles.getFirst().closing.stamp();
+        long formed = triangles.stream().mapToLong(Triangle::arrived).max().orElseThrow();
         return new Ring(
                 List.copyOf(members),
                 neighbourhood.linksAmong(members),
@@ -61,8 +68,7 @@ record WatchedTriangles(long number, List<Triangle> triangles) {
                 formed,
                 score,
                 triangles.size(),
-                "A number on the watch-list closed " + triangles.size()
-                        + " triangles, whose last records were received within "
-                        + Group.span(formed - triangles.getLast().closing.stamp()) + ".");
+                "A number on the watch-list closed " + triangles.size() + " triangles within "
+                        + Group.span(triangles.getLast().closing, triangles.getFirst().closing) + ".");
     }
 }

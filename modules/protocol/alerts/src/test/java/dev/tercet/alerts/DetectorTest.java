@@ -7,7 +7,6 @@ import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -60,7 +59,7 @@ class DetectorTest {
         connect(traffic, numbers(1, 12), START + 3_000, 500);
         Detector detector = new Detector(new ReplayedGraph(traffic), TUNING, Supplier::get);
 
-        assertThat(detector.scan(START + 5_000, START - 600_000, Lists.EMPTY, _ -> Set.of()))
+        assertThat(detector.scan(START, START + 5_000, START - 600_000, Lists.EMPTY))
                 .map(Ring::members)
                 .contains(numbers(1, 12));
         assertThat(detector.wasCutShort()).isEqualTo(pairs > 1);
@@ -85,8 +84,7 @@ class DetectorTest {
         ReplayedGraph graph = new ReplayedGraph(traffic);
         graph.isLate = true;
 
-        assertThat(new Detector(graph, TUNING, Supplier::get)
-                        .scan(START + 5_000, START - 600_000, Lists.EMPTY, _ -> Set.of()))
+        assertThat(new Detector(graph, TUNING, Supplier::get).scan(START, START + 5_000, START - 600_000, Lists.EMPTY))
                 .map(Ring::members)
                 .containsExactly(numbers(1, 12));
     }
@@ -98,8 +96,7 @@ class DetectorTest {
         connect(traffic, numbers(5, 8), START + 1_900_000, 500);
         connect(traffic, numbers(1, 8), START + 3_900_000, 500);
         assertThat(scan(traffic).getLast().reason())
-                .startsWith(
-                        "8 numbers made 28 of their 28 possible links, whose first records were received in 3 bursts");
+                .startsWith("8 numbers made 28 of their 28 possible links, whose first calls were made in 3 bursts");
     }
 
     @Test
@@ -138,7 +135,7 @@ class DetectorTest {
             }
         }
         List<Summary> raised = new Trial().alerts(traffic);
-        assertThat(raised).hasSizeLessThan(2 * rings);
+        assertThat(raised).hasSizeLessThanOrEqualTo(rings + 2);
         assertThat(raised)
                 .filteredOn(Summary::isListed)
                 .hasSize(rings)
@@ -204,6 +201,42 @@ class DetectorTest {
         assertThat(trial.precision()).as("%s", trial).isGreaterThanOrEqualTo(0.5);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300_000, 86_400_000})
+    void theSameCallsRaiseTheSameAlertsLiveOrInFiles(long fileMillis) {
+        Traffic traffic = new Traffic(86_400);
+        LongStream.range(0, 100_000).forEach(_ -> traffic.backfill(stranger(), stranger()));
+        connect(traffic, numbers(1, 5), START + 30_000, 60_000);
+        connect(traffic, numbers(11, 18), START, 3_600_000);
+        connect(traffic, numbers(21, 28), START, 86_400_000);
+        List<Long> household = numbers(31, 35);
+        connect(traffic, household, START, 1_800_000);
+        List<Long> team = numbers(41, 50);
+        team.forEach(member -> traffic.backfill(member, 51));
+        connect(traffic, team, START, 3_600_000);
+        List<Long> schoolClass = numbers(61, 85);
+        traffic.connect(schoolClass, () -> random.nextInt(5) < 2, () -> START + random.nextDouble(7_200_000));
+
+        assertThat(new Trial(fileMillis, 0).alerts(traffic))
+                .map(Summary::members)
+                .containsExactlyInAnyOrder(numbers(1, 5), numbers(11, 18), numbers(21, 28));
+    }
+
+    @Test
+    void victimsWhomAllItsMembersCallDoNotHideARing() {
+        Traffic traffic = strangers(120);
+        List<Long> ring = numbers(1, 8);
+        numbers(100, 150).forEach(victim -> ring.forEach(member -> traffic.call(member, victim, START + 60_000)));
+        connect(traffic, ring, START + 60_000, 2_000);
+        assertThat(found(traffic)).anyMatch(members -> members.containsAll(ring));
+    }
+
+    @Test
+    void slowRingsAreFoundByTheirCluesWhereNoSurgeShowsThem() {
+        Trial trial = new Trial(0, 2.5).run(Province.generate(2, 12_000, 20));
+        assertThat(trial.recall()).as("%s", trial).isGreaterThanOrEqualTo(0.8);
+    }
+
     /** Strangers call each other 50 times a second, and have done so for ten minutes. */
     private Traffic strangers(int seconds) {
         Traffic traffic = new Traffic(seconds);
@@ -243,7 +276,7 @@ class DetectorTest {
         Detector detector = new Detector(new ReplayedGraph(traffic), TUNING, Supplier::get);
         List<Ring> rings = new ArrayList<>();
         for (long stamp = START; stamp <= traffic.end; stamp += TUNING.stepMillis) {
-            rings.addAll(detector.scan(stamp, stamp - TUNING.lookBackS * 1000L, lists, _ -> Set.of()));
+            rings.addAll(detector.scan(stamp - TUNING.stepMillis, stamp, stamp - TUNING.lookBackS * 1000L, lists));
         }
         return rings;
     }

@@ -30,17 +30,9 @@ class FormatsTest {
     }
 
     @Test
-    void aPageOfEarlyStages() {
-        assertBytes(
-                new EarlyStages.Sheet(1, List.of(new Link(2, 3, 4, 5))),
-                "bf65626567756e01656c696e6b73819f02030405ffff");
-    }
-
-    @Test
     void linksThatWereStoredBeforeFormat9HaveNoDate() {
-        byte[] stored = HexFormat.of().parseHex("bf65626567756e01656c696e6b73819f020304ffff");
-
-        assertThat(Wire.decode(stored, EarlyStages.Sheet.class).links()).containsExactly(new Link(2, 3, 4, 0));
+        assertThat(Wire.decode(HexFormat.of().parseHex("9f020304ff"), Link.class))
+                .isEqualTo(new Link(2, 3, 4, 0));
     }
 
     @Test
@@ -66,16 +58,7 @@ class FormatsTest {
         assertJson(new Ages.Seen(3, List.of(new Ages.Gap(2, 1))), "{'through':3,'gaps':[{'through':2,'millis':1}]}");
         assertJson(new Scanner.Position(4, null), "{'scanned_through':4}");
         assertJson(new Scanner.Position(4, "n"), "{'scanned_through':4,'stand_in':'n'}");
-        assertJson(
-                new Backfills.Spans(List.of(new Backfills.Span(100, 900, null)))
-                        .with(
-                                new Backfills.Loader("n", 1),
-                                List.of(
-                                        new Backfills.Span(9_000L, 9_000L, new Backfills.Loader("n", 1)),
-                                        new Backfills.Span(200L, 200L, new Backfills.Loader("n", 1)),
-                                        new Backfills.Span(1_000L, 1_000L, new Backfills.Loader("n", 1)))),
-                "{'spans':[{'from':100,'through':900},{'from':200,'through':1000,'loader':{'node':'n','process':1}},"
-                        + "{'from':9000,'through':9000,'loader':{'node':'n','process':1}}]}");
+
         assertJson(
                 new Deliveries.Position(new Alerts.Webhook("u", "c"), 5),
                 "{'webhook':{'url':'u','console':'c'},'delivered_id':5}");

@@ -116,13 +116,7 @@ final class Town {
     }
 
     private void connect(List<Long> members, double density, DoubleSupplier when) {
-        for (int one = 0; one < members.size(); one++) {
-            for (int other = 0; other < one; other++) {
-                if (random.nextDouble() < density) {
-                    traffic.call(members.get(one), members.get(other), when.getAsDouble());
-                }
-            }
-        }
+        traffic.connect(members, () -> random.nextDouble() < density, when);
     }
 
     private long anybody() {

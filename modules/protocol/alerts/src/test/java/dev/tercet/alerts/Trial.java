@@ -7,11 +7,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Runs the detector over made-up traffic, and scores its alerts. An alert is true, and its ring found, if at least half
@@ -23,25 +22,61 @@ final class Trial {
     private record Outcome(Traffic.Planted ring, boolean isFound) {}
 
     private final List<Outcome> outcomes = new ArrayList<>();
-    private final List<Summary> falseAlerts = new ArrayList<>();
-    private long scans;
-    private long contactsRead;
+    /** The members of each alert that is listed at the end. */
+    final List<List<Long>> raised = new ArrayList<>();
 
-    /** The arguments are a generator (town or city), its people, its age in seconds, and the first and last seed. */
+    private final List<Summary> falseAlerts = new ArrayList<>();
+    private final Map<String, Integer> falseByKind = new TreeMap<>();
+    private final Map<String, Integer> innocentsByKind = new TreeMap<>();
+    private final long fileMillis;
+    private final double leastStrength;
+    private long edges;
+    private long contactsRead;
+    private long clues;
+
+    Trial() {
+        this(0, 0);
+    }
+
+    /** See {@link ReplayedGraph} for both. */
+    Trial(long fileMillis, double leastStrength) {
+        this.fileMillis = fileMillis;
+        this.leastStrength = leastStrength;
+    }
+
+    /**
+     * The arguments are a generator, its people, their contacts (province, country) or its age in seconds (town, city), the
+     * first and the last seed, and any number of ways to run, each as SECONDS_BETWEEN_FILES/LEAST_STRENGTH.
+     */
     public static void main(String[] arguments) {
         int people = Integer.parseInt(arguments[1]);
-        int ageS = Integer.parseInt(arguments[2]);
-        Trial trial = new Trial();
-        LongStream.rangeClosed(Long.parseLong(arguments[3]), Long.parseLong(arguments[4]))
-                .forEach(seed -> trial.run(
-                        arguments[0].equals("town")
-                                ? Town.generate(seed, people, ageS, 900)
-                                : City.generate(seed, people, ageS, 900)));
-        System.out.println(String.join(" ", arguments) + ": " + trial);
+        int size = Integer.parseInt(arguments[2]);
+        List<Trial> trials = Stream.of(arguments)
+                .skip(5)
+                .map(way -> way.split("/", -1))
+                .map(way -> new Trial(1_000 * Long.parseLong(way[0]), Double.parseDouble(way[1])))
+                .toList();
+        for (long seed = Long.parseLong(arguments[3]); seed <= Long.parseLong(arguments[4]); seed++) {
+            Traffic traffic = switch (arguments[0]) {
+                case "town" -> Town.generate(seed, people, size, 900);
+                case "city" -> City.generate(seed, people, size, 900);
+                case "province" -> Province.generate(seed, people, size);
+                default -> Country.generate(seed, people, size);
+            };
+            trials.parallelStream().forEach(trial -> trial.run(traffic));
+        }
+        for (Trial trial : trials) {
+            System.out.println(trial.fileMillis / 1_000 + "/" + trial.leastStrength + ": " + trial + "\n  "
+                    + trial.raised.stream()
+                            .filter(trials.getFirst().raised::contains)
+                            .count() + " of " + trial.raised.size()
+                    + " alerts have exactly the members of one of the first way's");
+        }
     }
 
     Trial run(Traffic traffic) {
         List<Summary> unmatched = new ArrayList<>(alerts(traffic));
+        unmatched.stream().filter(Summary::isListed).forEach(alert -> raised.add(alert.members()));
         for (Traffic.Planted ring : traffic.rings) {
             var match = unmatched.stream()
                     .filter(alert -> matches(alert.members(), ring.members()))
@@ -50,6 +85,9 @@ final class Trial {
             outcomes.add(new Outcome(ring, match.isPresent()));
         }
         falseAlerts.addAll(unmatched);
+
+        traffic.innocents.forEach(group -> innocentsByKind.merge(group.traits().getFirst(), 1, Integer::sum));
+        unmatched.forEach(alert -> falseByKind.merge(kindOf(alert, traffic), 1, Integer::sum));
         return this;
     }
 
@@ -75,27 +113,33 @@ final class Trial {
         }
         StringBuilder text = new StringBuilder(String.format(
                 Locale.ROOT,
-                "recall %.1f%% of %d, precision %.1f%% (%d false), %d contacts read a scan%n",
+                "recall %.1f%% of %d, precision %.1f%% (%d false), %d clues and %d contacts read for 500,000 new edges%n",
                 100 * recall(),
                 count(outcome -> size(outcome) >= 5),
                 100 * precision(),
                 falseAlerts.size(),
-                contactsRead / scans));
+                500_000 * clues / edges,
+                500_000 * contactsRead / edges));
         groups.forEach((name, some) -> text.append(
                 "  " + name + " " + some.stream().filter(Outcome::isFound).count() + "/" + some.size() + ";"));
         Map<Integer, Integer> falseBySize = new TreeMap<>();
         falseAlerts.forEach(alert -> falseBySize.merge(alert.members().size(), 1, Integer::sum));
-        return text + "\n  false alerts by size " + falseBySize;
+        return text + "\n  false alerts by size " + falseBySize + ", by kind " + falseByKind + " of " + innocentsByKind;
     }
 
     /** All that were raised, and so were sent to the webhook, also those that a larger one has taken in. */
     List<Summary> alerts(Traffic traffic) {
-        ReplayedGraph graph = new ReplayedGraph(traffic);
+        ReplayedGraph graph = new ReplayedGraph(traffic, fileMillis);
+        graph.leastStrength = leastStrength;
         Detector detector = new Detector(graph, TUNING, Supplier::get);
         List<StoredAlert> alerts = new ArrayList<>();
-        for (long stamp = Traffic.START; stamp <= traffic.end; stamp += TUNING.stepMillis, scans++) {
+        long lastCall = Traffic.START;
+        for (long stamp = Traffic.START;
+                graph.nextStamp() < Long.MAX_VALUE || stamp <= lastCall + 60_000;
+                stamp += TUNING.stepMillis) {
+            lastCall = graph.nextStamp() <= stamp ? stamp : lastCall;
             long oldest = stamp - TUNING.lookBackS * 1000L;
-            for (Ring ring : detector.scan(stamp, oldest, Lists.EMPTY, _ -> Set.of())) {
+            for (Ring ring : detector.scan(stamp - TUNING.stepMillis, stamp, oldest, Lists.EMPTY)) {
                 List<StoredAlert> related = alerts.stream()
                         .filter(alert -> Growth.belongsTo(ring, alert.summary()))
                         .toList();
@@ -108,10 +152,25 @@ final class Trial {
             }
         }
         contactsRead += graph.contactsRead;
+        clues += graph.cluesGiven;
+        edges += graph.liveEdges;
         return alerts.stream()
                 .map(StoredAlert::summary)
                 .sorted(Comparator.comparingDouble(Summary::score).reversed())
                 .toList();
+    }
+
+    private static String kindOf(Summary alert, Traffic traffic) {
+        Predicate<Traffic.Planted> hasMost = group ->
+                2 * alert.members().stream().filter(group.members()::contains).count()
+                        > alert.members().size();
+        return traffic.rings.stream().anyMatch(hasMost)
+                ? "fragment"
+                : traffic.innocents.stream()
+                        .filter(hasMost)
+                        .map(group -> group.traits().getFirst())
+                        .findFirst()
+                        .orElse("other");
     }
 
     private static boolean matches(List<Long> alert, List<Long> ring) {

@@ -41,6 +41,7 @@ final class EpochCloser implements Forgetting.Team {
     private final Exchange exchange;
     private final CreditCodec codec;
     private final Stopwatch stopwatch;
+    private final ClueBox clues;
     private final int index;
     private final long epoch;
     private int rounds;
@@ -53,6 +54,7 @@ final class EpochCloser implements Forgetting.Team {
             Exchange exchange,
             CreditCodec codec,
             Stopwatch stopwatch,
+            ClueBox clues,
             int index,
             long epoch) {
         this.scheduler = scheduler;
@@ -61,6 +63,7 @@ final class EpochCloser implements Forgetting.Team {
         this.exchange = exchange;
         this.codec = codec;
         this.stopwatch = stopwatch;
+        this.clues = clues;
         this.index = index;
         this.epoch = epoch;
     }
@@ -73,6 +76,7 @@ final class EpochCloser implements Forgetting.Team {
      */
     Closed close(List<byte[]> shares, Agenda agenda, Calendar calendar, Transfers transfers) {
         Shares dealt = new Shares(shares, store.grouping(), calendar.stampOf(epoch));
+        clues.earn(dealt.count());
         Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, dealt.erasures());
         Credits departures = forgetting.depart();
         // Copied edges count as records do, in that the sweep for expired edges must not end before they have left.
@@ -118,8 +122,10 @@ final class EpochCloser implements Forgetting.Team {
 
     @Override
     public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
+        int looks = clues.looks();
         Step step = store.compute(group -> {
             Pass pass = group.begin(half, valuation);
+            pass.allowLooks(looks);
             return step(pass, pass.deduplicate(edges.apply(group)));
         });
         while (step.outcome == null) {
@@ -127,6 +133,7 @@ final class EpochCloser implements Forgetting.Team {
             List<byte[]> received = swap(sent.encoded);
             step = store.compute(_ -> step(sent.pass, sent.pass.exchange(decode(received, sent.messages))));
         }
+        clues.add(step.pass.clues(), step.pass.looksTaken());
         return step.outcome;
     }
 

@@ -17,10 +17,12 @@ import java.util.List;
 /** Runs a {@link GraphReplica} for each part that this node holds, and deals out the lanes that pass through it. */
 public final class Graphs {
     private final Membership membership;
+    private final ClueBox clues;
     private final HostedParts<GraphReplica> replicas;
 
     public Graphs(Platform platform, Membership membership, Feeds feeds, Stores stores) {
         this.membership = membership;
+        this.clues = new ClueBox(platform.scheduler(), membership.state());
         Surroundings node = new Surroundings(
                 platform,
                 membership.state(),
@@ -28,7 +30,8 @@ public final class Graphs {
                 membership.network(),
                 feeds,
                 membership.copyThrottle(),
-                membership.crossSite());
+                membership.crossSite(),
+                clues);
         this.replicas = new HostedParts<>(
                 platform,
                 membership.state(),
@@ -44,6 +47,7 @@ public final class Graphs {
     }
 
     public void start() {
+        membership.network().serve(ClueBox.RPC, clues::take);
         membership
                 .network()
                 .serveStream(

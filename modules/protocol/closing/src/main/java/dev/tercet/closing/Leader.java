@@ -51,6 +51,7 @@ final class Leader {
     private final ClusterState state;
     private final Network network;
     private final Feeds feeds;
+    private final ClueBox clues;
     private final Part part;
     private final Scope scope;
     private final PartStore store;
@@ -74,6 +75,7 @@ final class Leader {
         this.state = node.state();
         this.network = node.network();
         this.feeds = node.feeds();
+        this.clues = node.clues();
         this.part = part;
         this.scope = scope;
         this.store = store;
@@ -254,7 +256,15 @@ final class Leader {
         long beganMillis = platform.scheduler().monotonicMillis();
         stopwatch.enter(Stage.COMPUTING);
         EpochCloser.Closed closed = new EpochCloser(
-                        platform.scheduler(), scope, store, stint.exchange, codec, stopwatch, part.index(), epoch)
+                        platform.scheduler(),
+                        scope,
+                        store,
+                        stint.exchange,
+                        codec,
+                        stopwatch,
+                        clues,
+                        part.index(),
+                        epoch)
                 .close(next.payloads(), agenda, stint.calendar, stint.transfers);
         agenda = closed.agenda();
         byte[] sum = closed.credits();

@@ -38,6 +38,10 @@ final class Shares implements Arrivals {
         count = runs.stream().mapToLong(Run::count).sum();
     }
 
+    long count() {
+        return count;
+    }
+
     List<Erasure> erasures() {
         return erasures;
     }

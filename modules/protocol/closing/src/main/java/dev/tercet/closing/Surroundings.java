@@ -16,4 +16,5 @@ record Surroundings(
         Network network,
         Feeds feeds,
         CopyThrottle copyThrottle,
-        CrossSiteCalls crossSite) {}
+        CrossSiteCalls crossSite,
+        ClueBox clues) {}

@@ -221,24 +221,9 @@ class AlertsTest {
     }
 
     @Test
-    void aForgottenNumberLeavesTheFirstStages() {
+    void aFirstStageIsStoredNowhereButInTheGraph() {
         formAFirstStage();
-        long number = ring(0, 4).getFirst();
-        assertThat(nodesThatHold(number)).isNotEmpty();
-        world.machine("b-2").run(() -> engines.get("b-2").privacy().erase(List.of(number)));
-        world.runFor(2 * SCANNED_MILLIS);
-        assertThat(nodesThatHold(number)).isEmpty();
-        assertThat(nodesThatHold(ring(0, 4).get(1))).isNotEmpty();
-    }
-
-    @Test
-    void theScansGoOnWithoutFirstStagesThatAreLost() {
-        formAFirstStage();
-        world.machines().forEach(this::deleteAlerts);
-        world.machine("a-1").kill();
-        world.runFor(5_000);
-        raise(1);
-        assertThat(list("b-2")).map(Alerts.Alert::members).containsExactly(ring(1, 8));
+        assertThat(ring(0, 4)).allMatch(number -> nodesThatHold(number).isEmpty());
     }
 
     @Test
@@ -812,8 +797,7 @@ class AlertsTest {
     @Test
     void backfillsAndAllowedNumbersRaiseNothingAndAWatchedTriangleDoes() {
         start(9);
-        long stamp = save(clique(ring(0, 12)));
-        world.machine("b-1").run(() -> engines.get("b-1").alerts().markBackfill(stamp, clique(ring(0, 12))));
+        world.await(send(new Ingest.Batch(null, 0, clique(ring(0, 12))).asBackfill()));
         long allowed = ring(1, 8).getLast();
         ask("c-1", alerts -> alerts.add(ListName.ALLOW, allowed, "The switchboard", "nils"));
         ask("c-1", alerts -> alerts.add(ListName.WATCH, ring(2, 3).getFirst(), "", "nils"));
@@ -829,89 +813,69 @@ class AlertsTest {
         assertThat(list("a-1").getLast().watched()).containsExactly(ring(2, 3).getFirst());
     }
 
-    @Test
-    void aBackfillHidesNoRingThatSharesItsStamp() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, Ingest.ANY_TIME})
+    void aBackfillRaisesNothingAndHidesNoRingOfItsStampThoughEveryNodeRestarts(long calledAt) {
         start(13);
-        Edges both = clique(ring(0, 12));
-        both.addAll(clique(ring(1, 12)));
-        long stamp = save(both);
-        world.machine("c-2").run(() -> engines.get("c-2").alerts().markBackfill(stamp, clique(ring(0, 12))));
-        world.machine("b-1").run(() -> engines.get("b-1").alerts().markBackfill(stamp, new Edges(0)));
+        world.runFor(SCANNED_MILLIS);
+        var old = send(new Ingest.Batch(null, 0, clique(ring(0, 12)))
+                .withCalledAt(calledAt)
+                .asBackfill());
+        var live = send(new Ingest.Batch(null, 0, clique(ring(1, 12))));
+        assertThat(world.await(old).stamp()).isEqualTo(world.await(live).stamp());
+        world.runFor(1_500);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(this::launch);
+        world.runFor(3 * SCANNED_MILLIS);
+        save(clique(ring(0, 13)));
         world.runFor(SCANNED_MILLIS);
 
         assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(1, 12));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aBackfillWhoseNodeHasDiedHidesNoRingAndTheAlertsSayThatTheyMayBeFalse(boolean restarts) {
-        start(14);
-        Edges both = clique(ring(0, 12));
-        both.addAll(clique(ring(2, 12)));
-        long stamp = save(both);
-        world.machine("c-2").run(() -> engines.get("c-2").alerts().markBackfill(stamp, clique(ring(0, 12))));
-        world.machine("c-2").kill();
-        if (restarts) {
-            boot(world.machine("c-2"));
-        }
-        world.runFor(2 * SCANNED_MILLIS);
-        raise(1);
-
-        assertThat(list("a-1"))
-                .filteredOn(alert -> alert.reason().endsWith("from a backfill at that time."))
-                .map(Alerts.Alert::members)
-                .containsExactlyInAnyOrder(ring(0, 12), ring(2, 12));
-        assertThat(list("a-1")).hasSize(3);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aBackfillThatIsSavedButNeverMarkedRaisesOnlyAlertsThatSayTheyMayBeFalse(boolean dies) {
-        start(14);
-        ask("c-2", Alerts::beginBackfill);
-        save(clique(ring(0, 12)));
-        if (dies) {
-            world.machine("c-2").kill();
-        }
-        world.runFor(2 * SCANNED_MILLIS);
-        raise(1);
-
-        assertThat(list("a-1"))
-                .hasSize(2)
-                .filteredOn(alert -> alert.reason().endsWith("from a backfill at that time."))
-                .map(Alerts.Alert::members)
-                .containsExactly(ring(0, 12));
-    }
-
+    /** Each link comes in a window of its own, and the graph keeps its stamp for only 6 s. */
     @Test
-    void withoutAQuorumABackfillIsRefusedInTime() {
-        start(14);
-        world.cutSite(2);
-        assertThatThrownBy(() -> ask("c-2", Alerts::beginBackfill)).hasMessageContaining("needs the registry");
-    }
-
-    /** With tiny sizes, two batches fill a scratch file, and a hundred are more than a node keeps. */
-    @ParameterizedTest
-    @ValueSource(ints = {3, 100})
-    void aBackfillOfAnySizeHidesNoRing(int batches) {
-        tuning = CRAMPED;
-        start(15);
-        Edges both = clique(ring(0, 12));
-        both.addAll(clique(ring(1, 12)));
-        long stamp = save(both);
-        world.machine("c-2").run(() -> {
-            Alerts alerts = engines.get("c-2").alerts();
-            alerts.markBackfill(stamp, clique(ring(0, 12)));
-            for (int batch = 0; batch < batches; batch++) {
-                alerts.markBackfill(stamp, clique(ring(2, 12)));
+    void aRingThatTookADayIsRaisedButNotATeamWhoseMembersShareAnOldColleague() {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, 6, null));
+        start(38);
+        world.await(send(new Ingest.Batch(null, 0, star(1_000_009_000, ring(1, 8)))
+                .withCalledAt(0)
+                .asBackfill()));
+        long calledAt = world.nowMillis() - 28 * 3_000_000L;
+        for (int one = 0; one < 8; one++) {
+            for (int other = 0; other < one; other++, calledAt += 3_000_000) {
+                Edges both = Edges.wrap(
+                        ring(0, 8).get(one),
+                        ring(0, 8).get(other),
+                        ring(1, 8).get(one),
+                        ring(1, 8).get(other));
+                world.await(send(new Ingest.Batch(null, 0, both).withCalledAt(calledAt)));
+                world.runFor(3_000);
             }
-        });
+        }
         world.runFor(SCANNED_MILLIS);
 
-        assertThat(list("a-1"))
-                .map(Alerts.Alert::members)
-                .containsExactlyInAnyOrderElementsOf(
-                        batches == 3 ? List.of(ring(1, 12)) : List.of(ring(0, 12), ring(1, 12)));
+        assertThat(list("a-1")).singleElement().satisfies(alert -> {
+            assertThat(alert.members()).isEqualTo(ring(0, 8));
+            assertThat(alert.reason())
+                    .contains("28 of their 28 possible links, whose first calls were made within 23 h");
+        });
+    }
+
+    /** The backfill's members close more triangles, and take all the places for suspects. */
+    @Test
+    void aRingThatTheSurgesDoNotShowIsFoundByTheCluesOfThePasses() {
+        start(39);
+        save(clique(ring(0, 4)));
+        world.runFor(SCANNED_MILLIS);
+        Edges busy = new Edges(0);
+        IntStream.rangeClosed(1, tuning.alerts().suspects / 10)
+                .forEach(circle -> busy.addAll(clique(ring(circle, 12))));
+        var _ = send(new Ingest.Batch(null, 0, busy).withCalledAt(0).asBackfill());
+        save(clique(ring(0, 7)));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(0, 7));
     }
 
     @Test
@@ -1188,6 +1152,10 @@ class AlertsTest {
     private void raise(int ring) {
         save(clique(ring(ring, 8)));
         world.runFor(SCANNED_MILLIS);
+    }
+
+    private CompletableFuture<Ingest.Receipt> send(Ingest.Batch batch) {
+        return world.machine("b-2").start(() -> engines.get("b-2").ingest().save(batch));
     }
 
     private long save(Edges edges) {

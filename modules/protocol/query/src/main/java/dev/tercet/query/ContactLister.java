@@ -33,7 +33,7 @@ final class ContactLister {
         Watermarks.Mark mark = watermarks.resolve(asked);
         watermarks.requireHistory(mark.stamp());
         // One extra contact is fetched, to find out whether a full page is the last.
-        Contacts.Contact[] found = contacts.of(new long[] {number}, mark.epoch(), mark.epoch(), after, limit + 1, true)
+        Contacts.Contact[] found = contacts.of(new long[] {number}, mark.epoch(), mark.epoch(), after, limit + 1)
                 .getFirst();
         List<Answers.Contact> page = Stream.of(found)
                 .limit(limit)

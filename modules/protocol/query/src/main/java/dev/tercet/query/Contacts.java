@@ -5,6 +5,7 @@ import dev.tercet.cluster.FanOut;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
+import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.ReadBudget;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 public final class Contacts {
     /**
      * @param epoch when the edge between the two arrived, or 0 if that was not after the epoch asked about
-     * @param date of their first call, if that was asked for. It has yet to fade
+     * @param date of their first call. It has yet to fade
      */
     public record Contact(long number, long epoch, int date) {}
 
@@ -46,9 +47,16 @@ public final class Contacts {
         this.fanOut = new FanOut(platform);
     }
 
-    /** For each number, its first {@code limit} contacts above {@code after}, in ascending order. */
-    public List<Contact[]> of(long[] numbers, long epoch, long sinceEpoch, long after, int limit) {
-        return of(numbers, epoch, sinceEpoch, after, limit, false);
+    /** Up to so many edges of each duty. Rows lie in the order of a hash, so these are the edges of random numbers. */
+    public Edges sample(long epoch, int limit) {
+        Edges edges = new Edges(limit);
+        fanOut.each(
+                        IntStream.range(0, state.record().layout().duties())
+                                .boxed()
+                                .toList(),
+                        duty -> graphs.scan(new GraphCalls.ScanEdges(new Part(duty, 0), epoch, 0, 0, 0, limit)))
+                .forEach(some -> edges.addAll(Edges.wrap(some.ends())));
+        return edges;
     }
 
     /** The {@link Dates} of the edges with these ends, which have yet to fade. One that is not there has none. */
@@ -76,13 +84,14 @@ public final class Contacts {
         return dates;
     }
 
-    List<Contact[]> of(long[] numbers, long epoch, long sinceEpoch, long after, int limit, boolean withDates) {
+    /** For each number, its first {@code limit} contacts above {@code after}, in ascending order. */
+    public List<Contact[]> of(long[] numbers, long epoch, long sinceEpoch, long after, int limit) {
         watermarks.requireAgreement();
         Map<Integer, List<Integer>> byDuty = indexesByDuty(numbers, epoch);
         List<GraphCalls.ContactLists> replies = fanOut.each(byDuty.entrySet(), duty -> {
             long[] asked = duty.getValue().stream().mapToLong(i -> numbers[i]).toArray();
             return graphs.contacts(
-                    new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit, withDates));
+                    new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit, true));
         });
         return budget.begin(timeoutMillis).offload(() -> {
             List<List<Contact>> found = Stream.<List<Contact>>generate(ArrayList::new)

@@ -84,7 +84,7 @@ public final class ApiServer implements AutoCloseable {
         metrics.expose(gate.inUse());
         IngestQuota quota = new IngestQuota(backend.operations(), requests);
         routes.addAll(
-                new IngestEndpoints(backend.ingest(), backend.alerts(), quota, status, auditCounts, metrics, limits)
+                new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits)
                         .routes());
         ReadAudit reads = new ReadAudit(audit, auditCounts);
         routes.addAll(new AnswerEndpoints(backend.answers(), reads, metrics, limits).routes());

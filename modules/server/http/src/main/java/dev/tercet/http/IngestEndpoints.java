@@ -1,6 +1,5 @@
 package dev.tercet.http;
 
-import dev.tercet.api.Alerts;
 import dev.tercet.api.BinaryRecords;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Role;
@@ -27,8 +26,11 @@ final class IngestEndpoints {
     /** A false date could hide a ring, so an ordinary producer's calls may be only this much older than their stamp. */
     private static final long ORDINARY_DELAY_MILLIS = 300_000;
 
+    /** A time in seconds has this many digits from 2001 to 2286. */
+    private static final int DIGITS_OF_SECONDS = 10;
+
     private final Ingest ingest;
-    private final Alerts alerts;
+
     private final IngestQuota quota;
     private final RecentStatus status;
     private final AuditCounts audit;
@@ -37,15 +39,10 @@ final class IngestEndpoints {
     private final Quota lookUps;
 
     IngestEndpoints(
-            Ingest ingest,
-            Alerts alerts,
-            IngestQuota quota,
-            RecentStatus status,
-            AuditCounts audit,
-            Metrics metrics,
-            Limits limits) {
+            Ingest ingest, IngestQuota quota, RecentStatus status, AuditCounts audit, Metrics metrics, Limits limits) {
+
         this.ingest = ingest;
-        this.alerts = alerts;
+
         this.quota = quota;
         this.status = status;
         this.audit = audit;
@@ -77,6 +74,9 @@ final class IngestEndpoints {
                     ErrorCode.FORBIDDEN, "a backfill needs a token with the role backfill or operator");
         }
         long calledAt = given.millis("called_at", isBackfill ? 0 : Ingest.ANY_TIME);
+        if (Long.toString(calledAt).length() == DIGITS_OF_SECONDS) {
+            throw Parameters.bad("called_at is in milliseconds since 1970, and this one is in seconds");
+        }
         Format format = format(exchange);
         long checkNanos = System.nanoTime();
         if (exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
@@ -101,24 +101,11 @@ final class IngestEndpoints {
                         "a named batch is saved only if its connection stays open for the reply, and no other request"
                                 + " is sent on it before then");
             }
-            return isBackfill ? backfill(exchange, batch, spentMillis) : save(exchange, batch, spentMillis);
-        }
-    }
-
-    private Ingest.Receipt backfill(Exchange exchange, Ingest.Batch batch, LongSupplier spentMillis) {
-        long ticket = alerts.beginBackfill();
-        boolean isMarked = false;
-        try {
             Ingest.Receipt receipt = save(exchange, batch, spentMillis);
-            // If this fails the outcome is unknown, so the producer sends the batch again and it is marked then.
-            alerts.markBackfill(receipt.stamp(), batch.records());
-            isMarked = true;
-            audit.backfilled(exchange.token(), exchange.client(), receipt.records());
-            return receipt;
-        } finally {
-            if (isMarked || !exchange.mayBeSaved()) {
-                alerts.endBackfill(ticket);
+            if (isBackfill) {
+                audit.backfilled(exchange.token(), exchange.client(), receipt.records());
             }
+            return receipt;
         }
     }
 

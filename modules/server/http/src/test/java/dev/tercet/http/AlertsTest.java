@@ -62,15 +62,11 @@ class AlertsTest extends Served {
     }
 
     @Test
-    void aBackfillIsAcknowledgedOnlyOnceItIsMarked() throws IOException {
+    void aBackfillIsSavedAsOne() throws IOException {
         String batch = "{\"edges\": [[1, 2]]}";
         assertThat(send("POST /v1/edges", batch).status()).isEqualTo(200);
         assertThat(send("POST /v1/edges?backfill=true", batch).status()).isEqualTo(200);
-        assertThat(cluster.alerts.asked).containsExactly(FakeCluster.START);
-        assertThat(cluster.alerts.unsettledBackfills).hasValue(0);
-        cluster.alerts.quorum = false;
-        assertThat(send("POST /v1/edges?backfill=true", batch).field("outcome")).isEqualTo("unknown");
-        assertThat(cluster.alerts.unsettledBackfills).hasValue(1);
+        assertThat(cluster.saved).map(saved -> saved.isBackfill()).containsExactly(false, true);
     }
 
     @Test

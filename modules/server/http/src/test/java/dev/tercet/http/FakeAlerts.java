@@ -1,9 +1,6 @@
 package dev.tercet.http;
 
 import dev.tercet.api.Alerts;
-import dev.tercet.model.Edges;
-import dev.tercet.model.ErrorCode;
-import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,7 +16,7 @@ final class FakeAlerts implements Alerts {
 
     final List<Object> asked = new CopyOnWriteArrayList<>();
     final AtomicInteger listings = new AtomicInteger();
-    final AtomicInteger unsettledBackfills = new AtomicInteger();
+
     volatile boolean quorum = true;
     volatile Numbers numbers = new Numbers(List.of(new Listed(71, "nils", 3_000, "")));
     volatile Runnable whileListing = () -> {};
@@ -74,24 +71,6 @@ final class FakeAlerts implements Alerts {
     @Override
     public WebhookStatus setWebhook(Webhook webhook) {
         return webhook();
-    }
-
-    @Override
-    public long beginBackfill() {
-        return unsettledBackfills.incrementAndGet();
-    }
-
-    @Override
-    public void endBackfill(long ticket) {
-        unsettledBackfills.decrementAndGet();
-    }
-
-    @Override
-    public void markBackfill(long stamp, Edges records) {
-        if (!quorum) {
-            throw new TercetException(ErrorCode.NO_QUORUM, "no quorum");
-        }
-        asked.add(stamp);
     }
 
     @Override

@@ -62,6 +62,7 @@ class IngestTest extends Served {
         "called_at=0&not_after=2000000, 403 forbidden refused",
         "called_at=900000&not_after=999999, 409 too_late refused",
         "called_at=2027-01-08, 400 bad_request refused",
+        "called_at=1799425451, 400 bad_request refused",
         "called_at=-1, 400 bad_request refused"
     })
     void anOrdinaryProducerCannotDateItsCallsOverFiveMinutesBeforeTheirStamp(String query, String verdict)

@@ -1,7 +1,6 @@
 package dev.tercet.node;
 
 import dev.tercet.api.Alerts;
-import dev.tercet.model.Edges;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,21 +49,6 @@ record BridgedAlerts(Bridge bridge) implements Alerts {
     @Override
     public WebhookStatus setWebhook(@Nullable Webhook webhook) {
         return bridge.call(backend -> backend.alerts().setWebhook(webhook));
-    }
-
-    @Override
-    public long beginBackfill() {
-        return bridge.call(backend -> backend.alerts().beginBackfill());
-    }
-
-    @Override
-    public void endBackfill(long ticket) {
-        bridge.run(backend -> backend.alerts().endBackfill(ticket));
-    }
-
-    @Override
-    public void markBackfill(long stamp, Edges records) {
-        bridge.run(backend -> backend.alerts().markBackfill(stamp, records));
     }
 
     @Override

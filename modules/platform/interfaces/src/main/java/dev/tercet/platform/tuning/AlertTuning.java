@@ -10,7 +10,7 @@ public final class AlertTuning extends DerivedSection {
     /** Half a window, so that a ring on the border of one window lies inside the next. */
     public final long stepMillis = windowS * 500L;
 
-    /** Scans stay this far behind T, which leaves time to record that a batch was a backfill. */
+    /** Scans stay this far behind T, so that they seldom wait for a replica that is a little behind. */
     public final long trailMillis = deadlines.lateMillis;
 
     /** A history of this length holds a window, a step and the trail. With a shorter one, all three shrink. */
@@ -28,20 +28,23 @@ public final class AlertTuning extends DerivedSection {
     /** The graph knows the stamps of edges for this long. */
     public final int lookBackS = 900;
 
-    /** Dating an edge reads the log of all newer ones, so a scan looks back over no more than this many. */
-    public final long lookBackEdges = 4_000_000;
+    /** Finding an edge's stamp reads the log of all newer ones, so a scan looks back over no more than this many. */
+    public final long lookBackEdges = 1_000_000;
 
-    /** A node keeps this many edges of its latest backfills on the heap, in 16 MB, and then moves them to a scratch file. */
-    public final long backfilledEdgesPerFile = shrink(4_000_000L, 2_000L);
+    /** A scan checks this many of the passes' clues. At 100,000 new edges a second, that is one edge in 250. */
+    public final int clues = 2_000;
 
-    /** It keeps this many such files. A scan needs the last 20 s, so that is enough for 6 million records a second. */
-    public final int backfillFiles = 32;
+    /** A group that falls just short is looked at again, at the soonest after this long. */
+    public final long secondLookMillis = 45_000;
+
+    /** The pace of the network is judged by this many edges of each duty. */
+    public final int sampledEdges = 1_000;
 
     /** A scan ranks this many of the top surgers against their own past. With 2,000, busy people crowded rings out. */
     public final int surgers = 10_000;
 
-    /** It reads the contacts of this many of them. One or two members are enough to lead to a whole ring. */
-    public final int suspects = 500;
+    /** It reads the contacts of this many of them, and of as many ends of clues. Two members show a whole ring. */
+    public final int suspects = 200;
 
     /** A number with more contacts is a hub, and never a member of a ring. */
     public final int hubContacts = 4_096;
@@ -49,32 +52,11 @@ public final class AlertTuning extends DerivedSection {
     /** One read of contacts has room for this many, which is enough for several rings whose members call widely. */
     public final int contactsPerRead = 100_000;
 
-    /** The stages of a ring are put together if they are at most this far apart. */
-    public final long memoryMillis = DAY_MILLIS;
-
-    /** The edges that are remembered for that, at about 100 bytes each. */
-    public final int rememberedEdges = 100_000;
-
-    /** Those that have raised no alert are stored in pages of about 50 kB. A scan writes one page at most. */
-    public final int stageLinksPerPage = shrink(2_000, 40);
-
-    /** Pages are half full on average, so these hold as many edges as are remembered. */
-    public final int stagePages = shrink(2 * rememberedEdges / 2_000, 3);
-
-    /** Such a page takes new edges for this long, so that it can be dropped as a whole. */
-    public final long stagePageMillis = memoryMillis / 24;
+    /** An alert that has been quiet for this long takes nothing more in. */
+    public final long quietMillis = DAY_MILLIS;
 
     /** A batch's stamp and the agreed time at another node differ by less than this. */
     public final long stampErrorMillis = 2_000;
-
-    /** A backfill waits this long for the registry, which leaves most of its time for the lane. */
-    public final long backfillRegistryMillis = 2_000;
-
-    /** A node says this far ahead that it may take backfills, so that few batches wait for the registry. */
-    public final long backfillAheadMillis = 15_000;
-
-    /** A group is compared with the sudden groups of this long a time. */
-    public final long lookAlikeMillis = 300_000;
 
     /** The promise: an alert is kept for 90 days after it formed. */
     public final long keepMillis = shrink(90 * DAY_MILLIS, 180_000L);
