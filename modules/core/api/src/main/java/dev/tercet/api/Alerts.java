@@ -134,6 +134,33 @@ public interface Alerts {
     /** @param after where the next call should continue */
     record Feed(List<Alert> alerts, String after) {}
 
+    /** What can happen to an alert, as far as other systems are told. */
+    enum Happening {
+        RAISED,
+        /** Its ring gained members. */
+        GREW,
+        /** It became a part of another. */
+        MERGED,
+        /** It had a verdict, and is new or open again. */
+        REOPENED,
+        FRAUD,
+        BENIGN;
+
+        @JsonValue
+        public String id() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * @param position grows from each event to the next, also across a restore
+     * @param alert as it is now, which may be later
+     */
+    record Event(
+            Happening event, long position, @JsonUnwrapped Alert alert) {}
+
+    record Events(List<Event> events) {}
+
     /**
      * What is null stays as it is.
      *
@@ -188,7 +215,7 @@ public interface Alerts {
 
     /**
      * @param host null if there is no webhook. The rest of its address is a secret, and is never shown.
-     * @param waiting the alerts that have not been delivered yet
+     * @param waiting the events that have not been delivered yet
      */
     record WebhookStatus(@Nullable String host, long waiting) {}
 
@@ -197,6 +224,9 @@ public interface Alerts {
 
     /** The alerts that were raised after this one, in order. Ids only grow, also across a restore. */
     Feed feed(long after, int limit);
+
+    /** Those after this position, in order. Of an alert's growths in a row, only the last is kept. */
+    Events events(long after, int limit);
 
     Details get(long id);
 

@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.cluster.Document;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -48,6 +49,11 @@ final class AlertStore {
     /** Sees every change that was complete before the call. */
     Index index() {
         return read(Draft::base);
+    }
+
+    List<Alerts.Event> events(long after, int limit) {
+        Index latest = index();
+        return latest.lastPosition() <= after ? List.of() : scheduler.offload(() -> latest.events(after, limit));
     }
 
     /** The question may be asked more than once, if a page is replaced while it is being read. */

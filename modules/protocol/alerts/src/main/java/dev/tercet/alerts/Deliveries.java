@@ -15,16 +15,25 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Posts each new alert to the webhook, in order, until the receiver takes it. The position is saved after the post, so a
+ * Posts each event of an alert to the webhook, in order, until the receiver takes it. The position is saved after the post, so a
  * failover in between repeats one message, and never loses one.
  */
 final class Deliveries {
     private static final Logger LOG = LoggerFactory.getLogger(Deliveries.class);
 
+    /** @param deliveredId the position of the last event that was delivered */
     record Position(Alerts.@Nullable Webhook webhook, long deliveredId) {}
 
     /** Slack shows the text and ignores the rest. It names no subscriber, since an erasure could not reach it there. */
-    record Message(String text, String id, long formed, double score, int size, String reason) {}
+    record Message(
+            String text,
+            Alerts.Happening event,
+            long position,
+            String id,
+            long formed,
+            double score,
+            int size,
+            String reason) {}
 
     private final Platform platform;
     private final AlertStore store;
@@ -42,10 +51,10 @@ final class Deliveries {
      * @param check may refuse the change, each time that it is about to be written
      */
     void sendTo(Alerts.@Nullable Webhook webhook, Runnable check) {
-        long lastId = store.index().lastId();
+        long last = store.index().lastPosition();
         position.change(old -> {
             check.run();
-            return new Position(webhook, old.webhook == null ? lastId : old.deliveredId);
+            return new Position(webhook, old.webhook == null ? last : old.deliveredId);
         });
     }
 
@@ -55,7 +64,7 @@ final class Deliveries {
                 ? new Alerts.WebhookStatus(null, 0)
                 : new Alerts.WebhookStatus(
                         now.webhook.url().replaceFirst("^\\w+://([^/?#]*@)?([^/?#]*).*", "$2"),
-                        store.index().after(now.deliveredId, Integer.MAX_VALUE).size());
+                        store.events(now.deliveredId, Integer.MAX_VALUE).size());
     }
 
     void run(Poster poster, BooleanSupplier isInCharge) {
@@ -79,28 +88,41 @@ final class Deliveries {
         if (now.webhook == null) {
             return false;
         }
-        List<Summary> next = store.index().after(now.deliveredId, 1);
+        List<Alerts.Event> next = store.events(now.deliveredId, 1);
         if (next.isEmpty()) {
             return false;
         }
-        Summary alert = next.getFirst();
+        Alerts.Event event = next.getFirst();
         try {
-            platform.scheduler().await(poster.post(now.webhook.url(), Json.write(message(alert, now.webhook))));
+            platform.scheduler().await(poster.post(now.webhook.url(), Json.write(message(event, now.webhook))));
         } catch (TercetException e) {
-            LOG.warn("Could not deliver alert {} to the webhook: {}", alert.id(), e.getMessage());
+            LOG.warn(
+                    "Could not deliver alert {} to the webhook: {}",
+                    event.alert().id(),
+                    e.getMessage());
             platform.counters().increment(Counter.WEBHOOK_RETRIES);
             throw e;
         }
-        position.change(old -> new Position(old.webhook, Math.max(old.deliveredId, alert.id())));
+        position.change(old -> new Position(old.webhook, Math.max(old.deliveredId, event.position())));
         return true;
     }
 
-    private static Message message(Summary alert, Alerts.Webhook webhook) {
+    private static Message message(Alerts.Event event, Alerts.Webhook webhook) {
+        Alerts.Alert alert = event.alert();
         String console = webhook.console();
         String link = console == null ? "" : " " + console.replaceFirst("/$", "") + "/#alert=" + alert.id();
+        String news = switch (event.event()) {
+            case RAISED -> ", score " + alert.score() + ". " + alert.reason();
+            case GREW -> " has grown to " + alert.members().size() + " numbers.";
+            case MERGED -> " has turned out to be a part of alert " + alert.partOf() + ".";
+            case REOPENED -> " has been reopened, and has " + alert.members().size() + " numbers.";
+            case FRAUD, BENIGN -> " has been closed as " + event.event().id() + ".";
+        };
         return new Message(
-                "Tercet alert " + alert.id() + ", score " + alert.score() + ". " + alert.reason() + link,
-                Long.toString(alert.id()),
+                "Tercet alert " + alert.id() + news + link,
+                event.event(),
+                event.position(),
+                alert.id(),
                 alert.formed(),
                 alert.score(),
                 alert.members().size(),

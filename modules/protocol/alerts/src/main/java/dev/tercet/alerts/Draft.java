@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.platform.Wire;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ final class Draft {
 
     private Lists lists;
     private long lastId;
+    private long lastPosition;
     private long erasedThrough;
 
     Draft(Index base, Function<PageName, Page> reader, int alertsPerPage) {
@@ -38,6 +40,7 @@ final class Draft {
                 .forEach(name -> names.put(name.page(), name));
         this.lists = base.lists();
         this.lastId = base.lastId();
+        this.lastPosition = base.lastPosition();
         this.erasedThrough = base.manifest().value().erasedThrough();
     }
 
@@ -72,15 +75,22 @@ final class Draft {
     }
 
     StoredAlert add(Ring ring) {
-        StoredAlert alert = StoredAlert.raise(++lastId, ring);
+        StoredAlert alert =
+                StoredAlert.raise(++lastId, ring).with(List.of(new Change(++lastPosition, Alerts.Happening.RAISED)));
         rewrite(PageName.pageOf(lastId, alertsPerPage), alerts -> Stream.concat(alerts, Stream.of(alert)));
         return alert;
     }
 
-    /** Replaces the alert that has the same id. */
+    /** Replaces the alert that has the same id, and notes what has happened to it. */
     void put(StoredAlert alert) {
         long id = alert.summary().id();
-        rewrite(pageOf(id), alerts -> alerts.map(other -> other.summary().id() == id ? alert : other));
+        rewrite(pageOf(id), alerts -> alerts.map(other -> other.summary().id() == id ? noted(other, alert) : other));
+    }
+
+    private StoredAlert noted(StoredAlert before, StoredAlert after) {
+        return after.with(Change.between(before.summary(), after.summary())
+                .map(what -> new Change(++lastPosition, what).after(before.changes()))
+                .orElse(before.changes()));
     }
 
     /** Merges its page with a neighbour if they fit into one, so that pages are half full on average. */
@@ -130,7 +140,9 @@ final class Draft {
             copies.add(encode(PageName.LISTS, version, lists));
         }
         copies.forEach(copy -> pages.put(copy.name().page(), copy.name()));
-        return new Next(new Manifest(Manifest.FORMAT, lastId, erasedThrough, List.copyOf(pages.values())), copies);
+        return new Next(
+                new Manifest(Manifest.FORMAT, lastId, lastPosition, erasedThrough, List.copyOf(pages.values())),
+                copies);
     }
 
     private List<StoredAlert> alertsOf(long page) {

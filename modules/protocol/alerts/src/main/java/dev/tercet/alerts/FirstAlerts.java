@@ -52,7 +52,7 @@ public final class FirstAlerts {
         if (!allow.isEmpty() || !watch.isEmpty()) {
             names.addFirst(write(PageName.LISTS, new Lists(allow, watch, List.of())));
         }
-        byte[] manifest = Json.write(new Manifest(Manifest.FORMAT, Math.max(lastId, nowMillis), 0, names));
+        byte[] manifest = Json.write(new Manifest(Manifest.FORMAT, Math.max(lastId, nowMillis), 0, 0, names));
         String name = PageName.of(0, 0, manifest).text();
         disks.forEach(disk -> disk.replace(FOLDER + "/" + name, manifest));
     }

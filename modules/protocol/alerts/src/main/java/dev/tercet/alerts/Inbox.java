@@ -91,6 +91,11 @@ final class Inbox implements Alerts {
     }
 
     @Override
+    public Events events(long after, int limit) {
+        return new Events(store.events(after, limit));
+    }
+
+    @Override
     public Details get(long id) {
         long watermark = confirmedWatermark.getAsLong();
         return store.read(draft -> details(find(draft, id), draft, watermark));
@@ -225,7 +230,8 @@ final class Inbox implements Alerts {
                 notes,
                 alert.historyWith(history),
                 edits,
-                alert.verdicts());
+                alert.verdicts(),
+                alert.changes());
     }
 
     /** It covers what the edit says, so that an id which is used again by mistake hides nothing. */

@@ -1,10 +1,14 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.AlertArchive;
+import dev.tercet.api.Alerts;
 import dev.tercet.cluster.Document;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -32,6 +36,27 @@ record Index(
 
     long lastId() {
         return manifest.value().lastId();
+    }
+
+    /** Positions go on from the ids, which a restore takes from the time. */
+    long lastPosition() {
+        return Math.max(lastId(), manifest.value().lastPosition());
+    }
+
+    List<Alerts.Event> events(long after, int limit) {
+        record Found(Change change, Summary alert) {}
+        Set<Long> watched = lists.numbers(Alerts.ListName.WATCH);
+        return pages.values().stream()
+                .flatMap(page -> IntStream.range(0, page.alerts().size())
+                        .boxed()
+                        .flatMap(i -> page.changes().get(i).stream()
+                                .filter(change -> change.position() > after)
+                                .map(change -> new Found(change, page.alerts().get(i)))))
+                .sorted(Comparator.comparingLong(found -> found.change.position()))
+                .limit(limit)
+                .map(found ->
+                        new Alerts.Event(found.change.what(), found.change.position(), found.alert.shown(watched)))
+                .toList();
     }
 
     /** The stamp of the latest erasure that has reached the store, or 0. */

@@ -19,8 +19,9 @@ record Page(List<StoredAlert> alerts) {
      * @param skeleton the digits in its free text, so that an erasure reads only pages that name its number; null if
      *     there are too many to be held, so that every erasure reads the page
      * @param untouched the ids of the alerts on which no analyst has worked
+     * @param changes those of each alert in turn
      */
-    record Outline(List<Summary> alerts, @Nullable String skeleton, List<Long> untouched) {
+    record Outline(List<Summary> alerts, @Nullable String skeleton, List<Long> untouched, List<List<Change>> changes) {
         Stream<Long> members() {
             return alerts.stream().flatMap(alert -> alert.members().stream());
         }
@@ -43,6 +44,7 @@ record Page(List<StoredAlert> alerts) {
                 alerts.stream()
                         .filter(StoredAlert::isUntouched)
                         .map(alert -> alert.summary().id())
-                        .toList());
+                        .toList(),
+                alerts.stream().map(StoredAlert::changes).toList());
     }
 }

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  *
  * @param links in the order in which they were added
  * @param edits the fingerprints of its latest edits, by which a retry is known
+ * @param changes oldest first. One that was restored, or raised before format 9, was raised at the position of its id
  */
 record StoredAlert(
         Summary summary,
@@ -30,12 +31,18 @@ record StoredAlert(
         List<Long> edits,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Verdict> verdicts) {
+        List<Verdict> verdicts,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Change> changes) {
     /** The author of what no analyst did. */
     private static final String CLUSTER = "Tercet";
 
     private static final int MAX_HISTORY_LINES = 100;
     private static final int MAX_HISTORY_BYTES = 4_000;
+
+    StoredAlert {
+        changes = changes.isEmpty() ? List.of(new Change(summary.id(), Alerts.Happening.RAISED)) : changes;
+    }
 
     static StoredAlert raise(long id, Ring ring) {
         return new StoredAlert(
@@ -51,6 +58,7 @@ record StoredAlert(
                         null,
                         null),
                 ring.links().stream().sorted(Link.OLDEST_FIRST).toList(),
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),
@@ -80,7 +88,8 @@ record StoredAlert(
                 details.notes(),
                 details.history(),
                 List.of(),
-                details.verdicts().stream().map(Verdict::of).toList());
+                details.verdicts().stream().map(Verdict::of).toList(),
+                List.of());
     }
 
     /** The line of history that records a change to this state. */
@@ -144,7 +153,8 @@ record StoredAlert(
                 notes,
                 open.history,
                 edits,
-                open.verdicts);
+                open.verdicts,
+                changes);
     }
 
     /** Adds the members and evidence of another alert about the same ring. */
@@ -162,7 +172,13 @@ record StoredAlert(
 
     private StoredAlert with(Summary changed, long stamp, String line) {
         return new StoredAlert(
-                changed, links, notes, historyWith(List.of(new Alerts.Note(CLUSTER, stamp, line))), edits, verdicts);
+                changed,
+                links,
+                notes,
+                historyWith(List.of(new Alerts.Note(CLUSTER, stamp, line))),
+                edits,
+                verdicts,
+                changes);
     }
 
     private StoredAlert reopened(long stamp) {
@@ -178,7 +194,8 @@ record StoredAlert(
                 notes,
                 historyWith(List.of(new Alerts.Note(CLUSTER, stamp, line))),
                 edits,
-                Stream.concat(verdicts.stream(), Stream.of(verdict)).toList());
+                Stream.concat(verdicts.stream(), Stream.of(verdict)).toList(),
+                changes);
     }
 
     /** Who gave the present verdict, and when. Many changes of owner can have pushed that out of the history. */
@@ -187,6 +204,10 @@ record StoredAlert(
                 .filter(line -> line.text().equals(markedAs(summary.state())))
                 .findFirst()
                 .orElseGet(() -> new Alerts.Note("unknown", summary.formed(), ""));
+    }
+
+    StoredAlert with(List<Change> others) {
+        return new StoredAlert(summary, links, notes, history, edits, verdicts, others);
     }
 
     /** Whether no analyst has worked on it. */
@@ -210,6 +231,7 @@ record StoredAlert(
                 erased.redact(notes),
                 erased.redact(history),
                 edits,
-                verdicts.stream().map(verdict -> verdict.without(erased, links)).toList());
+                verdicts.stream().map(verdict -> verdict.without(erased, links)).toList(),
+                changes);
     }
 }

@@ -19,14 +19,18 @@ class FormatsTest {
 
     @Test
     void aPageOfAlerts() {
-        assertBytes(
-                new Page(List.of(new StoredAlert(
-                        SUMMARY, List.of(new Link(2, 3, 4)), List.of(NOTE), List.of(NOTE), List.of(), List.of()))),
+        StoredAlert alert = new StoredAlert(
+                SUMMARY, List.of(new Link(2, 3, 4)), List.of(NOTE), List.of(NOTE), List.of(), List.of(), List.of());
+        String withoutChanges =
                 "bf66616c6572747381bf6773756d6d617279bf62696401676d656d6265727382020366666f726d656404677570"
                         + "6461746564056573636f7265fb401a00000000000066636c6f7365640766726561736f6e617265737461746564"
                         + "6f70656e656f776e6572616fff656c696e6b73819f02030400ff656e6f74657381bf66617574686f72616e657374"
                         + "616d700964746578746174ff67686973746f727981bf66617574686f72616e657374616d700964746578746174"
-                        + "ffffff");
+                        + "ff";
+        assertBytes(new Page(List.of(alert)), withoutChanges + "676368616e676573819f0166726169736564ffffff");
+        assertThat(Wire.decode(HexFormat.of().parseHex(withoutChanges + "ffff"), Page.class)
+                        .alerts())
+                .containsExactly(alert);
     }
 
     @Test
@@ -53,7 +57,7 @@ class FormatsTest {
     @Test
     void theRegistrysDocuments() {
         assertJson(
-                new Manifest(1, 2, 3, List.of(NAME)),
+                new Manifest(1, 2, 0, 3, List.of(NAME)),
                 "{'format':1,'last_id':2,'erased_through':3,'pages':['1-5-4bf5122f344554c5']}");
         assertJson(new Ages.Seen(3, List.of(new Ages.Gap(2, 1))), "{'through':3,'gaps':[{'through':2,'millis':1}]}");
         assertJson(new Scanner.Position(4, null), "{'scanned_through':4}");

@@ -906,6 +906,28 @@ class AlertsTest {
         assertThat(delivered).containsExactly("2", "3");
     }
 
+    @Test
+    void growthVerdictsAndReopeningReachTheWebhookAsSuchThoughItWasDown() {
+        start(10);
+        ask("b-1", alerts -> alerts.setWebhook(new Alerts.Webhook("https://hooks.example/secret", null)));
+        isReceiverUp = false;
+        for (int size = 8; size <= 10; size++) {
+            save(clique(ring(0, size)));
+            world.runFor(SCANNED_MILLIS);
+        }
+        ask("c-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, "nils", "A choir.", null), "nils"));
+        raise(1);
+        ask("c-1", alerts -> alerts.edit(2, new Alerts.Edit(State.OPEN, "nils", "Mine.", null), "nils"));
+        save(clique(ring(0, 12)));
+        world.runFor(SCANNED_MILLIS);
+        ask("c-1", alerts -> alerts.edit(1, new Alerts.Edit(State.FRAUD, null, null, null), "nils"));
+        world.machine("a-1").kill();
+        isReceiverUp = true;
+        world.runFor(70_000);
+
+        assertThat(delivered).containsExactly("1", "1 grew", "1 benign", "2", "1 reopened", "1 fraud");
+    }
+
     /** With tiny sizes, the store holds eight alerts for three minutes. */
     @Test
     void aFullStoreDropsOnlyUntouchedAlertsAndAllExpireInTheEnd() {
@@ -1129,10 +1151,10 @@ class AlertsTest {
         if (!isReceiverUp) {
             return CompletableFuture.failedFuture(new TercetException(ErrorCode.NO_REPLY, "down"));
         }
-        record Message(String text, String id) {}
+        record Message(String text, String id, Alerts.Happening event) {}
         Message message = Json.read(json, Message.class);
         assertThat(message.text).startsWith("Tercet alert " + message.id);
-        delivered.add(message.id);
+        delivered.add(message.id + (message.event == Alerts.Happening.RAISED ? "" : " " + message.event.id()));
         return CompletableFuture.completedFuture(null);
     }
 

@@ -65,6 +65,7 @@ final class AlertEndpoints {
                 route("GET", "/v1/alerts", this::list, Role.ANALYST)
                         .taking("since", "state", "owner", "number", "limit", "cursor"),
                 route("GET", "/v1/alert-feed", this::feed, Role.ANALYST).taking("after", "limit"),
+                route("GET", "/v1/alert-events", this::events, Role.ANALYST).taking("after", "limit"),
                 route("GET", ALERT, (exchange, given) -> shown(exchange, alerts.get(id(given))), Role.ANALYST),
                 route("PATCH", ALERT, this::edit, Role.ANALYST),
                 route("GET", WEBHOOK, (_, _) -> alerts.webhook()),
@@ -112,10 +113,19 @@ final class AlertEndpoints {
     }
 
     private Object feed(Exchange exchange, Parameters given) {
-        Alerts.Feed feed =
-                alerts.feed(given.has("after") ? given.integer("after", 0, Long.MAX_VALUE) : 0, limit(given));
+        Alerts.Feed feed = alerts.feed(after(given), limit(given));
         record(exchange, feed.alerts());
         return feed;
+    }
+
+    private Object events(Exchange exchange, Parameters given) {
+        Alerts.Events found = alerts.events(after(given), limit(given));
+        record(exchange, found.events().stream().map(Alerts.Event::alert).toList());
+        return found;
+    }
+
+    private static long after(Parameters given) {
+        return given.has("after") ? given.integer("after", 0, Long.MAX_VALUE) : 0;
     }
 
     private Object edit(Exchange exchange, Parameters given) throws IOException {

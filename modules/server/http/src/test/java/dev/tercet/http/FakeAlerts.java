@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import jdk.jfr.Event;
 
 /** Holds one alert, and records what it is asked. */
 final class FakeAlerts implements Alerts {
@@ -25,6 +26,11 @@ final class FakeAlerts implements Alerts {
     public Page list(Filter filter, int limit, String cursor) {
         asked.add(filter);
         return new Page(4_000, List.of(ALERT), null, Map.of("new", 1L));
+    }
+
+    @Override
+    public Events events(long after, int limit) {
+        return new Events(List.of(new Event(Happening.GREW, after + 1, ALERT)));
     }
 
     @Override

@@ -12,6 +12,11 @@ record BridgedAlerts(Bridge bridge) implements Alerts {
     }
 
     @Override
+    public Events events(long after, int limit) {
+        return bridge.call(backend -> backend.alerts().events(after, limit));
+    }
+
+    @Override
     public Feed feed(long after, int limit) {
         return bridge.call(backend -> backend.alerts().feed(after, limit));
     }

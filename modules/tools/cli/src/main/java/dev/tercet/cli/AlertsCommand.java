@@ -63,7 +63,7 @@ final class AlertsCommand implements Callable<Void> {
     @Option(
             names = "--to-kafka",
             paramLabel = "TOPIC",
-            description = "Follow into this topic, resuming after the last alert in it.")
+            description = "Send new alerts, growth and verdicts to this topic, resuming after the last in it.")
     private @Nullable String topic;
 
     @Option(names = "--bootstrap-server", paramLabel = "HOST:PORT", description = "Brokers, separated by commas.")
@@ -88,10 +88,10 @@ final class AlertsCommand implements Callable<Void> {
             TercetClient client = target.client(FOR_EVER);
             Operations.Identity cluster = client.identity();
             try (AlertTopic sink = new AlertTopic(settings, topic, cluster)) {
-                follow(Math.max(after, sink.lastId(cluster.firstStamp() == 0 ? Set.of() : allIds(client))), sink);
+                forward(client, sink.lastId(cluster.firstStamp() == 0 ? Set.of() : allIds(client)), sink);
             }
         } else if (follow) {
-            follow(after, null);
+            follow();
         } else if (id != null) {
             Alerts.Details details = target.client().alert(id);
             output.print(details, () -> describe(details));
@@ -113,15 +113,31 @@ final class AlertsCommand implements Callable<Void> {
         return ids;
     }
 
-    private void follow(long afterId, @Nullable AlertTopic sink) throws InterruptedException {
+    private void forward(TercetClient client, long sent, AlertTopic sink) throws InterruptedException {
+        for (long position = sent; ; Thread.sleep(POLL_MS)) {
+            for (Alerts.Event event :
+                    client.alertEvents(position, Answers.MAX_LIMIT).events()) {
+                if (Long.parseLong(event.alert().id()) > after) {
+                    sink.send(event);
+                    output.print(
+                            event,
+                            () -> event.event() == Alerts.Happening.RAISED
+                                    ? headline(event.alert())
+                                    : "Alert " + event.alert().id() + ": "
+                                            + event.event().id());
+                }
+                position = event.position();
+            }
+        }
+    }
+
+    private void follow() throws InterruptedException {
         TercetClient client = target.client(FOR_EVER);
-        String position = Long.toString(afterId);
+        String position = Long.toString(after);
         while (true) {
             Alerts.Feed feed = client.alertFeed(position, Answers.MAX_LIMIT);
             for (Alerts.Alert alert : feed.alerts()) {
-                if (sink != null) {
-                    sink.send(alert);
-                }
+
                 output.print(alert, () -> headline(alert));
             }
             position = feed.after();
@@ -150,9 +166,10 @@ final class AlertsCommand implements Callable<Void> {
 
     static String describe(Alerts.Details details) {
         Alerts.Alert alert = details.alert();
-        Table edges = new Table("FIRST RECEIVED", "MEMBERS");
+        Table edges = new Table("FIRST CALL", "RECEIVED", "MEMBERS");
         details.edges()
                 .forEach(edge -> edges.row(
+                        edge.firstSeen() == null ? "unknown" : Instant.ofEpochMilli(edge.firstSeen()),
                         edge.stamp() == 0 ? "earlier" : Instant.ofEpochMilli(edge.stamp()),
                         Words.numbers(edge.members())));
         return headline(alert) + "\nThat was recorded as the ring formed, from " + Instant.ofEpochMilli(alert.formed())

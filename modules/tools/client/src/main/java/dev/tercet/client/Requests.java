@@ -122,6 +122,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return get("/v1/alert-feed?after=" + encoded(after) + "&limit=" + limit, Alerts.Feed.class);
     }
 
+    /** @param after the position of the last event that has been seen, or 0 */
+    public Alerts.Events alertEvents(long after, int limit) {
+        return get("/v1/alert-events?after=" + after + "&limit=" + limit, Alerts.Events.class);
+    }
+
     public Alerts.Details alert(String id) {
         return get("/v1/alerts/" + encoded(id), Alerts.Details.class);
     }

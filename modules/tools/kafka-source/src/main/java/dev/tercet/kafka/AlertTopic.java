@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -22,20 +23,21 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /**
- * A Kafka topic of alerts, each as JSON with its id as the key.
+ * A Kafka topic of what happens to alerts. Each event is JSON, with its alert's id as the key.
  *
- * <p>An alert is sent only once the one before it is acknowledged. So the highest key in the topic is where to resume
+ * <p>An event is sent only once the one before it is acknowledged. So the highest position in the topic is where to resume
  * after a crash, and no other state is needed. A header names the cluster, since a new one's ids begin again at 1.
  */
 public final class AlertTopic implements AutoCloseable {
     static final long UNKNOWN = -1;
 
     private static final String CLUSTER = "tercet.cluster";
+    private static final String POSITION = "tercet.position";
+    private static final String EVENT = "tercet.event";
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -59,7 +61,7 @@ public final class AlertTopic implements AutoCloseable {
     }
 
     /**
-     * The id of this cluster's last alert in the topic, or 0.
+     * The position of this cluster's last event in the topic, or 0.
      *
      * @param inherited the ids of a restored cluster's alerts, which its origin may have sent
      */
@@ -110,9 +112,12 @@ public final class AlertTopic implements AutoCloseable {
     }
 
     /** Returns once all replicas have it. */
-    public void send(Alerts.Alert alert) throws InterruptedException {
+    public void send(Alerts.Event event) throws InterruptedException {
         try {
-            var message = new ProducerRecord<>(topic, alert.id().getBytes(StandardCharsets.UTF_8), Json.write(alert));
+            var message =
+                    new ProducerRecord<>(topic, event.alert().id().getBytes(StandardCharsets.UTF_8), Json.write(event));
+            message.headers().add(POSITION, Long.toString(event.position()).getBytes(StandardCharsets.UTF_8));
+            message.headers().add(EVENT, event.event().id().getBytes(StandardCharsets.UTF_8));
             message.headers().add(CLUSTER, cluster.name().getBytes(StandardCharsets.UTF_8));
             producer.send(message).get();
         } catch (KafkaException | ExecutionException e) {
@@ -127,13 +132,14 @@ public final class AlertTopic implements AutoCloseable {
 
     /**
      * A restored cluster may go on in its origin's topic. Another cluster's id counts only if this one has that alert
-     * too. Any other, such as a drill's, says nothing about what has been sent.
+     * too. Any other, such as a drill's, says nothing about what has been sent. An inherited alert was raised at the
+     * position of its id.
      */
     static long idOf(ConsumerRecord<byte[], byte[]> message, Operations.Identity cluster, Set<Long> inherited) {
         String topic = message.topic();
-        Header author = message.headers().lastHeader(CLUSTER);
-        boolean isForeign =
-                author != null && !cluster.name().equals(new String(author.value(), StandardCharsets.UTF_8));
+        boolean isForeign = header(message, CLUSTER)
+                .filter(author -> !author.equals(cluster.name()))
+                .isPresent();
         if (isForeign && cluster.firstStamp() == 0) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
@@ -145,7 +151,18 @@ public final class AlertTopic implements AutoCloseable {
             throw new TercetException(ErrorCode.CONFLICT, "the topic " + topic + " holds something other than alerts");
         }
         long id = Long.parseLong(key);
-        return isForeign && !inherited.contains(id) ? UNKNOWN : id;
+        if (!isForeign) {
+            return header(message, POSITION).map(Long::valueOf).orElse(id);
+        }
+        boolean isLater = header(message, EVENT)
+                .filter(event -> !event.equals(Alerts.Happening.RAISED.id()))
+                .isPresent();
+        return inherited.contains(id) && !isLater ? id : UNKNOWN;
+    }
+
+    private static Optional<String> header(ConsumerRecord<byte[], byte[]> message, String name) {
+        return Optional.ofNullable(message.headers().lastHeader(name))
+                .map(header -> new String(header.value(), StandardCharsets.UTF_8));
     }
 
     static TercetException failure(Exception e) {

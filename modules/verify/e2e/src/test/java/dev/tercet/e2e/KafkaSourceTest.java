@@ -148,7 +148,13 @@ class KafkaSourceTest {
                         "--bootstrap-server=" + broker.address(),
                         "--cluster=" + cluster.directory())) {
                     follower.awaitOutput(": " + size + " numbers made");
-                    assertThat(follower.out()).doesNotContain(": " + (size - 1) + " numbers made");
+                    assertThat(follower.out()).doesNotContain(": " + (size - 1) + " numbers made", ": fraud");
+                    String id = client.alerts(new Alerts.Filter(0, Set.of(), null, first), 1, null)
+                            .alerts()
+                            .getFirst()
+                            .id();
+                    client.editAlert(id, new Alerts.Edit(Alerts.State.FRAUD, null, null, null));
+                    follower.awaitOutput("Alert " + id + ": fraud");
                 }
             }
             await("the webhook is told", () -> posted.toString().contains("21 numbers made"));
