@@ -177,9 +177,7 @@ final class Detector {
                         groups.stream().flatMap(group -> group.members().stream()),
                         reached.stream().flatMap(number -> neighbourhood.recentOf(number).keySet().stream()),
                         reached.stream().flatMap(number -> neighbourhood.rowOf(number).stream()),
-                        groups.stream()
-                                .filter(Group::isKnitEnough)
-                                .flatMap(group -> group.fringe(neighbourhood).keySet().stream()))
+                        groups.stream().filter(Group::isKnitEnough).flatMap(group -> group.fringe(neighbourhood)))
                 .flatMap(Function.identity())
                 .filter(number -> !neighbourhood.read().contains(number))
                 .distinct()

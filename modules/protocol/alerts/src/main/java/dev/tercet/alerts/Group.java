@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Numbers that are tightly knit by recent edges.
@@ -48,24 +49,11 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
                 && links.size() >= pairs() * (QUICK_DENSITY + (SLOW_DENSITY - QUICK_DENSITY) * Math.min(1, slowness()));
     }
 
-    /**
-     * The other numbers that two or more quiet members were linked to while it formed, and how many each. Those of busy
-     * members are left out, since they coincide by chance.
-     */
-    Map<Long, Integer> fringe(Neighbourhood neighbourhood) {
-        List<Link> sudden = surprise.sudden();
-        int from = 2 * sudden.getFirst().date() - sudden.getLast().date() - Dates.MINUTE;
-        Map<Long, Integer> ties = new TreeMap<>();
-        members.stream()
-                .filter(neighbourhood::isQuiet)
-                .forEach(member -> neighbourhood.recentOf(member).forEach((other, link) -> {
-                    if (link.date() >= from) {
-                        ties.merge(other, 1, Integer::sum);
-                    }
-                }));
-        members.forEach(ties::remove);
-        ties.values().removeIf(count -> count < 2);
-        return ties;
+    /** The other numbers that several members were linked to while it formed. */
+    Stream<Long> fringe(Neighbourhood neighbourhood) {
+        return tiesOut(neighbourhood).entrySet().stream()
+                .filter(other -> other.getValue() > 1)
+                .map(Map.Entry::getKey);
     }
 
     /**
@@ -73,18 +61,35 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
      * Victims whom the members share are no such thing, since they do not call each other.
      */
     boolean isACorner(Neighbourhood neighbourhood) {
-        Map<Long, Integer> fringe = fringe(neighbourhood);
-        int ties = fringe.entrySet().stream()
-                .filter(other -> !Collections.disjoint(
-                        fringe.keySet(), neighbourhood.recentOf(other.getKey()).keySet()))
+        Map<Long, Integer> ties = tiesOut(neighbourhood);
+        int knit = ties.entrySet().stream()
+                .filter(other -> other.getValue() > 1
+                        && !Collections.disjoint(
+                                ties.keySet(),
+                                neighbourhood.recentOf(other.getKey()).keySet()))
                 .mapToInt(Map.Entry::getValue)
                 .sum();
-        return 3 * ties > links.size();
+        return 4 * knit >= links.size();
     }
 
     long spanMillis() {
         List<Link> sudden = surprise.sudden();
         return sudden.getLast().minute() - sudden.getFirst().minute();
+    }
+
+    /** By other number, how many members were linked to it while the group formed. Busy ones coincide by chance, so they are left out. */
+    private Map<Long, Integer> tiesOut(Neighbourhood neighbourhood) {
+        long from = surprise.sudden().getFirst().minute() - spanMillis() - Dates.stampOf(Dates.MINUTE);
+        Map<Long, Integer> ties = new TreeMap<>();
+        members.stream()
+                .filter(neighbourhood::isQuiet)
+                .forEach(member -> neighbourhood.recentOf(member).forEach((other, link) -> {
+                    if (link.minute() >= from) {
+                        ties.merge(other, 1, Integer::sum);
+                    }
+                }));
+        members.forEach(ties::remove);
+        return ties;
     }
 
     private double linksNeeded() {

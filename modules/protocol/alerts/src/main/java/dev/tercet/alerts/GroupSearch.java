@@ -49,7 +49,7 @@ final class GroupSearch {
     }
 
     private final Neighbourhood neighbourhood;
-    private final Pace pace;
+    private Pace pace;
     private final Set<Link.Ends> searched = new HashSet<>();
     private final List<Group> groups = new ArrayList<>();
 
@@ -84,6 +84,7 @@ final class GroupSearch {
             }
         }
         paceWithoutCrowds = pace.without(crowds);
+        pace = pace.with(crowds);
         waiting.forEach((number, others) -> search(number, others, MAX_STEPS));
         long end = steps + MAX_STEPS;
         for (long share = FIRST_SHARE; wasCutShort() && steps < end; share *= 4) {

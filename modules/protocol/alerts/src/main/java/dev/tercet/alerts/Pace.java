@@ -16,8 +16,14 @@ import java.util.stream.Stream;
  *
  * @param sampled how many of the sample's live links had begun by each minute
  * @param leftOut the same for links that do not count
+ * @param added the same for links that count besides the sample, which hardly sees their busy ends
  */
-record Pace(Inflow inflow, NavigableMap<Long, Long> sampled, int sampleSize, NavigableMap<Long, Long> leftOut) {
+record Pace(
+        Inflow inflow,
+        NavigableMap<Long, Long> sampled,
+        int sampleSize,
+        NavigableMap<Long, Long> leftOut,
+        NavigableMap<Long, Long> added) {
     /** One busy number must not stand for the whole network. */
     private static final int SAMPLED_PER_NUMBER = 32;
 
@@ -32,12 +38,17 @@ record Pace(Inflow inflow, NavigableMap<Long, Long> sampled, int sampleSize, Nav
                 inflow,
                 count(sample.stream().filter(link -> Dates.isLive(link.date())), Link::minute),
                 sample.size(),
+                new TreeMap<>(),
                 new TreeMap<>());
     }
 
     /** A view of the network without these links. */
     Pace without(Collection<Link> links) {
-        return new Pace(inflow, sampled, sampleSize, count(links.stream(), Link::calledAt));
+        return new Pace(inflow, sampled, sampleSize, count(links.stream(), Link::calledAt), added);
+    }
+
+    Pace with(Collection<Link> links) {
+        return new Pace(inflow, sampled, sampleSize, leftOut, count(links.stream(), Link::calledAt));
     }
 
     /**
@@ -50,6 +61,7 @@ record Pace(Inflow inflow, NavigableMap<Long, Long> sampled, int sampleSize, Nav
         long from = burst.getFirst().minute();
         long through = Dates.stampOf(burst.getLast().date() + Dates.MINUTE) - 1;
         double others = (double) sum(sampled, from, through) / Math.max(1, sampleSize) * inflow.size()
+                + sum(added, from, through)
                 - sum(leftOut, from, through);
         if (burst.stream().allMatch(Link::arrivedAtOnce)) {
             long first = burst.getFirst().stamp();

@@ -102,7 +102,7 @@ class DetectorTest {
     @Test
     void oldFriendsWhoGainAMemberAreNoRing() {
         Traffic traffic = strangers(60);
-        connect(traffic, numbers(1, 12), START - 3_600_000, 1_000);
+        connect(traffic, numbers(1, 12), START - 3 * 86_400_000L, 1_000);
         connect(traffic, numbers(1, 13), START + 30_000, 1_000);
         assertThat(found(traffic)).isEmpty();
     }

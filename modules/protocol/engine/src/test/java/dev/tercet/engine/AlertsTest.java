@@ -1158,11 +1158,11 @@ class AlertsTest {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** The graph dates edges for 30 s. A tenth of them come with the stage, so that it is too little for an alert. */
+    /** The graph keeps stamps for 30 s. Four numbers are too few for an alert. */
     private void formAFirstStage() {
         topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
         start(30);
-        save(star(1_000_009_000, ring(100, 900)));
+        world.await(send(new Ingest.Batch(null, 0, star(1_000_009_000, ring(100, 900))).asBackfill()));
         world.runFor(5_000);
         Edges stage = clique(ring(0, 4));
         stage.addAll(star(1_000_009_001, ring(200, 100)));

@@ -83,9 +83,7 @@ public final class ApiServer implements AutoCloseable {
                 metrics.quota("anonymous requests", limits.connections() / 4));
         metrics.expose(gate.inUse());
         IngestQuota quota = new IngestQuota(backend.operations(), requests);
-        routes.addAll(
-                new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits)
-                        .routes());
+        routes.addAll(new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits).routes());
         ReadAudit reads = new ReadAudit(audit, auditCounts);
         routes.addAll(new AnswerEndpoints(backend.answers(), reads, metrics, limits).routes());
         routes.add(new SignInEndpoint(gate).route());
