@@ -38,6 +38,10 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
     private static final Pattern NUMBER = Pattern.compile("\\d{1,20}([.,]\\d{1,20})?([eE]\\+?\\d{1,2})?");
     private static final Pattern COMPACT = Pattern.compile(
             "((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)(?:[T _-]?(\\d\\d)(\\d\\d)(?:\\d\\d(?:\\d{3}|\\.\\d+)?)?( ?[A-Z+-].*)?)?");
+    /** As a number, it may have lost its leading 0. */
+    private static final Pattern COMPACT_WITH_YEAR_LAST =
+            Pattern.compile("([0-3]?\\d)([0-3]\\d)(20\\d\\d)(?: ?([0-2]\\d)([0-5]\\d)(?:[0-5]\\d)?)?");
+
     private static final Pattern TIME_OF_DAY = Pattern.compile(
             "(?i)(?:(?<=\\d)T|[ _]|(?<=\\d{4}):)(\\d{1,2})([:.])(\\d\\d)(?:\\2\\d\\d(?:[.,:]\\d+)?)?(?!\\d) ?(?:([ap])\\.?m\\b\\.?)?");
     private static final Pattern ZONE = Pattern.compile(
@@ -90,7 +94,16 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
             throw new Rejected("the time is missing");
         }
         Matcher compact = COMPACT.matcher(text);
-        if (compact.matches()) {
+        Matcher yearLast = COMPACT_WITH_YEAR_LAST.matcher(text);
+        if (yearLast.matches()) {
+            text = yearLast.group(1) + "/" + yearLast.group(2) + "/" + yearLast.group(3)
+                    + (yearLast.group(4) == null ? "" : " " + yearLast.group(4) + ":" + yearLast.group(5));
+        } else if (text.length() > 1
+                && text.chars().allMatch(Character::isDigit)
+                && (text.startsWith("0") || (order != null && text.length() == 10))) {
+            throw new Rejected(
+                    "the digits may be a date whose year has two, or a time since 1970; write the year in full, or for such a time leave out --date-order and any leading 0");
+        } else if (compact.matches()) {
             text = compact.group(1) + "-" + compact.group(2) + "-" + compact.group(3)
                     + (compact.group(4) == null ? "" : " " + compact.group(4) + ":" + compact.group(5))
                     + Objects.toString(compact.group(6), "");

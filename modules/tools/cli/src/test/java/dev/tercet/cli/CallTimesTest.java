@@ -34,7 +34,6 @@ class CallTimesTest {
                 "2026-03-04 16:06:07 +0100 CET",
                 "2026/03/04 16:06 CET",
                 "2026-03-04 10:06:07 America/New_York",
-                "1772636767",
                 "1772636767.25",
                 "1772636767000",
                 "1772636767000000",
@@ -59,6 +58,8 @@ class CallTimesTest {
             2026-03-04 16:06:07 | --time-zone
             20260304160607 | --time-zone
             202603041606 | --time-zone
+            04032026160607 | --date-order
+            4032026160607 | --date-order
             04/03/2026 15:06Z | --date-order
             4-3-26 4:06:07 pm | --date-order
             04-MAR-26 04.06.07.000000 PM | --date-order
@@ -72,6 +73,8 @@ class CallTimesTest {
     @CsvSource(delimiter = '|', textBlock = """
             '' | missing
             0 | since 1970
+            1512261605 | year has two
+            011226160500 | year has two
             46085.63 | spreadsheet
             1.77264E+12 | lost digits
             1970-01-01T00:00:00Z | placeholder
@@ -87,6 +90,11 @@ class CallTimesTest {
             """)
     void whatIsNoTimeOfACallIsRejectedWithItsCause(String written, String cause) {
         assertThatThrownBy(() -> IN_OSLO.read(written)).hasMessageContaining(cause);
+    }
+
+    @Test
+    void tenDigitsAreSecondsUnlessTheUserSpeaksOfDates() throws Rejected {
+        assertThat(UNTOLD.read("1772636767") / 60_000).isEqualTo(MINUTE);
     }
 
     @Test
