@@ -31,9 +31,6 @@ final class Detector {
     /** Such a group has one chance in a thousand to appear anywhere by coincidence. */
     private static final double MIN_SCORE = 3;
 
-    /** The search has picked each member from many, so a larger group needs more. */
-    private static final double SCORE_PER_MEMBER = 1;
-
     /** About this many edges of a network make one group in which a coincidence could happen just now. */
     private static final int EDGES_PER_CHANCE = 10_000;
 
@@ -199,10 +196,7 @@ final class Detector {
                 stamp);
         List<Group> ofStrangers = ofStrangers(
                 offload.run(() -> sudden.stream()
-                        .filter(group -> score(group)
-                                        >= MIN_SCORE
-                                                + SCORE_PER_MEMBER
-                                                        * group.members().size()
+                        .filter(group -> score(group) >= MIN_SCORE + group.choice(neighbourhood)
                                 && group.isKnitEnough()
                                 && !group.isACorner(neighbourhood))
                         .map(group -> Acquaintance.of(group, neighbourhood))

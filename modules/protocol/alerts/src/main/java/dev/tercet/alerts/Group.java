@@ -72,6 +72,14 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
         return 4 * knit >= links.size();
     }
 
+    /** The digits of surprise that a search gains by picking each member's links from among all its recent ones. */
+    double choice(Neighbourhood neighbourhood) {
+        return members.stream()
+                .mapToDouble(member -> StrictMath.log10(
+                        Math.max(1, (double) neighbourhood.recentOf(member).size() / members.size())))
+                .sum();
+    }
+
     long spanMillis() {
         List<Link> sudden = surprise.sudden();
         return sudden.getLast().minute() - sudden.getFirst().minute();
