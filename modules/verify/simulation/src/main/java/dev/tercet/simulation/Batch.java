@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One batch, and all that its producer ever learnt about it. */
 final class Batch {
+    static final String RING = "ring";
+
     /** @param stamp null unless acknowledged */
     record Attempt(
             long sentMillis, long repliedMillis, @Nullable Long stamp, boolean refused) {}
@@ -74,6 +76,11 @@ final class Batch {
     /** Most batches are of calls that are made now. The others are from tomorrow, unknown, or up to half a year old. */
     long calledAt() {
         long hash = Numbers.hash(marker, 1) >>> 1;
+        if (RING.equals(producer)) {
+            // Its alert is awaited, and calls of an old or unknown time are not sudden.
+
+            return Ingest.ANY_TIME;
+        }
         return switch ((int) (hash % 16)) {
             case 0 -> 0;
             case 1 -> madeMillis + 86_400_000;

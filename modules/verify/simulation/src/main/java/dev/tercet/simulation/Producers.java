@@ -44,7 +44,7 @@ final class Producers {
     }
 
     void sendRing() {
-        sendUntilSaved("ring", traffic.ring());
+        sendUntilSaved(Batch.RING, traffic.ring());
     }
 
     private void sendUntilSaved(String producer, long[] ends) {
