@@ -13,6 +13,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -80,6 +81,18 @@ final class Election {
     long behindMillis(long epoch) {
         long best = ready(part).mapToLong(replica -> replica.report().applied()).reduce(epoch, Math::max);
         return (best - epoch) * state.record().settings().epochMs();
+    }
+
+    /** The part's leader at another site, or else the most advanced replica there that is ready. */
+    Optional<From<GraphReport>> bestElsewhere() {
+        List<String> here = state.record().topology().nodeNames(state.site());
+        return ready(part)
+                .filter(replica -> !here.contains(replica.node()))
+                .max(Comparator.comparing(
+                        From::report,
+                        Comparator.comparing(
+                                        (GraphReport report) -> report.lead().leads())
+                                .thenComparingLong(GraphReport::applied)));
     }
 
     /** Every part goes by the slowest of both teams, so that all of them come to the same conclusion. */

@@ -53,6 +53,7 @@ final class GraphReplica implements HostedParts.Replica {
     private final Election election;
     private final Readiness readiness;
     private final Waking waking;
+    private final Standing standing;
     private final DiskLoad diskLoad;
     private State reported = State.LOADING;
     private boolean isResting;
@@ -78,6 +79,7 @@ final class GraphReplica implements HostedParts.Replica {
         this.election = new Election(platform, state, node.peers(), part);
         this.waking = new Waking(node, part, store);
         this.readiness = new Readiness(scheduler, platform.tuning().closing());
+        this.standing = new Standing(node);
         this.diskLoad = new DiskLoad(scheduler, platform.tuning().closing());
     }
 
@@ -128,10 +130,21 @@ final class GraphReplica implements HostedParts.Replica {
                 store.diskBytes(),
                 store.missingBytes(),
                 leader.work(),
-                team.isEmpty() ? Lead.NONE : leader.stopwatch().lead(role()));
+                lead());
+    }
+
+    private Lead lead() {
+        return team.isEmpty() ? Lead.NONE : leader.stopwatch().lead(role());
+    }
+
+    private long applied() {
+        return Math.min(store.logged(), credits.through());
     }
 
     private Lead.Role role() {
+        if (!standing.isAwaited()) {
+            return Lead.Role.LAGGING;
+        }
         return diskLoad.isDiskBound() ? Lead.Role.BOTH_SITES : Lead.Role.OWN_SITE;
     }
 
@@ -185,6 +198,7 @@ final class GraphReplica implements HostedParts.Replica {
     private void keepChoosingRole() {
         while (true) {
             waking.review(reported, election.behindMillis(store.logged()));
+            standing.observe(applied(), lead(), election.bestElsewhere());
             reported = currentState();
             List<String> elected = reported == State.READY ? election.team() : List.of();
             boolean leads = !elected.isEmpty() && elected.get(part.index()).equals(state.self());
@@ -197,6 +211,7 @@ final class GraphReplica implements HostedParts.Replica {
                         store.logged(),
                         leads ? "leads with " + next : "follows");
                 team = next;
+                standing.noteNewTeam(applied());
                 leader.stop();
             }
             diskLoad.observe(store.pagesRead(), leads && store.lacksCache());
@@ -221,10 +236,11 @@ final class GraphReplica implements HostedParts.Replica {
         if (!store.isWhole()) {
             return State.WAKING;
         }
-        long applied = Math.min(store.logged(), credits.through());
+        long applied = applied();
         boolean isNear = readiness.isReady(
                 election.behindMillis(applied),
                 election.behindMillis(store.logged()),
+                standing.delayMillis(),
                 reported == State.READY ? !election.shouldGiveWay() : !election.hasOtherReadyReplicaHere());
         boolean canCompute = applied >= state.progress().archived() && !creditFiles.isDamaged();
         // A node that has just started has not heard yet how far the others are. One that was ready stays so.

@@ -27,6 +27,7 @@ public final class Graphs {
                 platform,
                 membership.state(),
                 membership.peers(),
+                membership.links(),
                 membership.network(),
                 feeds,
                 membership.copyThrottle(),

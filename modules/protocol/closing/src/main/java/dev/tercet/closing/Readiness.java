@@ -33,10 +33,13 @@ final class Readiness {
     /**
      * @param behindMillis how far this replica trails the most advanced one that is ready
      * @param logBehindMillis how far its change log does, which is less if it is ahead of the credits
+     * @param delayMillis for how long it has lacked its next epoch, which is less if empty epochs follow that
      * @param isNeeded whether no other replica at this site is ready
      */
-    boolean isReady(long behindMillis, long logBehindMillis, boolean isNeeded) {
-        isNear = behindMillis <= (isNear ? tuning.fallenBehindMillis : tuning.caughtUpMillis);
+    boolean isReady(long behindMillis, long logBehindMillis, long delayMillis, boolean isNeeded) {
+        isNear = isNear
+                ? Math.min(behindMillis, delayMillis) <= tuning.fallenBehindMillis
+                : behindMillis <= tuning.caughtUpMillis;
         long now = scheduler.monotonicMillis();
         boolean logGains = logBehindMillis < Math.min(behindMillis, leastLogBehindMillis) - tuning.fallenBehindMillis;
         if (isNear || logGains) {

@@ -3,6 +3,7 @@ package dev.tercet.closing;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.CrossSiteCalls;
+import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Feeds;
 import dev.tercet.platform.Network;
@@ -13,6 +14,7 @@ record Surroundings(
         Platform platform,
         ClusterState state,
         Peers peers,
+        LinkHealth links,
         Network network,
         Feeds feeds,
         CopyThrottle copyThrottle,

@@ -38,8 +38,15 @@ class ReadinessTest {
         assertThat(isReadyAfter(tuning.gainMillis, BEHIND_MILLIS, 0)).isTrue();
     }
 
+    @Test
+    void itGoesOnComputingWhenAnotherSiteLeapsOverEmptyEpochs() {
+        assertThat(isReadyAfter(0, 0, 0)).isTrue();
+        assertThat(readiness.isReady(BEHIND_MILLIS, BEHIND_MILLIS, 2_000, false))
+                .isTrue();
+    }
+
     private boolean isReadyAfter(long millis, long behindMillis, long logBehindMillis) {
         world.runFor(millis);
-        return readiness.isReady(behindMillis, logBehindMillis, true);
+        return readiness.isReady(behindMillis, logBehindMillis, behindMillis, true);
     }
 }

@@ -13,7 +13,6 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 public record Lead(Role role, long busyMillis, long ownMillis) {
     public static final Lead NONE = new Lead(Role.NONE, 0, 0);
 
-    /** In the order in which a reader at a third site prefers them, the best last. */
     @JsonFormat(shape = JsonFormat.Shape.NUMBER)
     public enum Role {
         /** It copies from another replica. */

@@ -45,6 +45,7 @@ public final class LinkHealth {
     private final Peers peers;
     private final Paths paths;
     private final LinkProbe probe;
+    private final LinkLoads loads;
     private final Platform platform;
     /** By site. It grows when a site is added. */
     private final List<SiteLink> links = new ArrayList<>();
@@ -64,6 +65,7 @@ public final class LinkHealth {
         this.peers = peers;
         this.paths = mesh.paths();
         this.probe = new LinkProbe(platform, state, peers, mesh);
+        this.loads = new LinkLoads(platform, state, peers);
         this.platform = platform;
         int sites = Regions.MAX;
         detours = new Backoff[sites][sites];
@@ -126,6 +128,11 @@ public final class LinkHealth {
 
     public boolean isLinkUp(int from, int to) {
         return roundTripMillis(from, to) >= 0;
+    }
+
+    /** What has lately been sent from one site to another, as a share of the link's configured capacity. */
+    public double load(int from, int to) {
+        return loads.share(from, to);
     }
 
     /** Whether enough nodes at either end say so. */
@@ -215,6 +222,7 @@ public final class LinkHealth {
 
     /** Takes note of what a node's report says about links. */
     void hear(Report report) {
+        loads.hear(report);
         for (int site : report.slowSites()) {
             int from = topology().siteOf(report.node());
             long now = scheduler.monotonicMillis();

@@ -97,7 +97,9 @@ final class Routes {
         List<Source> all = sources.all();
         List<Source> behindRoute =
                 all.stream().filter(source -> leadsTo(route, source)).toList();
-        return !behindRoute.isEmpty() && Sources.head(behindRoute) <= cursor && Sources.head(all) > cursor;
+        return !behindRoute.isEmpty()
+                && Sources.head(behindRoute) <= cursor
+                && Sources.head(sources.alternatives(all)) > cursor;
     }
 
     /** Notes that the route's sources no longer have what follows the cursor, and returns whether another may. */

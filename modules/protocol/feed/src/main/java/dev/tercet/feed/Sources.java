@@ -67,7 +67,8 @@ final class Sources {
     }
 
     /**
-     * The sites whose sources are not behind, nearest first. So that a reader does not switch back and forth, the site
+     * This site while its leader is awaited, and the sites whose sources are not behind, nearest first.
+     * So that a reader does not switch back and forth, the site
      * in use may trail twice as far as another, or any distance while it is ahead of the reader, and one that has lately
      * trailed comes last. So does one that has the feed only at second hand.
      *
@@ -77,10 +78,12 @@ final class Sources {
         Topology topology = state.record().topology();
         long now = scheduler.monotonicMillis();
         long head = head(sources);
-        Optional<String> leader = leaderToFollow();
+        Optional<String> first = firstReadyHere();
+        boolean waitsHere = hasAwaitedLeader(sources)
+                || sources.stream().anyMatch(source -> first.equals(Optional.of(source.node)));
         IntPredicate isInUse = site -> site == siteInUse || (siteInUse == FeedSource.NO_SITE && site != state.site());
         List<Integer> current = sources.stream()
-                .filter(source -> leader.filter(source.node::equals).isPresent()
+                .filter(source -> (waitsHere && source.site == state.site())
                         || (isInUse.test(source.site) && source.head > cursor)
                         || head - source.head <= (isInUse.test(source.site) ? behindEpochs : behindEpochs / 2))
                 .map(Source::site)
@@ -90,12 +93,18 @@ final class Sources {
                 .filter(source -> !current.contains(source.site))
                 .forEach(source -> shunnedUntilMillis.put(source.site, now + tuning.keepUpMillis));
         return current.stream()
-                .sorted(Comparator.comparing((Integer site) -> leader.isEmpty()
+                .sorted(Comparator.comparing((Integer site) -> !waitsHere
+                                && first.isEmpty()
                                 && !isInUse.test(site)
                                 && now < shunnedUntilMillis.getOrDefault(site, now))
-                        .thenComparing(site -> isSecondHand(site, sources, leader))
+                        .thenComparing(site -> isSecondHand(site, sources, first))
                         .thenComparingDouble(site -> topology.roundTripMs(state.site(), site)))
                 .toList();
+    }
+
+    /** Those for which the reader would leave a source that has stalled. An epoch may well take seconds in an overload. */
+    List<Source> alternatives(List<Source> sources) {
+        return hasAwaitedLeader(sources) ? at(state.site(), sources) : sources;
     }
 
     boolean isBehind(long epoch, long head) {
@@ -122,6 +131,15 @@ final class Sources {
         return sources.stream().filter(source -> source.site == site).toList();
     }
 
+    /** The leader says whether tallies should wait for it. Its followers always do. */
+    private boolean hasAwaitedLeader(List<Source> sources) {
+        return want.servesAs() == null
+                && sources.stream()
+                        .anyMatch(source -> source.site == state.site()
+                                && source.role != Lead.Role.NONE
+                                && (want.fromOthers() || source.role != Lead.Role.LAGGING));
+    }
+
     /**
      * Whether the site copies what the reader can get sooner. This site's replicas copy from the first of them, and
      * another site copies from a leader that computes for both.
@@ -137,7 +155,7 @@ final class Sources {
      * A follower gains nothing by being ahead of its own site's leader, and it would cost the link a second copy.
      * So it stays with the first ready replica here, which stops being ready if it falls far behind.
      */
-    private Optional<String> leaderToFollow() {
+    private Optional<String> firstReadyHere() {
         if (!want.fromOthers() || want.servesAs() != null) {
             return Optional.empty();
         }

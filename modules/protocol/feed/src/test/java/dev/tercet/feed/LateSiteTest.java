@@ -56,6 +56,44 @@ class LateSiteTest {
     }
 
     @Test
+    void aTallyWaitsForALeaderThatIsMerelyLate() {
+        tallyAt("b-1");
+        advance(300, 45);
+        assertThat(fetchedAt(1)).isZero();
+        assertThat(cursor).isEqualTo(newest - 45);
+    }
+
+    @Test
+    void aTallyLeavesALeaderThatLagsAndReturnsWhenItNoLongerDoes() {
+        roles.put("b-1", Lead.Role.LAGGING);
+        tallyAt("b-1");
+        advance(100, 25);
+        assertThat(newest - cursor).isLessThan(5);
+
+        roles.put("b-1", Lead.Role.OWN_SITE);
+        // A gateway goes on fetching for a few seconds after its last reader has left.
+        advance(100, 15);
+        long fetched = fetchedAt(1);
+        advance(100, 15);
+        assertThat(fetchedAt(1)).isEqualTo(fetched).isPositive();
+    }
+
+    @Test
+    void nobodyLeavesALeaderWhoseEpochsTakeSeconds() {
+        tallyAt("b-1");
+        read("b-2", true, credits.get("b-2")::append);
+        for (int leap = 0; leap < 5; leap++) {
+            newest += 60;
+            reach("a-1", newest);
+            world.runFor(3_000);
+            reach("b-1", newest);
+            world.runFor(3_000);
+        }
+        assertThat(fetchedAt(1)).isZero();
+        assertThat(cursor).isEqualTo(credits.get("b-2").through()).isEqualTo(newest);
+    }
+
+    @Test
     void theReplicasOfASiteThatStandsByDoNotWaitForEachOther() {
         standBy();
         for (String node : List.of("b-1", "b-2")) {

@@ -93,6 +93,7 @@ final class Replica {
         scope.spawn("mend " + folder, mender::run);
         scope.spawn("mirror " + folder, mirror::run);
         scope.spawn("upkeep " + folder, this::keepUp);
+        scope.spawn("cache of " + folder, this::keepSizingCache);
     }
 
     boolean isWhole() {
@@ -263,6 +264,14 @@ final class Replica {
         return new Inventory(state.self(), log.start(), log.through(), isCompleteOnDisk(), described, saved);
     }
 
+    /** It has a task of its own, because the deltas need the cache's memory most while syncs are slow. */
+    private void keepSizingCache() {
+        while (true) {
+            node.memory.sleepUnlessSqueezed(node.tuning.syncMillis);
+            node.memory.resizeCache(this);
+        }
+    }
+
     private void keepUp() {
         while (true) {
             node.memory.sleepUnlessSqueezed(node.tuning.syncMillis);
@@ -271,7 +280,6 @@ final class Replica {
             files.closeUnused();
             layers.deleteOutdated();
             scrubRecord.deleteIfInDoubt(scrub);
-            node.memory.resizeCache(this);
             try {
                 log.sync();
                 trim();

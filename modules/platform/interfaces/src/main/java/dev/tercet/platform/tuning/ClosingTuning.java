@@ -11,6 +11,15 @@ public final class ClosingTuning extends DerivedSection {
     /** It may lead again once it is this near. A follower at another site trails by a round trip or two. */
     public final long caughtUpMillis = 1_000;
 
+    /** A site or a machine is slow once it takes this many times as long as another. Then the other can do the work of both. */
+    public final int slowerFactor = 2;
+
+    /** Their times are compared over about this long. That must be over before a slow one has made T late. */
+    public final long comparedMillis = 2_000;
+
+    /** A link that is this full takes nothing that its far end could compute. The rest is for the lanes' bursts. */
+    public final double fullLinkShare = 0.7;
+
     /** A replica that has gained no ground in this time, although it copies epochs, computes them for as long. */
     public final long gainMillis = deadlines.freshMillis / 3;
 
