@@ -65,7 +65,8 @@ public enum Counter {
     // The graph's leaders.
     GRAPH_LEADER_STARTS("Times that a replica of the graph began to lead, or went on with other team mates"),
     GRAPH_LAGS("Times that a leader sent its site's tallies to another site, which was much faster"),
-    GRAPH_STANDBYS("Times that a replica left the computing to its duty's home site, to spare the disks"),
+    GRAPH_STANDBYS("Times that a replica left the computing to its duty's home site"),
+    GRAPH_SAMPLES("Times that a replica's site, which stood by, computed an epoch to check the home site"),
     GRAPH_WAKINGS("Times that a replica of the graph that only stored began to load its shards"),
     HUB_CHANGES("Epochs in which a leader found a new hub, sliced its row, or joined it again"),
     GRAPH_REWINDS("Times that a leader went back to an earlier epoch, for a team mate that was behind"),

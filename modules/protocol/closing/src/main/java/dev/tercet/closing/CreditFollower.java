@@ -10,9 +10,10 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Copies credits from the part's other replicas, so that the tallies still find them if the leader dies. */
-record CreditFollower(Surroundings node, Part part, Scope scope, CreditLog credits) {
+record CreditFollower(Surroundings node, Part part, Scope scope, CreditLog credits, LongSupplier lastEpoch) {
     void run(BooleanSupplier goOn) {
         while (goOn.getAsBoolean()) {
             try {
@@ -33,8 +34,13 @@ record CreditFollower(Surroundings node, Part part, Scope scope, CreditLog credi
         try (Merge merge = node.feeds().merge(scope, credits.through())) {
             merge.addFromOtherReplicas(FeedId.credits(part), Sections.ALL);
             while (goOn.getAsBoolean()) {
+                long last = lastEpoch.getAsLong();
+                if (credits.through() >= last) {
+                    node.platform().scheduler().sleep(tuning.closing().reconnectMillis);
+                    continue;
+                }
                 long beganMillis = node.platform().scheduler().monotonicMillis();
-                Merge.Step step = merge.next(tuning.feed().chunkBytes, tuning.deadlines().pollMillis);
+                Merge.Step step = merge.next(tuning.feed().chunkBytes, tuning.deadlines().pollMillis, last);
                 Chunk chunk = new Chunk(
                         step.through(),
                         step.epochs().stream()

@@ -3,14 +3,9 @@ package dev.tercet.closing;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
-import dev.tercet.cluster.Lead;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Part;
-import dev.tercet.platform.Backoff;
-import dev.tercet.platform.Counter;
-import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,45 +15,47 @@ import java.util.stream.Stream;
 
 /**
  * Works out from gossip who leads. Nodes may disagree for a moment, which costs time but cannot change a result.
- *
- * <p>While a leader at the duty's home site is {@linkplain DiskLoad disk-bound}, other sites <i>stand by</i>: they copy
- * its changes, which needs no reads, and leave their memory and disks to the duties whose home they are. They compute
- * again as soon as the home site lacks a part, or the duty has lost a few seconds.
  */
 final class Election {
     private final ClusterState state;
     private final Peers peers;
     private final Part part;
-    private final Scheduler scheduler;
     private final ClosingTuning tuning;
-    private final Backoff helping;
-    private final Counters counters;
-    private boolean standsBy;
-    private long slowestEpoch;
+    private final Standby standby;
 
-    /** The duty has lost as much ground as this is in the past. */
-    private long keptUpMillis;
+    /** Whether this replica would lead, if its site did not stand by. */
+    private boolean standsBy;
 
     Election(Platform platform, ClusterState state, Peers peers, Part part) {
         this.state = state;
         this.peers = peers;
         this.part = part;
-        this.scheduler = platform.scheduler();
-        this.counters = platform.counters();
         this.tuning = platform.tuning().closing();
-        this.helping = new Backoff(scheduler, tuning.helpMillis, tuning.maxComputingAnywayMillis, tuning.helpMillis);
-        this.keptUpMillis = scheduler.monotonicMillis();
+        this.standby = new Standby(platform, state);
     }
 
-    /** The leaders of the duty's parts at this site, or nobody. To be called several times a second. */
-    List<String> team() {
+    /** To be called several times a second, with this replica's epoch. */
+    void review(long applied) {
         List<From<GraphReport>> team = teamAt(state.site());
-        boolean stoodBy = standsBy;
-        standsBy = shouldStandBy(team);
-        if (standsBy && !stoodBy) {
-            counters.increment(Counter.GRAPH_STANDBYS);
-        }
-        return standsBy ? List.of() : team.stream().map(From::node).toList();
+        int home = state.record().layout().plan().home(part.duty());
+        standby.review(applied, team, home == state.site() ? List.of() : teamAt(home));
+        standsBy = standby.standsBy() && team.get(part.index()).node().equals(state.self());
+    }
+
+    /** The leaders of the duty's parts at this site, or nobody. */
+    List<String> team() {
+        return standby.copies()
+                ? List.of()
+                : teamAt(state.site()).stream().map(From::node).toList();
+    }
+
+    boolean standsBy() {
+        return standsBy;
+    }
+
+    /** How far this replica may copy from that epoch on. */
+    long lastToCopy(long applied) {
+        return standsBy ? standby.lastToCopy(applied) : Long.MAX_VALUE;
     }
 
     boolean hasOtherReadyReplicaHere() {
@@ -93,31 +90,6 @@ final class Election {
                         Comparator.comparing(
                                         (GraphReport report) -> report.lead().leads())
                                 .thenComparingLong(GraphReport::applied)));
-    }
-
-    /** Every part goes by the slowest of both teams, so that all of them come to the same conclusion. */
-    private boolean shouldStandBy(List<From<GraphReport>> team) {
-        int home = state.record().layout().plan().home(part.duty());
-        List<From<GraphReport>> atHome = home == state.site() || team.isEmpty() ? List.of() : teamAt(home);
-        long now = scheduler.monotonicMillis();
-        if (atHome.stream().noneMatch(leader -> leader.report().lead().role() == Lead.Role.BOTH_SITES)) {
-            keptUpMillis = now;
-            return false;
-        }
-        long slowest = Stream.concat(team.stream(), atHome.stream())
-                .mapToLong(leader -> leader.report().applied())
-                .min()
-                .orElseThrow();
-        // An epoch makes up only for the time that it covers, and a millisecond more, so that no drift of the clocks
-        // adds up.
-        long madeUpMillis =
-                Math.max(0, slowest - slowestEpoch) * (state.record().settings().epochMs() + 1);
-        keptUpMillis = Math.min(now, keptUpMillis + madeUpMillis);
-        slowestEpoch = slowest;
-        if (now - keptUpMillis > tuning.stalledMillis && !helping.isWaiting()) {
-            helping.fail();
-        }
-        return !helping.isWaiting();
     }
 
     /** The first ready replica of each part. It is empty if some part has none, since the others cannot compute without it. */

@@ -30,7 +30,7 @@ final class EpochCloser implements Forgetting.Team {
      * @param credits the whole duty's, for this part's subscribers, and then what this part copies to other duties
      * @param entries how many this part has gained or lost with the edges that arrived or departed
      */
-    record Closed(byte[] credits, Agenda agenda, long entries) {}
+    record Closed(byte[] credits, Agenda agenda, long entries, long records) {}
 
     /** What one step of a pass leaves: either messages to send, or the outcome. */
     private record Step(Pass pass, List<Message> messages, List<byte[]> encoded, Pass.@Nullable Outcome outcome) {}
@@ -96,7 +96,7 @@ final class EpochCloser implements Forgetting.Team {
             forgetting.finish(arrivals.changes());
             sections.add(stopwatch.during(Stage.CREDITING, () -> scheduler.await(sum)));
         }
-        return new Closed(Sections.select(sections, Sections.ALL), forgetting.agenda(), entries);
+        return new Closed(Sections.select(sections, Sections.ALL), forgetting.agenda(), entries, dealt.count());
     }
 
     @Override

@@ -5,10 +5,12 @@ import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.GraphReport.State;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Lead;
+import dev.tercet.cluster.LinkHealth;
 import dev.tercet.feed.FeedId;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Part;
+import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
@@ -145,13 +147,13 @@ final class GraphReplica implements HostedParts.Replica {
         if (!standing.isAwaited()) {
             return Lead.Role.LAGGING;
         }
-        return diskLoad.isDiskBound() ? Lead.Role.BOTH_SITES : Lead.Role.OWN_SITE;
+        return diskLoad.isDiskBound() || leader.copyCost().isCheap() ? Lead.Role.BOTH_SITES : Lead.Role.OWN_SITE;
     }
 
     private void leadOrFollow() {
         costKeeper.noteNewRole();
         if (team.isEmpty()) {
-            follow(store::follow, () -> team.isEmpty() && waking.isAwake());
+            follow(this::copyChanges, () -> team.isEmpty() && waking.isAwake());
         } else {
             platform.counters().increment(Counter.GRAPH_LEADER_STARTS);
             leader.run(team);
@@ -165,7 +167,7 @@ final class GraphReplica implements HostedParts.Replica {
         CompletableFuture<Void> copied = new CompletableFuture<>();
         scope.spawn("follow credits of " + folder, () -> {
             try {
-                new CreditFollower(node, part, scope, credits).run(goOn);
+                new CreditFollower(node, part, scope, credits, () -> election.lastToCopy(applied())).run(goOn);
                 // The role may have changed back before the store has looked. Both end together all the same.
                 failed.complete(null);
             } catch (TercetException e) {
@@ -181,6 +183,15 @@ final class GraphReplica implements HostedParts.Replica {
             scheduler.await(copied);
         }
         scheduler.await(failed);
+    }
+
+    private void copyChanges(BooleanSupplier goOn) {
+        store.follow(() -> {
+            while (goOn.getAsBoolean() && store.logged() >= election.lastToCopy(applied())) {
+                scheduler.sleep(platform.tuning().closing().reconnectMillis);
+            }
+            return goOn.getAsBoolean();
+        });
     }
 
     /** Stands aside for a moment, so that another replica takes over from one whose disk is full or damaged. */
@@ -200,6 +211,8 @@ final class GraphReplica implements HostedParts.Replica {
             waking.review(reported, election.behindMillis(store.logged()));
             standing.observe(applied(), lead(), election.bestElsewhere());
             reported = currentState();
+            election.review(applied());
+            store.standBy(election.standsBy());
             List<String> elected = reported == State.READY ? election.team() : List.of();
             boolean leads = !elected.isEmpty() && elected.get(part.index()).equals(state.self());
             List<String> next = leads ? elected : List.of();
@@ -215,9 +228,21 @@ final class GraphReplica implements HostedParts.Replica {
                 leader.stop();
             }
             diskLoad.observe(store.pagesRead(), leads && store.lacksCache());
+            leader.copyCost().review(scheduler.monotonicMillis(), leads ? loadToShadow() : 1);
             leader.skipArchived();
             scheduler.sleep(platform.tuning().deadlines().pollMillis);
         }
+    }
+
+    /** A link that is down or slow counts as full, and so does none: only the home site computes for another. */
+    private double loadToShadow() {
+        Plan plan = state.record().layout().plan();
+        int home = plan.home(part.duty());
+        int shadow = plan.shadow(part.duty());
+        LinkHealth links = node.links();
+        boolean works =
+                home == state.site() && shadow != home && links.isLinkUp(home, shadow) && !links.isSlow(home, shadow);
+        return works ? links.load(home, shadow) : 1;
     }
 
     private State currentState() {

@@ -60,6 +60,7 @@ final class Leader {
     private final Signal started;
     private final Stopwatch stopwatch;
     private final CountingCost cost = new CountingCost();
+    private final CopyCost copyCost;
 
     /** Empty while this replica does not lead. */
     private List<String> team = List.of();
@@ -83,6 +84,10 @@ final class Leader {
         ClusterRecord record = state.record();
         this.codec =
                 new CreditCodec(state.homes(), record.seed(), record.settings().parts());
+        this.copyCost = new CopyCost(
+                platform.tuning().closing(),
+                record.settings().parts(),
+                platform.scheduler().monotonicMillis());
         this.started = new Signal(platform.scheduler());
         this.stopwatch = new Stopwatch(platform);
     }
@@ -139,6 +144,10 @@ final class Leader {
 
     CountingCost cost() {
         return cost;
+    }
+
+    CopyCost copyCost() {
+        return copyCost;
     }
 
     Stopwatch stopwatch() {
@@ -266,6 +275,7 @@ final class Leader {
                         part.index(),
                         epoch)
                 .close(next.payloads(), agenda, stint.calendar, stint.transfers);
+        copyCost.add(closed.records(), closed.credits().length);
         agenda = closed.agenda();
         byte[] sum = closed.credits();
         commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
@@ -277,7 +287,7 @@ final class Leader {
     private void commit(Chunk epochCredits) {
         stopwatch.enter(Stage.LOGGING);
         credits.append(epochCredits);
-        store.commit(epochCredits.through());
+        copyCost.add(0, store.commit(epochCredits.through()));
         stopwatch.enter(Stage.IDLE);
     }
 

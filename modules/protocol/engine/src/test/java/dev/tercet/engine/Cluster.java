@@ -253,9 +253,13 @@ final class Cluster implements AutoCloseable {
 
     /** Sends every record again. An edge that a graph had lost would pass for a new one, and be counted twice. */
     void assertGraphsHoldEveryEdge() {
-        saved.forEach(records -> call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records))));
+        repeatEveryBatch();
         grow(2);
         assertExact();
+    }
+
+    void repeatEveryBatch() {
+        saved.forEach(records -> call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records))));
     }
 
     /** The same after a power cut, so that only what is on the disks counts. */

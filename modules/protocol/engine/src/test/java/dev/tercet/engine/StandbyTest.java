@@ -2,6 +2,7 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -35,6 +36,24 @@ class StandbyTest {
     }
 
     @Test
+    void theShadowCopiesWhileRecordsAreRepeatsAndStillComputesSamples() {
+        cluster.startAll().grow(20);
+        repeatFor(15_000);
+        assertThat(countAtShadowOfB(Counter.GRAPH_STANDBYS)).isPositive();
+
+        long before = work();
+        int rounds = repeatFor(20_000);
+        double whileCopying = (double) (work() - before) / (20 * rounds);
+        assertThat(countAtShadowOfB(Counter.GRAPH_SAMPLES)).isPositive();
+
+        cluster.grow(60);
+        before = work();
+        cluster.grow(30);
+        assertThat(whileCopying / ((work() - before) / 30.0)).isBetween(0.5, 0.65);
+        cluster.assertExact();
+    }
+
+    @Test
     void theShadowTakesOverFromAHomeThatIsStuckButStillGossips() {
         outgrowMemory();
         long starts = startsAtShadowOfB();
@@ -58,6 +77,18 @@ class StandbyTest {
         cluster.operate(operations -> operations.retire("b"));
 
         cluster.assertGraphsHoldEveryEdge();
+    }
+
+    private int repeatFor(long millis) {
+        int rounds = 0;
+        for (long end = world.elapsedMillis() + millis; world.elapsedMillis() < end; rounds++) {
+            cluster.repeatEveryBatch();
+        }
+        return rounds;
+    }
+
+    private long work() {
+        return cluster.status().nodes().stream().mapToLong(Status.Node::work).sum();
     }
 
     private void outgrowMemory() {

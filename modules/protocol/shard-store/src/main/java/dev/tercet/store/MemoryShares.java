@@ -214,7 +214,8 @@ final class MemoryShares {
     }
 
     private boolean follows(Replica replica) {
-        return replica.followingSinceMillis < scheduler.monotonicMillis() - tuning.settledFollowerMillis;
+        return Math.min(replica.followingSinceMillis, replica.standingBySinceMillis)
+                < scheduler.monotonicMillis() - tuning.settledFollowerMillis;
     }
 
     /** Asks for packings where they pay, and then for rewrites of the largest deltas, until enough is on its way. */

@@ -135,6 +135,14 @@ public final class PartStore implements AutoCloseable {
         return opened != null && opened.shards.cacheBytes() < opened.files.bytes();
     }
 
+    /** A replica that stands by keeps a follower's small cache, even while it computes. Any task may call this. */
+    public void standBy(boolean standsBy) {
+        if (opened != null) {
+            opened.standingBySinceMillis =
+                    standsBy ? Math.min(opened.standingBySinceMillis, scheduler.monotonicMillis()) : Long.MAX_VALUE;
+        }
+    }
+
     /** By the cache, since the store was opened. */
     public long pagesRead() {
         return opened == null ? 0 : opened.shards.pagesRead();

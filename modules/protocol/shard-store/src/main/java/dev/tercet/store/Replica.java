@@ -44,6 +44,9 @@ final class Replica {
     /** The largest long while it does not follow. */
     long followingSinceMillis = Long.MAX_VALUE;
 
+    /** The same for standing by, which goes on through the samples that it computes. */
+    long standingBySinceMillis = Long.MAX_VALUE;
+
     private final Stores node;
     private final ClusterState state;
     private final Scrubber.Item scrub;

@@ -38,6 +38,18 @@ public final class ClosingTuning extends DerivedSection {
     /** That time doubles up to this while the reads keep coming back. */
     public final long maxDiskBoundMillis = 10 * diskBoundMillis;
 
+    /** A shadow site copies while changes and credits come to this much for a record, about what the record itself takes. */
+    public final int copiedBytesPerRecord = 6;
+
+    /** A duty with fewer records costs a few hundredths of a core, which is worth less than a check of every epoch. */
+    public final int leastCopiedRecordsPerS = shrink(20_000, 5);
+
+    /** Both are measured over this long. */
+    public final long copyReviewMillis = 5_000;
+
+    /** A site that stands by computes an epoch this often. Its tallies wait for that, which must stay out of the p99. */
+    public final long sampleMillis = shrink(60_000, 10_000);
+
     /** A site that stands by computes once its duty has lost this much ground, which outlasts a lane's failover. */
     public final long stalledMillis = deadlines.freshMillis / 3;
 
