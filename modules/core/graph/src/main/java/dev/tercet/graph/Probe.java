@@ -27,6 +27,7 @@ final class Probe {
     private final int[] searchLengths = new int[MAX_SEARCHES];
     private final int[] searchIndexes = new int[MAX_SEARCHES];
     private final int[] unfinished = new int[MAX_SEARCHES];
+    private final Prefetch prefetch = new Prefetch();
     private int searches;
     private byte[] marks = {};
 
@@ -74,6 +75,7 @@ final class Probe {
         long[] asked = numbers.values;
         for (int left = searches, kept; left > 0; left = kept) {
             kept = 0;
+            prefetchMiddles(left);
             for (int i = 0; i < left; i++) {
                 int search = unfinished[i];
                 int half = searchLengths[search] >>> 1;
@@ -122,6 +124,15 @@ final class Probe {
                 i += 1 - below;
             }
         }
+    }
+
+    /** A step of the search is too long a loop for the processor to overlap many of its misses. */
+    private void prefetchMiddles(int left) {
+        for (int i = 0; i < left; i++) {
+            int search = unfinished[i];
+            prefetch.add(searchStarts[search] + (long) searchCellBytes[search] * (searchLengths[search] >>> 1));
+        }
+        prefetch.run();
     }
 
     /** Copies the list a piece at a time, so that the heap never holds a hub's slice. */
