@@ -1,6 +1,7 @@
 package dev.tercet.experiments.core;
 
 import com.sun.management.ThreadMXBean;
+import dev.tercet.graph.Duty;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.HalfEpoch;
 import dev.tercet.graph.Message;
@@ -8,11 +9,11 @@ import dev.tercet.graph.Pass;
 import dev.tercet.graph.Shard;
 import dev.tercet.graph.ShardGroup;
 import dev.tercet.graph.Sharding;
-import dev.tercet.graph.Duty;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,9 @@ public final class EpochCost {
     private long hash;
     private long rounds;
 
+    /** What the steps would take with a core for each part, since each ends with its slowest. */
+    private long slowestNanos;
+
     private EpochCost(int parts) {
         grouping = Grouping.ofParts(new Sharding(CoreRate.SEED, parts * SHARDS_PER_PART), parts);
         codec = new CreditCodec(CoreRate.HOMES, CoreRate.SEED, parts);
@@ -53,7 +57,10 @@ public final class EpochCost {
         long records = recording.records();
         cost.nanosAndBytes.forEach((step, sums) ->
                 System.out.printf(Locale.ROOT, "%s %d ns %d B; ", step, sums[0] / records, sums[1] / records));
-        System.out.printf(Locale.ROOT, "%d rounds; credits %x%n", cost.rounds, cost.hash);
+        long busyNanos =
+                cost.nanosAndBytes.values().stream().mapToLong(sums -> sums[0]).sum();
+        long waiting = 100 - 100 * busyNanos / cost.shards.size() / cost.slowestNanos;
+        System.out.printf(Locale.ROOT, "%d rounds; %d%% waiting; credits %x%n", cost.rounds, waiting, cost.hash);
     }
 
     private void close(HalfEpoch half, List<Edges> records) {
@@ -80,10 +87,17 @@ public final class EpochCost {
 
     private <T> List<T> each(String step, IntFunction<T> work) {
         long[] sums = nanosAndBytes.computeIfAbsent(step, _ -> new long[2]);
-        sums[0] -= THREAD.getCurrentThreadCpuTime();
         sums[1] -= THREAD.getCurrentThreadAllocatedBytes();
-        List<T> results = IntStream.range(0, shards.size()).mapToObj(work).toList();
-        sums[0] += THREAD.getCurrentThreadCpuTime();
+        List<T> results = new ArrayList<>();
+        long slowest = 0;
+        for (int part = 0; part < shards.size(); part++) {
+            long began = THREAD.getCurrentThreadCpuTime();
+            results.add(work.apply(part));
+            long nanos = THREAD.getCurrentThreadCpuTime() - began;
+            sums[0] += nanos;
+            slowest = Math.max(slowest, nanos);
+        }
+        slowestNanos += slowest;
         sums[1] += THREAD.getCurrentThreadAllocatedBytes();
         return results;
     }
