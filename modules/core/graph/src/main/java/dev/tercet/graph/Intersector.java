@@ -14,6 +14,9 @@ final class Intersector {
     /** A longer row is always searched where it lies, which bounds the heap. */
     private static final int MAX_SET = 1 << 18;
 
+    /** The set of a shorter row stays in the processor's first cache, so sifting would not pay. */
+    private static final int MIN_SIFTED = 256;
+
     private static final int OFFERS_AT_ONCE = 64;
     private static final int NUMBERS_AT_ONCE = 1024;
 
@@ -25,7 +28,9 @@ final class Intersector {
     private final CreditSums sums;
     private final ClueFinder clues;
     private final RowSet nearRow;
+    private final Sieve sieve;
     private final LongList scratch = new LongList();
+    private final LongList nearNumbers = new LongList();
     private final LongList farRow = new LongList();
     private final int[] farRowStarts = new int[OFFERS_AT_ONCE + 1];
     private int changesFrom;
@@ -48,6 +53,7 @@ final class Intersector {
         this.sums = sums;
         this.clues = clues;
         nearRow = new RowSet(group.sharding.multiplier());
+        sieve = new Sieve(group.sharding.multiplier());
     }
 
     void run(Inbox inbox) {
@@ -72,15 +78,30 @@ final class Intersector {
             searches += inbox.steadySize(offer) + NUMBERS_PER_SEARCH;
         }
         if (weight <= Math.min(MAX_SET, NUMBERS_PER_SEARCH * searches)) {
+            rows.read(row, nearNumbers);
+            if (nearNumbers.size > Math.max(searches, MIN_SIFTED)) {
+                siftNearRow(inbox, row, (int) searches);
+            }
             matchInSet(inbox, row, nearEnd);
         } else {
             searchInPlace(inbox, row, nearEnd);
         }
     }
 
+    /** Drops most neighbours that no far row has. That takes a fifth as long as putting them into the set. */
+    private void siftNearRow(Inbox inbox, int row, int farNumbers) {
+        sieve.clear(farNumbers);
+        for (int offer = rows.from(row); offer < rows.to(row); offer++) {
+            inbox.readRow(offer, farRow, scratch);
+            sieve.addAll(farRow);
+            sieve.addAll(scratch);
+        }
+        sieve.sift(nearNumbers);
+    }
+
     /** Takes the edges from the greatest far end down, and makes the near row's changes as it passes them. */
     private void matchInSet(Inbox inbox, int row, long nearEnd) {
-        nearRow.setTo(rows.read(row, scratch), changesTo - changesFrom);
+        nearRow.setTo(nearNumbers, changesTo - changesFrom);
         int unchanged = changesTo;
         for (int offer = rows.to(row) - 1; offer >= rows.from(row); offer--) {
             long farEnd = inbox.offers.neighbour(offer);
