@@ -14,9 +14,6 @@ final class Intersector {
     /** A longer row is always searched where it lies, which bounds the heap. */
     private static final int MAX_SET = 1 << 18;
 
-    /** The set of a shorter row stays in the processor's first cache, so sifting would not pay. */
-    private static final int MIN_SIFTED = 256;
-
     private static final int OFFERS_AT_ONCE = 64;
     private static final int NUMBERS_AT_ONCE = 1024;
 
@@ -74,12 +71,14 @@ final class Intersector {
         long weight = rows.degree(row) + changesTo - changesFrom;
         hubs.note(nearEnd, weight);
         long searches = 0;
-        for (int offer = rows.from(row); offer < rows.to(row); offer++) {
+        // Each far row's size costs a cache miss, so it counts only as far as the choice needs.
+        for (int offer = rows.from(row); offer < rows.to(row) && searches < weight && weight <= MAX_SET; offer++) {
             searches += inbox.steadySize(offer) + NUMBERS_PER_SEARCH;
         }
         if (weight <= Math.min(MAX_SET, NUMBERS_PER_SEARCH * searches)) {
             rows.read(row, nearNumbers);
-            if (nearNumbers.size > Math.max(searches, MIN_SIFTED)) {
+            // The set of a shorter row stays in the processor's first cache, so sifting would not pay.
+            if (nearNumbers.size > Math.max(searches, group.grouping.longRow() / 4)) {
                 siftNearRow(inbox, row, (int) searches);
             }
             matchInSet(inbox, row, nearEnd);
@@ -104,6 +103,9 @@ final class Intersector {
         nearRow.setTo(nearNumbers, changesTo - changesFrom);
         int unchanged = changesTo;
         for (int offer = rows.to(row) - 1; offer >= rows.from(row); offer--) {
+            if ((offer - rows.from(row)) % OFFERS_AT_ONCE == OFFERS_AT_ONCE - 1) {
+                inbox.prefetchRows(offer + 1 - OFFERS_AT_ONCE, offer + 1);
+            }
             long farEnd = inbox.offers.neighbour(offer);
             while (unchanged > changesFrom && changing.neighbour(unchanged - 1) > farEnd) {
                 nearRow.flip(changing.neighbour(--unchanged));
