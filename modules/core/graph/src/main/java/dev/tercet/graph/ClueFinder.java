@@ -24,14 +24,14 @@ final class ClueFinder {
         looksLeft = looks;
     }
 
-    /** @param thirds ascending: the contacts that the two ends share */
+    /** @param thirds the contacts that the two ends share, which it may sort */
     void look(Rows rows, int row, long nearEnd, long farEnd, LongList thirds) {
         int size = thirds.size;
-        if (looksLeft == 0
-                || !Dates.isLive(date)
-                || size == 0
-                || size > Clue.MAX_TRIANGLES
-                || thirds.values[size - 1] < nearEnd) {
+        if (looksLeft == 0 || !Dates.isLive(date) || size == 0 || size > Clue.MAX_TRIANGLES) {
+            return;
+        }
+        Arrays.sort(thirds.values, 0, size);
+        if (thirds.values[size - 1] < nearEnd) {
             return;
         }
         looksLeft--;

@@ -112,8 +112,7 @@ final class Intersector {
             }
             readFarRow(inbox, offer, nearEnd, false);
             nearRow.keepPresent(farRow);
-            clues.look(rows, row, nearEnd, farEnd, farRow);
-            group.duty.creditTriangles(farEnd, nearEnd, farRow, sums);
+            credit(row, nearEnd, farEnd);
         }
     }
 
@@ -131,22 +130,23 @@ final class Intersector {
             } while (end < rows.to(row) && end - first < OFFERS_AT_ONCE && probe.numbers.size < NUMBERS_AT_ONCE);
             rows.markPresent(row, farRowStarts, end - first);
             for (int offer = first; offer < end; offer++) {
-                creditMarked(
-                        inbox.offers.neighbour(offer),
-                        nearEnd,
-                        farRowStarts[offer - first],
-                        farRowStarts[offer - first + 1]);
-                clues.look(rows, row, nearEnd, inbox.offers.neighbour(offer), farRow);
+                takeMarked(inbox.offers.neighbour(offer), farRowStarts[offer - first], farRowStarts[offer - first + 1]);
+                credit(row, nearEnd, inbox.offers.neighbour(offer));
             }
         }
     }
 
     /** For the range of the probe's numbers that is the far end's row. */
-    private void creditMarked(long farEnd, long nearEnd, int from, int to) {
+    private void takeMarked(long farEnd, int from, int to) {
         long[] changes = changing.neighbours.values;
         int above = LongList.lowerBound(changes, changesFrom, changesTo, farEnd + 1);
         rows.probe.flipListed(from, to, changes, above, changesTo);
         rows.probe.copyMarked(from, to, farRow);
+    }
+
+    /** Once the far row has only the neighbours that the two ends share. */
+    private void credit(int row, long nearEnd, long farEnd) {
+        clues.look(rows, row, nearEnd, farEnd, farRow);
         group.duty.creditTriangles(farEnd, nearEnd, farRow, sums);
     }
 

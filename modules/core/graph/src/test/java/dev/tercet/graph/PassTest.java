@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.model.Credits;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
@@ -53,6 +54,23 @@ class PassTest {
             }
         }
         sites.forEach(Replica::close);
+    }
+
+    @Test
+    void aClueHasItsThirdsInOrderEvenIfSomeArriveInTheSamePass() {
+        try (Replica replica = replica(FOUR, Samples.SMALL_CACHE)) {
+            Grouping grouping = Grouping.ofParts(FOUR, 1);
+            replica.run(grouping, HalfEpoch.arrivalsOf(1), Edges.wrap(20, 90, 50, 90));
+
+            Pass pass = replica.group(grouping, 0).begin(HalfEpoch.arrivalsOf(2), Valuation.of(Dates.live(Dates.DAY)));
+            pass.allowLooks(10);
+            List<Message> messages = pass.deduplicate(Edges.wrap(20, 50, 20, 60, 50, 60));
+            while (!messages.isEmpty()) {
+                messages = pass.exchange(messages);
+            }
+
+            assertThat(pass.clues()).extracting(Clue::thirds).containsExactly(new long[] {60, 90});
+        }
     }
 
     @Property(tries = 60, seed = "1")
