@@ -36,6 +36,8 @@ class LostReceiptsTest {
         cluster.awaitWhole();
         saveNamedBatches(0);
         world.runFor(60_000);
+        // Late in an epoch, all duties have counted the same ones. Otherwise the loss could rightly not be accepted.
+        world.runFor(Math.floorMod(450 - world.nowMillis(), 500));
         int partner = cluster.record().layout().plan().partners().getFirst().getFirst();
         Machine leader = world.machine("a-2");
         world.machines(partner).forEach(Machine::wipe);
