@@ -54,7 +54,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
 - [tally-speed](tally-speed.md): what a row of credits costs, its roofline, and each step that halved it.
-- [tally-twins](tally-twins.md): why a site's second tally still computes for itself.
+- [tally-twins](tally-twins.md): a site's second tally takes the first one's entries, once the other site has confirmed them.
 - [reading-the-past](reading-the-past.md): listings at T from a graph that has moved on, with hubs and departures.
 - [read-budget](read-budget.md): the threads that all questions share, so that they cannot stop counting.
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.

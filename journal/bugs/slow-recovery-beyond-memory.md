@@ -19,9 +19,12 @@ But a follower must rewrite its shards as often as a leader does. When memory is
 In each run T was stale once, as the graph left memory and the overload began, and then stayed under 15 s. These clusters count only a few hundred records a second, so that is the known limit of [the least backlog](least-backlog-on-slow-machines.md).
 The tester's run came before that bug was partly fixed. Whether it explains the 23 s is not known.
 
-**Still open.** No fix was built. Lanes would have to refuse batches while T is fresh, for as long as a live replica is behind. One slow machine could then hold back all ingest, so the rule needs a bound and measurements on real machines.
-Copying files instead of the log would not be enough, since the replica would then be behind by the time that the copy took.
+**Fix.** It has two halves, both of which come from [storing replicas](../storing-replicas.md).
 
-Until then, send less until status says `redundant`, or give the nodes more memory. In the test, a node that had been down for 90 s caught up 89 s after the producer stopped.
+- A replica that returns only stores, for as long as its twin is hot. It copies the log and the twin's newest files, and rewrites nothing, so it gains at the speed of the copy.
+- The twin has meanwhile done two nodes' work, and may be behind itself. While a hot replica is behind and rewriting, its node takes no files for its storing replicas, except those that erasure demands.
+  The leaders' nodes do take them, so it has more of its disk than they have. With the first half alone, the returning node was current after 60 s, but its twin was still behind after 300 s.
 
-**Test.** `BusyFollowerTest.aNodeThatReturnsCatchesUpUnderLoad` is expected to fail. It also checks that redundancy returns once the load ends.
+A hot replica can still lose ground while its node does the work of a dead one, or is slower than the others. That is a lack of machines, and lanes do not refuse batches for it while T is fresh.
+
+**Test.** `BusyFollowerTest.aNodeThatReturnsCatchesUpUnderLoad`. The tester's run on real processes was not repeated.
