@@ -129,8 +129,8 @@ final class MemoryShares {
                 ? followingBytes * fileBytes / Math.max(1, followingFileBytes)
                 : (allCacheBytes - followingBytes) * fileBytes / Math.max(1, computingFileBytes);
         long allowed = Math.max(LoadedShards.LEAST_CACHE_BYTES, (long) shareBytes);
-        // A resize empties a small cache, which therefore changes only in large steps.
-        long margin = Math.clamp(tuning.wholePageBytes, allowed / 50, allowed / 10);
+        // A resize empties a small cache, which therefore changes only in large steps. Half pages outlast it.
+        long margin = Math.clamp(replica.shards.hasHalfPages() ? 0 : tuning.wholePageBytes, allowed / 50, allowed / 10);
         long wanted = Math.max(LoadedShards.LEAST_CACHE_BYTES, Math.min(2 * fileBytes, allowed - margin));
         long size = replica.shards.cacheBytes();
         boolean isOutgrown = size < fileBytes + fileBytes / 10
@@ -138,7 +138,8 @@ final class MemoryShares {
                 && wanted + otherCacheBytes <= allCacheBytes;
         long next = size > allowed || isOutgrown ? wanted : size;
         boolean mayHalve = !follows(replica) && next < tuning.halvedBelowShare * fileBytes;
-        long halfBytes = mayHalve ? next - Math.min(next / 2, tuning.wholePageBytes) : 0;
+        long wholeBytes = Math.clamp(next / 8, tuning.wholePageBytes / 2, tuning.wholePageBytes);
+        long halfBytes = mayHalve ? next - Math.min(next / 2, wholeBytes) : 0;
         if (next != size || halfBytes > 0 || replica.shards.hasHalfPages()) {
             replica.shards.resizeCache(next, halfBytes);
         }
@@ -198,7 +199,12 @@ final class MemoryShares {
     private void adjustExtraShare(boolean cachesLack, long heldBytes) {
         long now = scheduler.monotonicMillis();
         double step = (double) Math.min(now - adjustedMillis, tuning.syncMillis) / tuning.extraDeltaMillis;
-        double excess = (deltaBytes() > rewriteBytes() ? 1 : 0) - tuning.rewritingShare;
+        // Deltas that only wait to be packed are often just over their share, which costs little.
+        boolean isRewriting = deltaBytes() > rewriteBytes()
+                && replicas.get().stream()
+                        .flatMap(replica -> replica.shards.all().stream())
+                        .anyMatch(loaded -> loaded.isFrozen() || loaded.isWanted);
+        double excess = (isRewriting ? 1 : 0) - tuning.rewritingShare;
         // A small node keeps the usual shares, since one epoch could carry it past its budget while the caches give
         // way.
         double room = Math.max(0, 1 - tuning.deltaShare - (heldBytes + 2 * tuning.wholePageBytes) / graphBytes());

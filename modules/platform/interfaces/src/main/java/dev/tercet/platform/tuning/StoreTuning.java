@@ -74,7 +74,7 @@ public final class StoreTuning extends DerivedSection {
     /** A cache with room for less than this much of its files may hold half pages. */
     public final double halvedBelowShare = 0.9;
 
-    /** It keeps this much for whole pages, or half of itself, so that every strand can read ahead. */
+    /** It keeps from half of this to all of it for whole pages, if it can, so that every strand can read ahead. */
     public final long wholePageBytes = shrink(16 << 20, 16 << 10);
 
     /** When memory is short, a follower's files get this fraction of the cache that a leader's do. */
