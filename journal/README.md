@@ -54,6 +54,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
 - [tally-speed](tally-speed.md): what a row of credits costs, its roofline, and each step that halved it.
+- [storing-replicas](storing-replicas.md): a site's second graph only stores; who wakes, how long that takes, and a rule that fed back on itself.
 - [tally-twins](tally-twins.md): a site's second tally takes the first one's entries, once the other site has confirmed them.
 - [reading-the-past](reading-the-past.md): listings at T from a graph that has moved on, with hubs and departures.
 - [read-budget](read-budget.md): the threads that all questions share, so that they cannot stop counting.
@@ -77,7 +78,6 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 ## Designed, and not built yet
 
 - [layers](layers.md): a shard's changes packed and saved, so that a start need not replay them; the format, and what it costs.
-- [storing-replicas](storing-replicas.md): a site's second replica that only stores, its bounded way back, and a shadow that copies.
 - [backup-by-parts](backup-by-parts.md): a backup from each part's own node, which holds no T while it reads the graph.
 - [replicas-plan](replicas-plan.md): the invariants of those three, their checks, and five steps that can be built side by side.
 

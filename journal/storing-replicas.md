@@ -1,149 +1,104 @@
 # Replicas that only store
 
-**This is a design. None of it is built.** [Replicas](replicas.md) describes what runs today. Figures marked (M) were measured, and the others are reasoned. [The plan](replicas-plan.md) has the checks and the order of work.
-
-**Problem.** A part has four replicas, two at each of two sites. All four apply every change, hold it in memory, and rewrite every file. Yet only one at each site ever computes.
+**Problem.** A part has four replicas, two at each of two sites. All four applied every change, held it in memory, and rewrote every file. Yet only one at each site ever computes.
 The other is there so that [a death soon after an outage](bugs/death-at-a-lone-shadow.md) does not stop T. For that it needs the bytes, and a bounded way to put them to use.
 
-An earlier prototype, whose second replicas only appended logs, halved the time spent applying (M). It had no bound, since it would have replayed all that it had stored.
+This page is about the graph. A part's second tally [keeps its table](tally-twins.md), so it needs no waking.
 
-This page is about the graph. A part's second tally [goes on computing](tally-twins.md), so it needs no waking.
+## The gain
 
-The bounds to keep are these. One death leaves T at most 8 s old, and two faults leave it at most 15 s old. The figures assume [the real size](layers.md#the-real-size) on ten machines of 24 cores and two drives.
+`bin/suite --depth sample --seconds 35 paced` sends `carrier` at 2M records/s to ten nodes on 32 cores. One build took turns with storing off and on, and all sampled answers were right. No file is rewritten in so short a run.
+
+| | µs a record | Busy cores | Bytes of memory an edge | p99 from record to answer, s |
+|---|--:|--:|--:|--:|
+| All four are hot | 10.0, 9.0, 9.3 | 20.1, 18.0, 18.6 | 208, 208, 209 | 1.88, 1.11, 1.17 |
+| Two only store | 8.3, 8.2, 8.2 | 16.7, 16.4, 16.4 | 118, 117, 118 | 1.12, 1.12, 1.10 |
+
+Bytes between sites stayed at 9.1 to 9.2 a record. The memory that is saved goes to the caches. A machine must still have room for the deltas of all its replicas, since they may wake.
 
 ## The states
 
-What makes a replica *complete* does not change: an unbroken log, and for each shard an intact file whose epoch lies within it. A saved [layer](layers.md) only spares a replay.
+A replica is *complete* if it has an unbroken log, and for each shard an intact file whose epoch lies within it. A saved [layer](layers.md) only spares a replay.
 
-| State | In memory | What it does | Counts as a copy | Can lead or answer |
-|---|---|---|---|---|
-| `LOADING` | | Fetches or repairs what it lacks | No | No |
-| `STORING` (new) | Fences, and each shard's checksum | Appends the log and the credits, and keeps its files and layers recent | Yes | No |
-| `WAKING` (new) | Layers, as they are read | Loads layers and replays the rest, while it goes on appending | Yes | No |
-| `CATCHING_UP` | Layers and deltas | Follows, and applies | Yes | No |
-| `READY` | Those, and a cache | Leads or follows | Yes | Yes |
-| `DISAGREEING` | | Nothing, as today | No | No |
+| State | In memory | Counts as a copy | Can be asked |
+|---|---|---|---|
+| `LOADING`: it fetches, repairs or first checks its files | | No | No |
+| `STORING`: it appends the log and the credits, and takes its twin's files | Fences, and each shard's checksum | Yes | No |
+| `WAKING`: it loads its layers, and replays the rest | Layers and deltas, as they are read | Yes | No |
+| `CATCHING_UP` or `READY`, which are *hot* | Those, and a cache | Yes | Yes |
+| `RESTING`: its last attempt has just failed, as on a full disk | As before | If it is complete | Last |
+| `DISAGREEING` | | No | No |
 
-A replica in one of the states `CATCHING_UP` and `READY` is *hot*.
+Each record of the log names its shard's checksum before it. `RunningSums` begins at the checksums of the files or layers, and adds each record. So a storing replica knows that its disk fits together, never logs a record that does not fit, and has a checksum to compare with the other three.
+The scrub reads its files as it does a hot replica's.
 
-| From | To | When |
-|---|---|---|
-| A start | `LOADING` | Always |
-| `LOADING` | `STORING` | It is complete. So every replica begins by storing, and a restart is a waking |
-| `STORING` | `WAKING` | It is *wanted* |
-| `WAKING` | `CATCHING_UP` | Every shard stands at the log's end |
-| `CATCHING_UP` | `READY`, and back | As today (`Readiness`) |
-| `WAKING`, or hot | `STORING` | It has not been wanted for a minute, and does not lead. It first saves its layers |
-| Any | `LOADING` | It is no longer complete. A hot replica keeps its shards, since they may be the last copy of what a gap held |
-| Any | `DISAGREEING` | Its checksum differs from another's |
+## Who is hot
 
-A replica is **wanted** if any of these holds. Each node works that out from gossip, and a wrong guess costs memory or time, never an answer.
+Every replica starts by storing. `closing.Waking` works the rest out from gossip, and a wrong guess costs memory or time, never an answer.
 
-1. It comes first in the layout among its site's live replicas of the part.
-2. One of the part's two sites has no `READY` replica besides this one. So *both* storing replicas wake when either hot one is away, and a second fault finds a hot replica waiting.
-3. It has been unable to get a file or a layer that is due, for a minute. Awake, it makes its own.
+1. The first *able* replica of a part at its site is hot. One that is dead, loading or resting is not able, and a slow or stopping machine comes last.
+2. If its twin is hot meanwhile, it first catches up by storing, and takes the twin's files. The twin stays hot until the first is ready.
+3. Both are hot if the other site has no able replica.
+4. A replica wakes to write its own files if it has failed to take one for 15 s, or if another replica needs a newer file for a repair.
+5. A replica that a move is filling is hot, since the move may drop the old hot one as soon as it ends.
 
-A replica that is far behind copies the log before it wakes, unless no other is ready. A site of one node has one replica, which is always wanted. To hand a lead to the twin, the layout's order is changed, and the old leader goes on until the twin is `READY`.
+One that is no longer wanted stays hot for ten times as long as its waking took, between 5 s and a minute.
+
+**What failed.** The first rule woke both storing replicas whenever either site had no `READY` one. It passed every seed that we ran. But in `BusyFollowerTest`, where rewrites limit the cluster, a replica that fell 7.5 s behind woke two others.
+Those doubled their nodes' deltas, which made those nodes fall behind, and so on round the cluster. T grew 42 s old, with well over a hundred changes of state in six minutes. Now nobody wakes because another is merely behind, and the same run has two wakings. T still reaches 28 s there, against 47 s before there were storing replicas.
+Waking the other site's spare after a death was also pointless, because the dead node's own twin is hot just as soon.
 
 ## The bound on waking
 
-A node's **debt** is the time that it would need to wake all its storing replicas:
+A hot node saves layers so that a restart has at most 8 million changes to replay for each thread (`Debt`). By arithmetic that takes 2 to 5 s, or twice as long on a node that is half busy. A storing replica takes those layers every 2 s or so, and its waking is that restart.
+With two nodes at a site, one's storing replicas are just the other's hot ones. With more, the bound holds only on average, since the twins lie on several nodes. We did not build a separate account for storing replicas.
 
-```
-debt = (bytes of saved layers + bytes of log after them) / the disk's rate
-     + changes after the layers * the time to replay one / threads
-```
+A layer fits only the file that it continues. If the storing replica wrote a newer file while it was hot, it asks the twin for a rewrite, and takes that.
 
-The node keeps it under 5 s. If the second term is over 2 s, it renews the layers of the part with the most unsaved changes. If the sum is still too large, it has the shard with the largest layer rewritten early, but not before one entry in 50 has changed, which is today's rule.
-If even that is not enough, status says how long a waking would take, and the replicas with the most debt stay hot. The same rule, with a debt of their own, makes hot replicas save their layers, which bounds a restart.
+| Fault | Who counts next |
+|---|---|
+| A storing replica's node | Nothing changes for that part |
+| A hot replica's node | The other site's hot replicas. **No waking is on this path** |
+| Two at once, so that each site lacks some part of one duty | The replicas that wake |
 
-| One machine, with 256 storing shards and 1.8 billion changes since their files | Read | Processor time | Waking |
-|---|--:|--:|--:|
-| From the log alone, at 240 ns a change (M) | 24 GB | 430 s | 22 s |
-| From layers, at 3 ns (M), and 200 million unsaved changes | 17 GB | 53 s | 5.3 s |
+Six real nodes shared four cores, with 48 MB each, at 60,000 records/s. T was at most 2.4 s old in the five-second samples after one was killed. After two were killed at once it reached 9.9 s, and the four that were left refused batches until the others returned.
+Wakings took 1.2 to 6.6 s. A full recount of every subscriber was right.
 
-So the layers of a six-hour cycle just about fit two drives. With one drive the rule would halve the cycle. Woken layers take their memory from the caches, which is why hot layers may use only half of the deltas' share.
+Three things can make a waking longer than the bound.
 
-| Fault | Who counts next | T at its oldest |
-|---|---|--:|
-| A storing replica's node | Nothing changes for that part | |
-| A hot replica's node | The other site's hot replicas. **No waking is on this path** | 5.2 to 6.9 s today ([M](failover.md), in memory) |
-| A second fault, over 8 s after the first | A replica that the first fault woke | The same |
-| Two at once, so that each site lacks some part of one duty | The replicas that wake | That, and 5 s: 10 to 12 s |
-
-**The risk is the cold cache, and not the waking.** A copying shadow has no pages cached, and needs 1.4 reads a record where a warm leader needs 0.2. It must still count faster than real time, or T goes on ageing. Today's followers are as cold, but today a death leaves half of a team warm.
-This has never been timed at size, and it is the first thing to measure. If it fails, the shadow's hot replicas keep half pages, and the memory saved here pays for them.
-
-In all, a machine's layers and deltas then take 18 GB at a cycle of six hours, where today's take 30 GB at 2.2 hours. Memory times rewriting falls to about a fifth, or to a tenth if a taken file does not count as rewritten.
-Saved layers add 12 bytes to the 19 that are written for a duty's record. With those counted, it is a third.
+- It doubles a node's deltas. Rewrites begin early enough to leave room, which the caches give up. A node with under about 100 MB has too little cache to give, and waits for rewrites.
+- A node takes no files while one of its hot replicas is [behind](bugs/slow-recovery-beyond-memory.md). Status does not say `redundant` then.
+- The woken replica's cache is cold. That has not been timed at the real size.
 
 ## Taking files, or rewriting alone
 
-A storing replica's files must still be replaced, or its log could never be trimmed and erased numbers would stay. There are two ways, and **both are to be built**, behind one interface, with the loser kept in `experiments/`.
+A storing replica's files must still be replaced, or its log could never be trimmed and erased numbers would stay. `Mirror` takes each one that its twin writes. It checks every page's CRC, and that its own log leads from the file's checksum to its own running sum.
+It could instead load one shard at a time and write the file itself, which [an experiment](../experiments/rewriting-alone/README.md) does.
 
-| | **Taking** | **Alone** |
-|---|---|---|
-| How | It copies its twin's new files and layers, within the site | One part at a time wakes without a cache, saves and rewrites what is due, and stores again |
-| Processor time for a duty's record, at the real size | 0.04 µs | 0.4 µs: rewriting 0.3, and applying and packing the rest |
-| The same for all storing replicas, for a record | 0.1 µs | 1.2 µs, of about 17 |
-| Traffic into a machine at 2M records/s | 18 MB/s | None |
-| Memory | None | One part's layers |
-| A rewrite that goes wrong behind its checksum | Spoils both copies at that site. The other site's remain | Spoils one |
-| [A replica that is behind](bugs/slow-recovery-beyond-memory.md) | Always gains, since it only copies | May still be limited by its rewrites |
-| New code | Asking the twin to pack or rewrite, and copying a layer | Taking turns |
+The two have not been timed against each other yet.
 
-We expect taking to win. It must save a twentieth of all processor time on `settled` or `carrier`, without raising the p99 of acknowledgements, since copies share the lanes' network. Otherwise the independent copies are worth more.
-"Alone" is needed in any case as rule 3 above, so little is wasted.
-
-A taken file is checked as a copied one is today: its pages' CRCs, and its checksum against the log's next record. A taken layer is checked in the same way.
-
-## A shadow that copies
-
-Today a shadow site copies only while the home site [reads from disk](beyond-memory.md). Copying halves the pass, and adds 3 bytes a record between sites on `warm`, but 20 on `carrier` (M, in a prototype).
-
-So it also copies while the home leaders' changes and credits come to under 4 bytes for each of their records, and computes again above 6, or when the link has no room. These two figures are first guesses. Lag is never a reason to copy, since [that lost](larger-epochs.md#what-lost).
-The home leaders report the figure, so all parts decide alike. The shadow's first replica stays hot either way, and computes as soon as the home site lacks a part.
-
-The prototype showed two faults that today's standing by may share: tallies read the shadow's late copies of credits, and the shadow's two replicas followed each other. So a hot replica follows the site that computes, a storing one follows its twin, and tallies prefer a leader.
-
-## What is still compared
-
-| Check | Finds | Today | Then |
-|---|---|---|---|
-| Running checksums, every 10 s | A log that differs | All four | All four. A storing replica decodes and sums each record, for 13 ns a change (M), so `Comparer` needs no new case |
-| A rewrite's entries against that checksum | A wrong file, layer or delta | Four times | Once at each site, or twice if "alone" wins |
-| Two computations of an epoch | A wrong pass | Every epoch, unless standing by | Every epoch while the shadow computes. While it copies, one epoch a minute |
-| The scrub | Damage on the disk | All files | All files, and the layers |
-
-For the sample, the shadow's team leads one epoch in the ordinary way, and its changes and credits are compared with the home site's. That also exercises the path that a death needs.
-It finds a machine that keeps computing wrongly, but would miss over 99 in 100 single errors. The guarantees must say so.
-
-## Restarts
-
-| | Today | Then |
-|---|--:|--:|
-| Replaying a machine's logs | 350 s of processor time | At most two debts of 5 s |
-| Scrubbing before `redundant` | 64 minutes | What is overdue, and the log since its last check |
-| A rolling restart of ten machines | 11 hours | About 20 minutes, at 2 for each |
-
-Each replica records on disk when each of its files was last read back. A new file is read back before it gets its name, and every shard gets one within six hours. So after a restart the shard files are nearly always verified already.
-The record names each file by its epoch and fingerprint, and an old disk brings back old dates. It is only a cache: without it, everything is scrubbed as today.
-
-Damage done while the node was down is then found by the next rewrite or routine scrub, as damage to a running node is. So `redundant` comes to mean "read back within the scrub's period".
-Whatever *deletes* a copy, such as the end of a move, still waits for a reading by the present process.
+Taking has a price. A rewrite that goes wrong behind its checksums spoils both copies at that site, and only the other site's remain.
 
 ## Erasure
 
-An erased number can be in a layer, as an entry that came or one that went. A layer belongs to one shard file, counts as being as old as that file, and is deleted before that file is. A start deletes any layer whose file is gone, and any draft.
-A layer over a file that was written after the erasure cannot name the number, since it holds only net edits since that file.
+A storing replica takes each scheduled rewrite within seconds of its twin, also while its node takes nothing else, or it wakes and writes its own. A layer is deleted once its file has been replaced.
+A node reports its oldest file as before, so a late copy delays "gone" but cannot make it false.
 
-A storing replica gets each new file within about a minute of its twin, or wakes. So the seven hours for files and logs hold as they are. A node reports its oldest file as today, and a late copy delays "gone" but cannot make it false.
+## Checks
+
+| What must hold | Check | The planted bug that it caught |
+|---|---|---|
+| A storing replica could wake with nobody's help | One seed in 31, outside the family of combined faults, ends by deleting every hot graph (`StoringActs`) | A taken file never gets its name |
+| A calm cluster settles on one hot replica at each site | The same seeds first demand 20 steady seconds | No file can be taken |
+| One that differs is found, and logs nothing that does not fit | `StoringTest` | The other site's leader miscounts |
+| It answers nothing, and wakes from its twin's layers | `StoringTest` | None was planted |
+| T stays within 8 s of one death, and 15 s of two | `TwinsTest` | None was planted. Replays take no virtual time, so this checks only who wakes |
 
 ## Considered, and dropped
 
 | Idea | Why not |
 |---|---|
-| Only the log, with a rewrite before the replay gets too long | A debt of 5 s would allow a cycle of about 80 minutes, with over four times the rewriting |
+| Only the log, with a rewrite before the replay gets too long | A replay of 5 s would allow a cycle of about 80 minutes at the real size, with over four times the rewriting |
 | Layers that replace the log | They would need repair, salvage and equal bytes on every replica. Six hours of log take a fifth of the files' room, which is the cheaper price |
 | Reading layers page by page, with no waking | Each lookup would need a second read, just when the cache is cold |
 | A shadow site at which both replicas store | A waking would be on the path of every death, and 8 s would not hold |

@@ -25,7 +25,7 @@ All replicas make the same bytes, and a replica that is behind already appends t
 
 - The first replica at a site is its second one's *twin*. The second asks it for a stream, and names its own last entry and digest. The twin sends each epoch as it applies it.
 - The twin refuses a caller whose digest differs. Otherwise a replica that was right would find that the next entry does not follow, set its files aside, and copy the wrong one.
-- **The second holds an entry back until gossip shows the same fingerprint at the other site.** So a machine that miscomputes stands alone against three, and status names it.
+- **The second holds an entry back until gossip shows the same fingerprint at the other site.** So a machine that miscomputes stands alone against three, and status names it. `TallyFaultsTest` fails without that wait.
 - It goes back to the graphs' credits if the twin or the other site is late by an epoch and a second, or if they differ. Its table is up to date, so there is nothing to replay.
 - It then computes for 5 s at least. A replica that is filling never follows, and nobody follows a machine that is slow or stopping.
 - If no credits come and only the twin has reached T, as in a site that has just been cut off, it takes the entries through T unconfirmed. Answers have been given from them anyway.

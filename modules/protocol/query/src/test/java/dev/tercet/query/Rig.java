@@ -68,6 +68,8 @@ final class Rig implements AutoCloseable {
     private ClusterRecord record;
     private int boots;
     private boolean isFrozen;
+    private String miscounting = "";
+    private long missedEpoch;
     private Tuning tuning = Tuning.SHIPPED;
 
     /** Its files have no labels, so that damage anywhere in one hits the tally's own bytes. */
@@ -123,6 +125,12 @@ final class Rig implements AutoCloseable {
         record = record.with(new Layout(record.layout().plan(), hosts));
         memberships.forEach((node, membership) ->
                 world.machine(node).run(() -> membership.state().learn(record)));
+    }
+
+    /** The node's graphs leave out the credits of an epoch that is about to end. */
+    void miscount(String node) {
+        miscounting = node;
+        missedEpoch = sealed() + 2;
     }
 
     /** The tallies go on, as they do while a site is away. */
@@ -248,6 +256,8 @@ final class Rig implements AutoCloseable {
                 throw new TercetException(ErrorCode.TRIMMED, "those credits are gone");
             }
             List<Chunk.Item> items = LongStream.rangeClosed(after + 1, sealed())
+                    .filter(epoch ->
+                            epoch != missedEpoch || !membership.state().self().equals(miscounting))
                     .mapToObj(epoch -> new Chunk.Item(
                             epoch,
                             codec.sum(IntStream.range(0, Traffic.SHARES)

@@ -8,9 +8,12 @@ import dev.tercet.api.Moment;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.fakes.DiskFaults;
 import dev.tercet.fakes.Machine;
+import dev.tercet.model.Part;
 import dev.tercet.platform.Counter;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -71,6 +74,28 @@ class TallyFaultsTest {
             assertThat(rig.reports("b-2"))
                     .allMatch(report -> report.applied()
                             >= (report.follows() ? earlier : rig.progress().watermark()));
+        }
+    }
+
+    /** Otherwise a dispute would be two against two, and nobody could tell which pair to empty. */
+    @Example
+    void aSecondTallyDoesNotTakeTheErrorOfItsTwin() {
+        try (Rig rig = new Rig(1)) {
+            Function<String, TallyReport> on = node -> rig.reports(node).stream()
+                    .filter(report -> report.part().equals(new Part(1, 0)))
+                    .findFirst()
+                    .orElseThrow();
+            rig.world.runFor(6_000);
+            assertThat(on.apply("b-3").follows()).isTrue();
+
+            rig.miscount("b-2");
+            rig.world.runFor(300);
+            rig.miscount("");
+            rig.freezeWatermark(true);
+            rig.world.runFor(3_000);
+
+            assertThat(on.apply("b-3").follows()).isFalse();
+            assertThat(on.apply("b-3").disagreesWith(on.apply("b-2"))).isTrue();
         }
     }
 

@@ -32,8 +32,11 @@ public final class StoreTuning extends DerivedSection {
     /** But not before one entry in this many has changed, which bounds the cost of rewriting a very large shard. */
     public final int largeRewriteDivisor = 25;
 
-    /** A node saves layers so that a restart replays at most this many changes on each thread, which takes 5 to 13 s. */
-    public final long unsavedEntriesPerThread = shrink(20_000_000L, 40L);
+    /**
+     * A node saves layers so that a restart or a waking replays at most this many changes on each thread. That takes 2 to
+     * 5 s, or twice as long on a node that is half busy, and after two deaths T waits for it.
+     */
+    public final long unsavedEntriesPerThread = shrink(8_000_000L, 40L);
 
     /** When memory is short, a shard is packed once its loose changes take this share of its deltas' bytes. */
     public final double looseShare = 0.3;
