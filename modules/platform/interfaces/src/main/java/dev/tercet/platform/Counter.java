@@ -65,6 +65,7 @@ public enum Counter {
     // The graph's leaders.
     GRAPH_LEADER_STARTS("Times that a replica of the graph began to lead, or went on with other team mates"),
     GRAPH_LAGS("Times that a leader sent its site's tallies to another site, which was much faster"),
+    SLOW_NODE_HANDOVERS("Times that this node gave its work to its neighbours, because it was much slower"),
     GRAPH_STANDBYS("Times that a replica left the computing to its duty's home site"),
     GRAPH_SAMPLES("Times that a replica's site, which stood by, computed an epoch to check the home site"),
     GRAPH_WAKINGS("Times that a replica of the graph that only stored began to load its shards"),

@@ -101,6 +101,17 @@ public final class Peers {
         return unfit.getOrDefault(node, Fitness.FIT);
     }
 
+    /** Whether the node should do work that a neighbour could: none that is staying at its site is fitter. */
+    public boolean isPreferred(String node) {
+        Fitness own = fitness(node);
+        Heard last = heard.get(node);
+        return own == Fitness.FIT
+                || last == null
+                || liveNodes(last.site).stream()
+                        .noneMatch(other -> fitness(other).compareTo(own) < 0
+                                && !state.record().isLeaving(other));
+    }
+
     /** Whether the node's last report went by at least this version of the cluster record. */
     public boolean hasSeenRecord(String node, int version) {
         Heard last = heard.get(node);
@@ -115,13 +126,13 @@ public final class Peers {
     }
 
     /**
-     * The first live node of this site that is not leaving. It gossips with the other sites. Nothing breaks if two claim
+     * The first live node of this site that is preferred, and not leaving. It gossips with the other sites. Nothing breaks if two claim
      * the role.
      */
     public String siteLeader() {
         ClusterRecord record = state.record();
         for (Topology.Node node : record.topology().sites().get(state.site()).nodes()) {
-            if (isAlive(node.name()) && !record.isLeaving(node.name())) {
+            if (isAlive(node.name()) && !record.isLeaving(node.name()) && isPreferred(node.name())) {
                 return node.name();
             }
         }

@@ -48,6 +48,7 @@ public final class Engine {
     private @Nullable Alerting alerting;
     private @Nullable Privacy privacy;
     private @Nullable ControlPlane control;
+    private @Nullable Handover handover;
 
     /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
     public Engine(Platform platform, Topology configured, String name) {
@@ -76,6 +77,7 @@ public final class Engine {
         lanes.start();
         Stores stores = new Stores(platform, membership, feeds);
         new Graphs(platform, membership, feeds, stores).start();
+        handover = new Handover(platform, membership);
         new GraphReads(platform, membership, stores::get).start();
         Tallies tallies = new Tallies(platform, membership, feeds);
         tallies.start();
@@ -158,6 +160,11 @@ public final class Engine {
     /** For what the node stores outside the engine. Register in the task that called {@link #start}, right after it. */
     public Scrubber scrubber() {
         return onceJoined(scrubber);
+    }
+
+    /** Gives the node's work to its neighbours, so that its stop holds nobody up. It returns within some seconds. */
+    public void handOver() {
+        onceJoined(handover).beforeStop();
     }
 
     /** Done, with the reason, when this node has been removed, or its site retired. The process should then end. */

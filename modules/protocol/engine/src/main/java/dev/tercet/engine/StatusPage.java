@@ -5,6 +5,7 @@ import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Diagnosis;
+import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.Frontier;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LinkHealth;
@@ -20,8 +21,10 @@ import dev.tercet.platform.Stage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -171,7 +174,10 @@ final class StatusPage {
                                                 ? Stream.of("part ", "only stores ")
                                                 : Stream.of("part "))
                                         .map(role -> role + state.record().nameOf(graph.part()))))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (report.fitness() != Fitness.FIT) {
+            roles.addFirst(report.fitness().name().toLowerCase(Locale.ROOT));
+        }
         long lagMillis = report.tallies().stream()
                 // An empty tally is about to be copied from one that is no older than the archive.
                 .mapToLong(tally -> tally.applied() > state.record().origin()

@@ -160,6 +160,10 @@ final class Routes {
                 .map(source -> new Route(source.node(), source.site(), Pull.Role.SOURCE, source.site()));
     }
 
+    private boolean isLastChoice(String node) {
+        return links.isHardToReach(node) || !peers.isPreferred(node);
+    }
+
     /** A site's live nodes, in an order that all readers agree on and that differs from feed to feed. */
     private Stream<Route> spread(int site, Pull.Role role, int fromSite) {
         FeedId feed = want.feed();
@@ -172,8 +176,8 @@ final class Routes {
         Collections.rotate(nodes, busyNodes + feed.site() * perSite + feed.index());
         // This runs several times a second for each feed, so it looks no further than it must.
         return Stream.concat(
-                        nodes.stream().filter(node -> peers.isAlive(node) && !links.isHardToReach(node)),
-                        nodes.stream().filter(node -> peers.isAlive(node) && links.isHardToReach(node)))
+                        nodes.stream().filter(node -> peers.isAlive(node) && !isLastChoice(node)),
+                        nodes.stream().filter(node -> peers.isAlive(node) && isLastChoice(node)))
                 .limit(MAX_NODES_TRIED)
                 .map(node -> new Route(node, site, role, fromSite));
     }

@@ -2,6 +2,7 @@ package dev.tercet.ingest;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Peers;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * Decides which lanes this node should take over. The nodes of a site hear the same gossip, and so agree without
  * talking. When they do not, fencing makes the mistake cost only time.
  *
- * <p>A lane stays with its leader for as long as that is alive and can write a log, unless another node has had two
+ * <p>A lane stays with its leader for as long as that is alive, fit and can write a log, unless another node has had two
  * lanes fewer for a while. A lane without a leader goes to the node with the fewest, and if that one fails, to the next.
  */
 final class Assignment {
@@ -57,17 +58,17 @@ final class Assignment {
         // A site that was cut off hears from the others one by one. Its own absence must not count as theirs.
         boolean canJudge = peers.isSettled() && reachesMajority();
         sites().filter(site -> peers.isReachable(site) || !canJudge).forEach(site -> heardMillisBySite.put(site, now));
-        if (awaitsFounders() || !canWrite(state.self())) {
+        if (awaitsFounders() || !mayLead(state.self())) {
             return List.of();
         }
         // The first node comes last, because it has the most other work, as the site's voter and site leader.
         List<Load> loads = peers.liveNodes(state.site()).reversed().stream()
-                .filter(this::canWrite)
+                .filter(this::mayLead)
                 .map(node -> new Load(node, new ArrayList<>()))
                 .toList();
         List<LaneId> leaderless = new ArrayList<>();
         for (LaneId id : LaneId.all(state.record())) {
-            String leader = id.leader(peers).filter(this::canWrite).orElse(null);
+            String leader = id.leader(peers).filter(this::mayLead).orElse(null);
             Optional<Load> here =
                     loads.stream().filter(load -> load.node.equals(leader)).findFirst();
             if (here.isPresent()) {
@@ -111,6 +112,16 @@ final class Assignment {
                 .filter(state.record().topology().nodeNames(state.site())::contains)
                 .filter(node -> !peers.isAlive(node) && links.answersThroughRelay(node) && canWrite(node))
                 .isPresent();
+    }
+
+    /** A node that is slow or stopping leads only while no fitter neighbour can. */
+    private boolean mayLead(String node) {
+        Fitness fitness = peers.fitness(node);
+        return canWrite(node)
+                && (fitness == Fitness.FIT
+                        || peers.liveNodes(state.record().topology().siteOf(node)).stream()
+                                .noneMatch(other ->
+                                        canWrite(other) && peers.fitness(other).compareTo(fitness) < 0));
     }
 
     private boolean canWrite(String node) {

@@ -59,6 +59,7 @@ public final class Node {
     private final Secrets secrets;
     private final Bridge bridge;
     private Scrubber.@Nullable Item storageScrub;
+    private volatile Runnable handOver = () -> {};
 
     private Node(NodeOptions options) throws IOException {
         this.options = options;
@@ -92,6 +93,7 @@ public final class Node {
         AtomicBoolean told = new AtomicBoolean();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             told.set(true);
+            node.handOver.run();
             running.interrupt();
             stopped.completeOnTimeout(null, STOP_S, TimeUnit.SECONDS).join();
         }));
@@ -196,6 +198,7 @@ public final class Node {
                                         engine.privacy()));
                         engine.watchForRings(new HttpPoster());
                         network.dialAhead();
+                        handOver = () -> handOver(platform, engine);
                         return scheduler.await(engine.retired());
                     })
                     .get();
@@ -209,6 +212,20 @@ public final class Node {
             throw e.getCause() instanceof TercetException known
                     ? known
                     : new IllegalStateException("the engine did not start", e.getCause());
+        }
+    }
+
+    /** Without this the node's stop is a death, which costs time but nothing else. So its failure is ignored. */
+    private static void handOver(Platform platform, Engine engine) {
+        if (!platform.scope().isClosed()) {
+            platform.scope()
+                    .async(() -> {
+                        engine.handOver();
+                        return true;
+                    })
+                    .exceptionally(_ -> false)
+                    .completeOnTimeout(false, platform.tuning().closing().handoverMillis + 1_000, TimeUnit.MILLISECONDS)
+                    .join();
         }
     }
 

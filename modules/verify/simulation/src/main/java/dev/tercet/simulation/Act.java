@@ -26,6 +26,8 @@ enum Act {
     PARTIAL_PARTITION(0),
     /** Once the cluster has settled, only its storing graphs are left. It is not drawn, but ends one run in 31. */
     LOSS_OF_HOT_REPLICAS(0),
+    /** A node hands its work over and stops, and then one is slow. It is not drawn, but ends one run in 31. */
+    UNFIT_NODES(0),
 
     /** Disk calls fail for a while, perhaps on every machine. Then the power may fail, or a site be destroyed. */
     IO_ERRORS(Family.COMBINED, 3),

@@ -69,6 +69,13 @@ final class Director {
                         () -> lasting(cluster.canSpareASite() ? faults.stepClocks(anySite()) : "nothing happens"));
             case PARTIAL_PARTITION -> partitionPartly();
             case LOSS_OF_HOT_REPLICAS -> new StoringActs(cluster).loseHotReplicas();
+            case UNFIT_NODES -> {
+                demandFreshness(() -> lasting(faults.stopInOrder(cluster.pick(cluster.liveMachines()))));
+                recovery.healAndAwait();
+                announce(faults.crawl(cluster.pick(cluster.liveMachines())));
+                cluster.sleep(15_000);
+                new Storm(cluster, faults, false).run();
+            }
             case CUT -> cut();
             case STORM -> new Storm(cluster, faults, true).run();
             case SITE_DISKS ->

@@ -48,6 +48,22 @@ final class Faults {
                 };
     }
 
+    String stopInOrder(Machine machine) {
+        var _ = cluster.ask(
+                machine,
+                engine -> {
+                    engine.handOver();
+                    return true;
+                },
+                () -> 0);
+        return did(machine::kill, machine.name() + " has handed its work over, and stops");
+    }
+
+    /** So slow that its neighbours take its work, even under the simulation's light load. */
+    String crawl(Machine machine) {
+        return did(() -> machine.setSlowness(500), machine.name() + " crawls");
+    }
+
     String reviveNode(Machine machine) {
         machine.reconnect();
         machine.freeDisk();

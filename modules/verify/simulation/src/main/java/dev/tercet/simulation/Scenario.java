@@ -32,13 +32,17 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     static Scenario of(long seed) {
         Scenario drawn = draw(seed);
         // A prime, since the families vary their runs by small divisors of the seed.
-        return seed % 31 != 7 || drawn.hasFallibleVoters()
+        Act last = switch ((int) (seed % 31)) {
+            case 7 -> Act.LOSS_OF_HOT_REPLICAS;
+            case 11 -> Act.UNFIT_NODES;
+            default -> null;
+        };
+        return last == null || drawn.hasFallibleVoters()
                 ? drawn
                 : new Scenario(
                         seed,
                         drawn.topology,
-                        Stream.concat(drawn.acts.stream(), Stream.of(Act.LOSS_OF_HOT_REPLICAS))
-                                .toList(),
+                        Stream.concat(drawn.acts.stream(), Stream.of(last)).toList(),
                         drawn.tuning,
                         drawn.cramped);
     }

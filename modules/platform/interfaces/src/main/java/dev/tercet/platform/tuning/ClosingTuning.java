@@ -65,6 +65,21 @@ public final class ClosingTuning extends DerivedSection {
     /** It is at most this long, since a waking may also have waited for a repair. */
     public final long mostAwakeMillis = 4 * deadlines.freshMillis;
 
+    /** A node compares its leaders' times with their team mates' over this long. */
+    public final long speedReviewMillis = deadlines.lateMillis;
+
+    /** It leaves out leaders that have been hot for less than this. */
+    public final long warmLeaderMillis = shrink(20_000, 0);
+
+    /** A slow node takes its work back after this long. If it is still slow, that makes T late for half a minute. */
+    public final long slowMillis = shrink(120_000, 20_000);
+
+    /** So the time doubles up to this. */
+    public final long maxSlowMillis = 16 * slowMillis;
+
+    /** A node that is told to stop waits this long at most for its neighbours, whose replicas must first wake. */
+    public final long handoverMillis = 8_000;
+
     /** Status shows where about this much of a leader's latest time has gone. */
     public final long recentStagesMillis = 10_000;
 
