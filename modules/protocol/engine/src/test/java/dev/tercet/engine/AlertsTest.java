@@ -833,6 +833,25 @@ class AlertsTest {
         assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(1, 12));
     }
 
+    @Test
+    void ringsInASmallRegionAreJudgedAgainstTheWholeNetwork() {
+        start(40);
+        world.await(send(new Ingest.Batch(
+                        null,
+                        0,
+                        Edges.wrap(
+                                LongStream.range(2_000_100_000L, 2_000_200_000L).toArray()))
+                .asBackfill()));
+        Edges rings = new Edges(0);
+        for (long first = 1_000_000_000; first < 1_000_001_200; first += 10) {
+            rings.addAll(clique(LongStream.range(first, first + 5).boxed().toList()));
+        }
+        world.await(send(new Ingest.Batch(null, 0, rings).withCalledAt(world.nowMillis() - 600_000)));
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(ask("a-1", alerts -> alerts.feed(0, 1_000)).alerts()).hasSize(120);
+    }
+
     /** Each link comes in a window of its own, and the graph keeps its stamp for only 6 s. */
     @Test
     void aRingThatTookADayIsRaisedButNotATeamWhoseMembersShareAnOldColleague() {

@@ -66,7 +66,7 @@ public final class GraphClient {
         return hedge.call(nearest.graphs(part, question.epoch()), RowQuestion.RPC, _ -> ask, withPart);
     }
 
-    Grouping grouping() {
+    public Grouping grouping() {
         ClusterRecord record = state.record();
         int parts = record.layout().parts();
         return Grouping.ofParts(

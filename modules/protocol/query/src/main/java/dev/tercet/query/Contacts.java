@@ -2,6 +2,7 @@ package dev.tercet.query;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
+import dev.tercet.graph.Sharding;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
@@ -47,15 +48,29 @@ public final class Contacts {
         this.fanOut = new FanOut(platform);
     }
 
-    /** Up to so many edges of each duty. Rows lie in the order of a hash, so these are the edges of random numbers. */
+    /**
+     * The edges of random numbers to larger ones, and at most so many of each duty. Rows lie in the order of a hash, and
+     * all duties are cut at the same hash, so a small region does not weigh as much as a large one.
+     */
     public Edges sample(long epoch, int limit) {
+        List<GraphCalls.ScannedEdges> byDuty = fanOut.each(
+                IntStream.range(0, state.record().layout().duties()).boxed().toList(),
+                duty -> graphs.scan(new GraphCalls.ScanEdges(new Part(duty, 0), epoch, 0, 0, 0, limit)));
+        long lastKey = byDuty.stream()
+                .flatMap(some -> Stream.ofNullable(some.next()))
+                .mapToLong(next -> next[1])
+                .min()
+                .orElse(Long.MAX_VALUE);
+        Sharding sharding = graphs.grouping().sharding();
         Edges edges = new Edges(limit);
-        fanOut.each(
-                        IntStream.range(0, state.record().layout().duties())
-                                .boxed()
-                                .toList(),
-                        duty -> graphs.scan(new GraphCalls.ScanEdges(new Part(duty, 0), epoch, 0, 0, 0, limit)))
-                .forEach(some -> edges.addAll(Edges.wrap(some.ends())));
+        for (GraphCalls.ScannedEdges some : byDuty) {
+            long[] ends = some.ends();
+            for (int at = 0; at < ends.length; at += 2) {
+                if (sharding.key(ends[at]) <= lastKey) {
+                    edges.add(ends[at], ends[at + 1]);
+                }
+            }
+        }
         return edges;
     }
 
