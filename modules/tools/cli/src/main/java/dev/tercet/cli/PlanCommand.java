@@ -236,10 +236,10 @@ final class PlanCommand implements Runnable {
     }
 
     private static String parts(Deployment deployment, Settings settings) {
-        Integer given = settings.parts();
+        int given = settings.parts();
         return "Set \"parts\": %d in the settings before the first start, so that the sites can grow to %d machines each."
                         .formatted(deployment.parts(), deployment.parts())
-                + (given != null && given < deployment.largestSite()
+                + (given > 0 && given < deployment.largestSite()
                         ? "\nWarning: the file has \"parts\": %d, which cannot keep a site of %d machines busy. These sizes need more parts."
                                 .formatted(given, deployment.largestSite())
                         : "");

@@ -59,6 +59,12 @@ class PlanAndLoadCommandsTest {
     }
 
     @Test
+    void partsThatWereNotGivenGetNoWarning() {
+        assertThat(run("plan", "--edges", "100G")).isZero();
+        assertThat(out.toString()).contains("Set \"parts\"").doesNotContain("the file has");
+    }
+
+    @Test
     void thePartsAreEnoughForTheMachinesThatFullDisksCallFor() throws IOException {
         JsonNode first = json("plan", "--json").get("deployment");
         JsonNode full =
