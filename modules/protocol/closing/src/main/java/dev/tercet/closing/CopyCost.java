@@ -7,13 +7,14 @@ import dev.tercet.platform.tuning.ClosingTuning;
  * every lookup, and costs the link the changes and the credits. Those are small when most records are repeats.
  */
 final class CopyCost {
-    /** A site that copies goes on until a limit is passed by this factor, since each switch starts a team again. */
+    /** A site that copies goes on until a limit, other than that on bytes, is passed by this factor, since each switch starts a team again. */
     private static final double SLACK = 1.5;
 
     private final ClosingTuning tuning;
     private final int parts;
     private long sinceMillis;
     private long records;
+    private long entries;
     private long bytes;
     private boolean isCheap;
 
@@ -23,9 +24,14 @@ final class CopyCost {
         this.sinceMillis = nowMillis;
     }
 
-    /** @param outputBytes the changes and credits that those records gave */
-    void add(long epochRecords, long outputBytes) {
+    /** @param epochEntries those that came or went, two for each edge */
+    void addRecords(long epochRecords, long epochEntries) {
         records += epochRecords;
+        entries += epochEntries;
+    }
+
+    /** @param outputBytes of changes and credits */
+    void addOutput(long outputBytes) {
         bytes += outputBytes;
     }
 
@@ -39,9 +45,11 @@ final class CopyCost {
         double slack = isCheap ? SLACK : 1;
         if (elapsedMillis >= tuning.copyReviewMillis) {
             isCheap = 1_000 * slack * records * parts >= tuning.leastCopiedRecordsPerS * (double) elapsedMillis
-                    && bytes <= slack * tuning.copiedBytesPerRecord * records;
+                    && entries <= 2 * slack * tuning.copiedChangeShare * records
+                    && bytes <= tuning.copiedBytesPerRecord * records;
             sinceMillis = nowMillis;
             records = 0;
+            entries = 0;
             bytes = 0;
         }
         isCheap &= linkLoad < tuning.fullLinkShare * slack / SLACK;

@@ -275,7 +275,7 @@ final class Leader {
                         part.index(),
                         epoch)
                 .close(next.payloads(), agenda, stint.calendar, stint.transfers);
-        copyCost.add(closed.records(), closed.credits().length);
+        copyCost.addRecords(closed.records(), closed.entries());
         agenda = closed.agenda();
         byte[] sum = closed.credits();
         commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
@@ -287,7 +287,7 @@ final class Leader {
     private void commit(Chunk epochCredits) {
         stopwatch.enter(Stage.LOGGING);
         credits.append(epochCredits);
-        copyCost.add(0, store.commit(epochCredits.through()));
+        copyCost.addOutput(epochCredits.bytes() + store.commit(epochCredits.through()));
         stopwatch.enter(Stage.IDLE);
     }
 

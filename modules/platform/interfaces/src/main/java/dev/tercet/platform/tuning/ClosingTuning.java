@@ -38,8 +38,11 @@ public final class ClosingTuning extends DerivedSection {
     /** That time doubles up to this while the reads keep coming back. */
     public final long maxDiskBoundMillis = 10 * diskBoundMillis;
 
-    /** A shadow site copies while changes and credits come to this much for a record, about what the record itself takes. */
-    public final int copiedBytesPerRecord = 6;
+    /** A shadow site copies while the edges that arrive or depart are at most this share of the records. */
+    public final double copiedChangeShare = 0.2;
+
+    /** And while changes and credits take at most this much for a record. More would cost the links as much as broadcasting. */
+    public final int copiedBytesPerRecord = 12;
 
     /** A duty with fewer records costs a few hundredths of a core, which is worth less than a check of every epoch. */
     public final int leastCopiedRecordsPerS = shrink(20_000, 5);
