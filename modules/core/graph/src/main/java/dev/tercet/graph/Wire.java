@@ -2,12 +2,8 @@ package dev.tercet.graph;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The encoding of messages and changes, in little-endian order. It has no checksum, since the log or feed that carries
@@ -52,14 +48,7 @@ final class Wire {
         WORD.set(bytes, index, (long) WORD.get(bytes, index) | value << (at & 7));
     }
 
-    /** It grows by blocks, so that bytes are copied only once, when they are sealed. */
     static final class Writer {
-        private static final int BLOCK_BYTES = 16 << 10;
-
-        private record Block(byte[] bytes, int size) {}
-
-        private final List<Block> filled = new ArrayList<>();
-        private int filledBytes;
         private byte[] bytes;
         private int size;
 
@@ -68,12 +57,10 @@ final class Wire {
         }
 
         int size() {
-            return filledBytes + size;
+            return size;
         }
 
         void clear() {
-            filled.clear();
-            filledBytes = 0;
             size = 0;
         }
 
@@ -107,9 +94,6 @@ final class Wire {
         }
 
         Writer append(Writer other) {
-            for (int i = 0; i < other.filled.size(); i++) {
-                bytes(other.filled.get(i).bytes, other.filled.get(i).size);
-            }
             return bytes(other.bytes, other.size);
         }
 
@@ -122,32 +106,24 @@ final class Wire {
 
         /** This writer's bytes, then those of the others, and then the padding. */
         byte[] seal(Writer... others) {
-            int length = size() + Stream.of(others).mapToInt(Writer::size).sum();
-            byte[] sealed = new byte[length + PADDING];
-            ByteBuffer out = ByteBuffer.wrap(sealed);
-            copyTo(out);
+            int length = size;
             for (Writer other : others) {
-                other.copyTo(out);
+                length += other.size;
+            }
+            byte[] sealed = new byte[length + PADDING];
+            System.arraycopy(bytes, 0, sealed, 0, size);
+            int at = size;
+            for (Writer other : others) {
+                System.arraycopy(other.bytes, 0, sealed, at, other.size);
+                at += other.size;
             }
             return sealed;
         }
 
-        private void copyTo(ByteBuffer out) {
-            filled.forEach(block -> out.put(block.bytes, 0, block.size));
-            out.put(bytes, 0, size);
-        }
-
         private void reserve(int more) {
             if (size + more > bytes.length) {
-                beginBlock(more);
+                bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
             }
-        }
-
-        private void beginBlock(int leastBytes) {
-            filled.add(new Block(bytes, size));
-            filledBytes += size;
-            bytes = new byte[Math.max(leastBytes, Math.clamp(4L * bytes.length, 64, BLOCK_BYTES))];
-            size = 0;
         }
 
         private static long gap(long previous, long number) {
