@@ -46,6 +46,20 @@ So the host is the likely cause, but the logs were not kept. Every cluster in bo
 Only the first change is merged. It costs up to 25 ms on every poll and timeout, such as a replica's look at who leads. The simulation does not model the ticks, though it draws polls of up to 150 ms.
 The other two showed no gain beyond the noise, and are [patches](../experiments/feeds/README.md). We had expected 0.08 cores from the second and 0.15 from the third.
 
+## One thread for gRPC and the tunnels
+
+A message to another site wakes gRPC's thread and then the tunnels' thread, at both of its ends. [A patch](../experiments/feeds/README.md) runs such connections on the tunnels' own thread.
+Ten idle nodes with two parts ran on four crowded cores, and were measured for 20 s, from 150 s after their start. Each row is one run, and the last two also copy replies less often.
+
+| | Cores of those two kinds of thread | Times that they were scheduled a second | Cores of the tasks' thread, as a control | All cores |
+|---|--:|--:|--:|--:|
+| Before | 0.60 | 6,600 | 0.59 | 1.83 |
+| Shared at the calling end | 0.60 | 5,600 | 0.59 | 1.81 |
+| Shared at both ends | 0.55 | 4,900 | 0.57 | 1.73 |
+
+**So our reading above was mostly wrong: a quarter fewer wake-ups saved a twentieth of a core.** The cost seems to lie in running so much cold code for each message, on whichever thread.
+That gain is too small to put TLS and decoding on the thread that times the tunnels' resends. Only fewer messages can reach the target.
+
 ## One stream for all feeds
 
 It was not built. HTTP/2 already carries all streams between two nodes on one connection, each with its own flow control. A stream of our own would add only that messages of the same moment share a write and a wake-up,

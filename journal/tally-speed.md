@@ -85,6 +85,6 @@ The graph is young in so short a run. The peak rate, the settled graph and spill
 About a quarter of applying is now cache misses, and the rest is spread thinly over decoding, probing, sorting and packing. Two ideas were not built.
 
 - A commit that follows each shard's preparing at once would find its records in the cache, and save one miss of three. But the table must not change before the entry is written.
-- The shares that a part sums are sorted already. Merging them should beat sorting again with two parts, and lose with many.
+- The shares that a part sums are sorted already. Merging them should beat sorting again with two parts, and lose with many. That was [built later](pass-speed.md).
 
 [tally-twins](tally-twins.md) is about doing the work fewer than four times.

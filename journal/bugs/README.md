@@ -28,6 +28,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [No test noticed when the fsync was removed](missing-fsync-unnoticed.md)
 - [A new site's lane seemed to have lost the end of its log](new-site-seems-to-have-lost-its-log.md)
 - [A log kept going back to the partner that had just failed](partner-that-just-failed.md)
+- [A pause while a lane chose its bookies halted the node](pause-while-choosing-bookies.md)
 - [A batch with another request behind it was saved after its denial](pipelined-batch-saved-after-its-denial.md)
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
 - [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
