@@ -67,6 +67,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [surges](surges.md): the exact top subscribers of any window.
 - [rings](rings.md): finding dense groups without searching the whole graph.
 - [alert-ranking](alert-ranking.md): ranking groups by surprise, and how many rings that finds.
+- [dated-alerts](dated-alerts.md): rings of an hour or a day at the full rate, by clues from the passes and the dates of calls.
+- [call-times](call-times.md): reading the time of a call from files and Kafka, and sending it in order.
 - [alert-store](alert-store.md): keeping alerts at two sites with no leader, and knowing a backfill.
 - [console](console.md): a console built round the inbox, and how forty analysts share it.
 - [capacity](capacity.md): what an overload, a restart and a site's return cost, and why.

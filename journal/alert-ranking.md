@@ -3,6 +3,8 @@
 [`/v1/rings`](rings.md) ranks by triangles closed. On busy traffic 15% of its top rows were true, because a circle of friends closes more triangles than a
 ring of five, and 1,200 one-off contacts hid a ring of twelve. What sets a ring apart is that its edges come together in time.
 
+This page is about the scans that went by stamps. [They now go by dates](dated-alerts.md), and look-alikes are gone.
+
 ## The method
 
 1. **Suspects.** Every 5 s, the top 10,000 surgers of the last 10 s are ranked against their own past, by both triangles and contacts gained. The best 500 have their contacts read.

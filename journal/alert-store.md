@@ -29,6 +29,8 @@ manifest then keeps only that stamp, before which no scan may raise anything.
 
 ## Knowing a backfill
 
+[An edge now has such a flag](dated-alerts.md#a-backfill), and what follows has been deleted.
+
 A flag on each edge would have to pass through lanes, shards and their files. But an edge already has a stamp, and so has a batch. The node that
 takes a backfill records the stamp in the registry before it acknowledges, and scans stay 3 s behind T to leave time for that. At first
 all live edges with those stamps passed for old. Now [that node is asked which edges were its own](success-that-was-not.md#a-backfill). If the node dies between saving and recording, the retry may come too late, and the batch can raise alerts.

@@ -60,6 +60,12 @@ graph holds ids that no numbering plan has. So `WrittenNumber` tries the number 
 
 **Drafts are kept where the token is,** under its name. They can name subscribers, and no erasure reaches a browser, so signing out deletes them, and on a shared computer they end with the tab.
 
+**The page sorts and filters, and not the node.** Other orders would each need a cursor, and an inbox that a team can clear has hundreds of alerts. So the page reads up to 5,000, and says so if there are more.
+
+**One's place is an alert, and not a row's number.** Rows come and go under the reader. The open alert is remembered as it was last listed, and `j` finds where it would stand now.
+
+**Watch polls.** `/v1/watch` sends ten events a second, and a browser's `EventSource` cannot carry a token. A look-up every 2 s shares the page's handling of lost quorums and of T.
+
 ## What went wrong
 
 - The note field took no typing: its handler for Ctrl+Enter returned `false` for every other key. Screenshots could not show that, and `ConsoleTest` did.
@@ -68,4 +74,4 @@ graph holds ids that no numbering plan has. So `WrittenNumber` tries the number 
 
 ## What is missing
 
-Looking up a number does not list the alerts that it is in, and there is no single sign-on. Only Chromium was tried, and phones only as a narrow window in it.
+When its node dies, the page names other nodes but cannot link to them, since status has no addresses. Only Chromium was tried, and phones only as a narrow window in it.

@@ -121,7 +121,10 @@ public interface Alerts {
         }
     }
 
-    /** @param counts of all alerts by state, whatever the filter */
+    /**
+     * @param counts of all alerts by state, whatever the filter
+     * @param verdicts by id, the last verdict of each alert here that has outgrown one and has no new one yet
+     */
     record Page(
             long watermark,
             List<Alert> alerts,
@@ -129,7 +132,8 @@ public interface Alerts {
             @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
             String next,
 
-            Map<String, Long> counts) {}
+            Map<String, Long> counts,
+            Map<String, State> verdicts) {}
 
     /** @param after where the next call should continue */
     record Feed(List<Alert> alerts, String after) {}

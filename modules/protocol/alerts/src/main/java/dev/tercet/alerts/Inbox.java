@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,11 +75,18 @@ final class Inbox implements Alerts {
             index.ranked().stream()
                     .filter(Summary::isListed)
                     .forEach(alert -> counts.merge(alert.state().id(), 1L, Long::sum));
+            Set<Long> ids = found.stream().limit(limit).map(Summary::id).collect(Collectors.toSet());
+            Map<String, State> verdicts = new TreeMap<>();
+            index.pages().values().stream()
+                    .flatMap(page -> page.outgrown().entrySet().stream())
+                    .filter(verdict -> ids.contains(verdict.getKey()))
+                    .forEach(verdict -> verdicts.put(verdict.getKey().toString(), verdict.getValue()));
             return new Alerts.Page(
                     watermark,
                     shown(found.stream().limit(limit).toList(), index),
                     found.size() > limit ? cursorAt(found.get(limit - 1)) : null,
-                    counts);
+                    counts,
+                    verdicts);
         });
     }
 

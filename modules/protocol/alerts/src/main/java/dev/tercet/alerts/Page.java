@@ -1,8 +1,10 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.AlertArchive;
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Spellings;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -20,8 +22,14 @@ record Page(List<StoredAlert> alerts) {
      *     there are too many to be held, so that every erasure reads the page
      * @param untouched the ids of the alerts on which no analyst has worked
      * @param changes those of each alert in turn
+     * @param outgrown by id, the last verdict of each alert that was reopened by its growth
      */
-    record Outline(List<Summary> alerts, @Nullable String skeleton, List<Long> untouched, List<List<Change>> changes) {
+    record Outline(
+            List<Summary> alerts,
+            @Nullable String skeleton,
+            List<Long> untouched,
+            List<List<Change>> changes,
+            Map<Long, Alerts.State> outgrown) {
         Stream<Long> members() {
             return alerts.stream().flatMap(alert -> alert.members().stream());
         }
@@ -45,6 +53,12 @@ record Page(List<StoredAlert> alerts) {
                         .filter(StoredAlert::isUntouched)
                         .map(alert -> alert.summary().id())
                         .toList(),
-                alerts.stream().map(StoredAlert::changes).toList());
+                alerts.stream().map(StoredAlert::changes).toList(),
+                alerts.stream()
+                        .filter(alert ->
+                                !alert.verdicts().isEmpty() && !alert.summary().isClosed())
+                        .collect(Collectors.toMap(
+                                alert -> alert.summary().id(),
+                                alert -> alert.verdicts().getLast().state())));
     }
 }

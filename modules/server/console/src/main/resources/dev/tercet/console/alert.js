@@ -1,21 +1,22 @@
 // One alert: what it is, who has it, how the ring formed, its members, and the notes on it.
 
-import {get, send} from './api.js';
+import {get} from './api.js';
 import {DOUBLE_CLICK_MS} from './clicks.js';
 import {diary} from './diary.js';
 import {button, copyLink, element, heading, placeholder, toast, update} from './dom.js';
 import {dropDraftIfSaved, keepDraft, tooLong} from './drafts.js';
+import {askForColleague, isVerdict, noteColleagues, sendOnce} from './edits.js';
 import {savePairs, saveReport} from './evidence.js';
 import {Formation} from './formation.js';
 import {now} from './freshness.js';
 import {Members} from './members.js';
-import {person, stateBadge} from './parts.js';
+import {earlierBadge, person, stateBadge} from './parts.js';
 import {Picture} from './picture.js';
 import {poll} from './poll.js';
 import {me} from './session.js';
 import {Timeline} from './timeline.js';
-import {linkTo, linkToAlert} from './view.js';
-import {dateTime, datedReason, explain, explainChange, minute, notRefreshed, whole} from './words.js';
+import {linkTo, linkToAlert, linkToWatch} from './view.js';
+import {dateTime, datedReason, earlierVerdict, explain, explainChange, minute, notRefreshed, whole} from './words.js';
 
 const EVERY_MS = 3_000;
 const MAX_NOTE_LENGTH = 2_000;
@@ -65,6 +66,12 @@ export class AlertPanel {
     this.#box.inert = false;
   }
 
+  /** Does what the button with this id does, if it is there and ready. A verdict then leads on to the next alert. */
+  async press(id) {
+    const pressed = this.#box.inert ? null : this.#summary.querySelector(`#${id}:enabled`);
+    if (await pressed?.onclick() && isVerdict(id) && !this.#closed) this.#events.onNext();
+  }
+
   #poll() {
     this.#stop = poll({
       everyMs: EVERY_MS,
@@ -99,6 +106,7 @@ export class AlertPanel {
     if (!before || String(standing(before)) !== String(standing(alert))) this.#settle();
     this.#summarise();
     this.#checkLength();
+    noteColleagues(alert.notes.map(note => note.author));
     const entries = diary(alert);
     update(this.#notes, entries.length ? entries.map(entry) : [element('li', {className: 'quiet'}, 'No notes yet.')]);
     if (!before || entries.length !== diary(before).length) this.#notes.scrollTop = this.#notes.scrollHeight;
@@ -120,7 +128,8 @@ export class AlertPanel {
 
   #summarise() {
     const alert = this.#alert;
-    update(this.#summary, [this.#title(alert), this.#actions(alert), element('p', {className: 'reason'}, datedReason(alert))]);
+    update(this.#summary, [this.#title(alert), this.#actions(alert), element('p', {className: 'reason'}, datedReason(alert)),
+      ...(alert.verdicts ?? []).map(verdict => element('p', {className: `earlier ${verdict.state}`}, earlierVerdict(verdict)))]);
   }
 
   #checkLength() {
@@ -131,9 +140,10 @@ export class AlertPanel {
 
   #layOut() {
     const exports = element('div', {className: 'exports'},
+      button('Follow live', () => location.assign(linkToWatch(this.#alert.members)), {id: 'follow', title: 'See its members’ counts as they change'}),
       button('Share', () => copyLink(linkToAlert(this.id)), {title: 'Copy this alert’s address. It holds no token.'}),
       button('Report', () => saveReport(this.#alert, this.#readAt), {id: 'save-report', title: 'One file with the picture, every link, and the notes'}),
-      button('CSV', () => savePairs(this.#alert, this.#stale.hidden ? null : this.#readAt), {id: 'save-pairs', title: 'Every link, and when its first record was received'}));
+      button('CSV', () => savePairs(this.#alert, this.#stale.hidden ? null : this.#readAt), {id: 'save-pairs', title: 'Every link, and when its first call was made'}));
     const form = element('form', {onsubmit: event => (event.preventDefault(), this.#addNote())},
       this.#draft, element('button', {id: 'add-note'}, 'Add'));
     this.#box.replaceChildren(
@@ -149,9 +159,10 @@ export class AlertPanel {
     this.#picture.show(this.#formation, this.#members.contacts());
   }
 
-  #title({members, state, owner, score, formed}) {
+  #title({members, state, owner, score, formed, verdicts}) {
     return element('div', {className: 'title'},
-      element('div', {}, element('h1', {}, `Ring of ${members.length}`), stateBadge(state), owner ? person(owner) : ''),
+      element('div', {}, element('h1', {}, `Ring of ${members.length}`), stateBadge(state),
+        earlierBadge(isVerdict(state) ? null : verdicts?.at(-1).state), owner ? person(owner) : ''),
       element('p', {className: 'quiet'}, `Alert ${this.id} · score ${whole(score)} · formed ${dateTime(formed)}`));
   }
 
@@ -164,67 +175,63 @@ export class AlertPanel {
       act('benign', 'Benign', 'benign', {state: 'benign', owner: me()}),
     ];
     let buttons;
-    if (state === 'fraud' || state === 'benign') {
+    if (isVerdict(state)) {
       buttons = [act('reopen', 'Reopen', '', {state: 'open', owner: me()}), button('Next alert', this.#events.onNext, {id: 'next', className: 'primary'})];
     } else if (mine) {
       buttons = [act('release', 'Hand back', '', {state: 'new', owner: ''}), ...verdicts];
     } else {
       buttons = owner ? [act('take-over', 'Take over', '', {state: 'open', owner: me()})] : [take('Take'), ...verdicts];
     }
+    if (!isVerdict(state)) buttons.unshift(button('Give…', () => this.#give(), {id: 'give', title: 'Give it to a colleague'}));
     for (const each of buttons) each.disabled = this.#settling !== null;
     return element('div', {className: 'actions'}, ...buttons);
   }
 
+  async #give() {
+    const seen = this.#alert;
+    const change = await askForColleague(`alert ${this.id}`);
+    if (change) this.#change(change, seen);
+  }
+
   /** Succeeds only if the alert is still as the screen shows it, so that nobody overrules a colleague or judges new members unawares. */
-  #change(change) {
+  #change(change, {owner, state, edges} = this.#alert) {
     // A note that is typed but not yet added goes with a verdict, since it is usually the reason for it.
-    const isVerdict = change.state === 'fraud' || change.state === 'benign';
-    const {owner, state, edges} = this.#alert;
-    const verdict = isVerdict && {if_edges: edges.length, note: this.#draft.value.trim() || undefined};
-    this.#patch({...change, if_owner: owner ?? '', if_state: state, ...verdict});
+    const verdict = isVerdict(change.state) && {if_edges: edges.length, note: this.#draft.value.trim() || undefined};
+    return this.#patch({...change, if_owner: owner ?? '', if_state: state, ...verdict});
   }
 
   #addNote() {
     if (this.#draft.value.trim()) this.#patch({note: this.#draft.value.trim()});
   }
 
-  /** Polling stops meanwhile, or an older answer could undo the change on the screen. */
+  /** Returns whether it was saved. Polling stops meanwhile, or an older answer could undo the change on the screen. */
   async #patch(body) {
     if (body.note && this.#checkLength()) {
       toast(this.#excess.textContent, 'problem');
-      return;
+      return false;
     }
+    let isSaved = false;
     this.#stop();
     const focused = document.activeElement;
     this.#box.inert = true;
     try {
       const alert = await sendOnce(this.id, body);
+      isSaved = true;
       if (body.note) dropDraftIfSaved(this.#draft.dataset.draft, body.note);
       if (!this.#closed) this.#show(alert);
     } catch (problem) {
       toast(explainChange(problem), 'problem');
     }
     this.#events.onChange();
-    if (this.#closed) return;
+    if (this.#closed) return isSaved;
     this.#box.inert = false;
     focused.focus({preventScroll: true});
     this.#poll();
+    return isSaved;
   }
 }
 
 const standing = ({state, owner, edges}) => [state, owner, edges.length];
-
-/**
- * An edit's id stays the same until one is confirmed, even through a reload. The node knows an edit by its id and its
- * content together, so one that is sent again is made only once.
- */
-async function sendOnce(id, body) {
-  const key = `edit of ${id}`;
-  if (!sessionStorage.getItem(key)) sessionStorage.setItem(key, crypto.getRandomValues(new Uint32Array(4)).join('-'));
-  const alert = await send('PATCH', `/v1/alerts/${id}`, {...body, edit_id: sessionStorage.getItem(key)});
-  sessionStorage.removeItem(key);
-  return alert;
-}
 
 const backLink = () => element('a', {href: linkTo({alert: null}), className: 'back'}, '‹ All alerts');
 

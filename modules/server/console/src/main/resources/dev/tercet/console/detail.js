@@ -2,14 +2,15 @@
 
 import {MAX_LIMIT, ask, askAll} from './api.js';
 import {Chart} from './chart.js';
-import {button, byId, element, placeholder, toast} from './dom.js';
+import {button, byId, downloadCsv, element, placeholder, toast} from './dom.js';
 import {drawAround, drawRing} from './drawing.js';
 import {listToggles} from './lists.js';
 import {numberLink} from './parts.js';
+import {byDate, casesOf} from './past.js';
 import {poll} from './poll.js';
-import {Table} from './table.js';
+import {Table, readable} from './table.js';
 import {currentView, linkTo} from './view.js';
-import {clock, dateTime, explain, instant, percent, phone, plural, whole} from './words.js';
+import {began, clock, dateTime, explain, instant, percent, phone, plural, whole} from './words.js';
 
 const TRIANGLES_A_PAGE = 200;
 const COUNTS_EVERY_MS = 3_000;
@@ -137,6 +138,7 @@ async function trianglesAmong(members, at) {
 
 async function fillSubscriber(panel, number) {
   panel.actions.append(...listToggles(number));
+  panel.snapshot.after(casesOf(number));
   const counts = await ask(`/v1/subscribers/${number}`, {at: currentView().at});
   fixWatermark(panel, counts.watermark);
   tellOfChanges(panel, counts);
@@ -146,19 +148,34 @@ async function fillSubscriber(panel, number) {
       'No call to or from this number is in the graph at this moment. A number needs its country code, as in +47 912 34 567.'));
     return;
   }
+  addDates(panel, counts);
   addHistory(panel, number);
   addContacts(panel, counts);
   const table = addTable(panel, 'Triangles', [
-    {title: 'With', cell: row => numberLink(row.second)},
-    {title: 'And', cell: row => numberLink(row.third)},
+    {title: 'With', cell: row => numberLink(row.contact)},
+    {title: 'And', cell: row => numberLink(row.other_contact)},
+    {title: 'Closed', cell: row => began(row.closed_at)},
   ]);
   await turnTo(panel, counts, table, {cursor: null, before: 0, previous: null});
+}
+
+/** The list by date takes the drawing's place while its button is pressed. */
+function addDates(panel, counts) {
+  let days = null;
+  const toggle = button('By date', () => {
+    if (days) days.hidden = !days.hidden;
+    else panel.below.before(days = byDate(counts));
+    toggle.ariaPressed = !days.hidden;
+    for (const part of [panel.facts, panel.drawing, panel.caption]) part.hidden = !days.hidden;
+  }, {id: 'by-date', ariaPressed: false, title: 'When its contacts and triangles began'});
+  panel.actions.append(toggle);
 }
 
 async function addHistory(panel, number) {
   const box = element('div', {className: 'chart'});
   const key = element('span', {className: 'note key'}, element('i', {}, 'triangles'), element('i', {}, 'contacts'));
-  panel.below.append(element('div', {className: 'history'}, element('div', {className: 'head'}, element('h2', {}, 'History'), key), box));
+  const save = button('CSV', null, {disabled: true, title: 'Its counts now, and over these minutes'});
+  panel.below.append(element('div', {className: 'history'}, element('div', {className: 'head'}, element('h2', {}, 'History'), key, save), box));
   try {
     const ageS = Math.ceil(((await ask('/v1/count')).watermark - panel.watermark) / 1000);
     const windowS = Math.max(1, Math.min(HISTORY_SHOWN_S, HISTORY_KEPT_S - ageS));
@@ -169,13 +186,19 @@ async function addHistory(panel, number) {
       {label: 'contacts', colour: '#8ea2ff', value: point => point.edges},
     ]);
     panel.chart.show(points);
+    save.disabled = false;
+    save.onclick = () => downloadCsv(`counts-${number}-${panel.watermark}.csv`,
+      points.toReversed().map(({stamp, triangles, edges}) => readable({subscriber: number, stamp, triangles, contacts: edges})));
   } catch (problem) {
     box.append(placeholder('problem', explain(problem)));
   }
 }
 
 function addContacts(panel, {subscriber, contacts: total, watermark}) {
-  const table = addTable(panel, 'Contacts', [{title: 'Number', cell: row => numberLink(row.subscriber)}]);
+  const table = addTable(panel, 'Contacts', [
+    {title: 'Number', cell: row => numberLink(row.subscriber)},
+    {title: 'First call', cell: row => began(row.first_seen)},
+  ]);
   const path = `/v1/subscribers/${subscriber}/contacts`;
   const all = async onPage => ({rows: await askAll(path, 'contacts', watermark, onPage)});
   const showAfter = (before, cursor) => ask(path, {limit: MAX_LIMIT, cursor, at: watermark}).then(({contacts, next}) => {
@@ -208,9 +231,9 @@ async function turnTo(panel, counts, table, place) {
   const triangles = page.triangles.map(triangle => triangle.members);
   const through = place.before + triangles.length;
   const empty = counts.triangles === 0 ? 'No two of its contacts know each other.' : 'None among this stretch of its contacts.';
-  const rowOf = ({members}) => {
-    const [second, third] = members.filter(member => member !== subscriber);
-    return {subscriber, second, third};
+  const rowOf = ({members, closed_at}) => {
+    const [contact, other] = members.filter(member => member !== subscriber);
+    return {subscriber, contact, other_contact: other, closed_at};
   };
   const rows = page.triangles.map(rowOf);
   const isPart = rows.length < counts.triangles;

@@ -6,8 +6,7 @@ import {Formation} from './formation.js';
 import {now} from './freshness.js';
 import {drawAlert} from './picture.js';
 import {me} from './session.js';
-import {linkToAlert} from './view.js';
-import {STATES, datedReason, instant, phone, whole} from './words.js';
+import {STATES, dateTime, datedReason, earlierVerdict, instant, iso, phone, whole} from './words.js';
 
 const STYLE = `
   body { max-width: 760px; margin: 40px auto; padding: 0 16px; color: #17202e; font: 14px/1.5 system-ui, sans-serif; }
@@ -24,6 +23,13 @@ const STYLE = `
   .member .place { fill: #fff; }
   .unlabelled .label { display: none; }`;
 
+const MEANINGS = {
+  Link: 'Two numbers that have been in touch at least once, in either direction. A dashed one is older than the ring. Its time is that of its first call, or of its first record’s arrival if that gave no time. After a day or two, only its day may be known.',
+  Triangle: 'Three numbers that have all been in touch with each other.',
+  Ring: 'A group in which most numbers got in touch with most others within a short time. That is a lead and no proof: a new team or group of friends can look the same.',
+  Score: 'How unlikely it is that the links came so close together by chance. Each point makes that ten times less likely, and 3 is the least. It is not the likelihood of fraud.',
+};
+
 const EARLIER = 'long before the ring formed';
 
 /**
@@ -32,14 +38,15 @@ const EARLIER = 'long before the ring formed';
  */
 export function savePairs(alert, staleSince) {
   const exported = new Date(now());
-  downloadCsv(`alert-${alert.id}.csv`, new Formation(alert).edges.map(({a, b, stamp}) => ({
+  downloadCsv(`alert-${alert.id}.csv`, new Formation(alert).edges.map(({a, b, received, firstCall}) => ({
     alert: alert.id,
     a,
     b,
-    first_received: stamp ? new Date(stamp).toISOString() : '',
+    first_received: iso(received),
     state: alert.state,
     exported_by: me(),
     exported: exported.toISOString(),
+    first_call: iso(firstCall),
     ...(staleSince && {not_refreshed_since: new Date(staleSince).toISOString()}),
   })));
 }
@@ -55,23 +62,24 @@ export function saveReport(alert, readAt) {
     Score: String(alert.score),
     'Read from the cluster': instant(readAt),
     Exported: `${instant(now())} by ${me()}`,
-    Source: linkToAlert(alert.id),
+    Source: `Alert ${alert.id} in Tercet, which searches the carrier’s call records`,
   };
   const page = element('html', {lang: 'en'},
     element('head', {}, element('title', {}, title), element('style', {}, STYLE)),
     element('body', {},
       element('h1', {}, title),
       element('p', {}, datedReason(alert)),
+      ...(alert.verdicts ?? []).map(verdict => element('p', {}, earlierVerdict(verdict))),
       element('table', {}, ...Object.entries(facts).map(([name, value]) =>
         element('tr', {}, element('th', {}, name), element('td', {}, value)))),
       drawAlert({formation, width: 760, height: 440}).node(),
-      element('p', {}, 'A link joins two numbers that have been in touch, in either direction. A dashed one is older than the ring. Its time is when its first record was received, which can be long after the call.'),
+      ...section('How to read this', ['Word', 'Meaning'], Object.entries(MEANINGS)),
       ...section('Notes and history', ['Time', 'By', 'What'], diary(alert).map(({stamp, author, text}) => [instant(stamp), author, text])),
       element('p', {}, 'An alert keeps every note, and its latest changes of state and owner.'),
-      ...section('Members', ['', 'Number', 'Links in the ring', 'First new link received'],
-        formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? instant(joined) : 'none'])),
-      ...section('Links', ['First received', 'Number', 'Number', 'Triangles by then'],
-        formation.edges.map(({a, b, stamp, triangles}) => [stamp ? instant(stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
+      ...section('Members', ['', 'Number', 'Links in the ring', 'First new link'],
+        formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? dateTime(joined) : 'none'])),
+      ...section('Links', ['First call', 'Number', 'Number', 'Triangles by then'],
+        formation.edges.map(({a, b, stamp, triangles}) => [stamp ? dateTime(stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
   download(`alert-${alert.id}.html`, 'text/html', `<!doctype html>\n<meta charset="utf-8">\n${page.outerHTML}\n`);
 }
 

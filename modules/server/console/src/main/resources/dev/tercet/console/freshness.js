@@ -55,7 +55,9 @@ function show() {
 
 function judge(pinned) {
   if (statusProblem) {
-    return {state: 'offline', headline: 'Nothing here is current', detail: `${explain(statusProblem)} Still trying; every other node serves this console too.`};
+    const others = d3.sort(status?.nodes.filter(node => node.up && node.name !== status.node) ?? [], node => node.site !== status.site).slice(0, 3);
+    const such = others.length ? `, such as ${others.map(node => node.name).join(', ')}` : '';
+    return {state: 'offline', headline: 'Nothing here is current', detail: `${explain(statusProblem)} Still trying; every other node serves this console too${such}.`};
   }
   if (!status) return {state: 'connecting'};
   const causes = status.held_back_by.slice(0, 2).map(({kind, name}) => `${kind} ${name}`).join(' and ');

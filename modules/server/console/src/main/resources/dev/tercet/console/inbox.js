@@ -1,10 +1,12 @@
 // The list of alerts. It is polled on every page and in hidden tabs, so that the tab's title counts the new ones.
 
 import {AlertPanel} from './alert.js';
-import {get} from './api.js';
+import {MAX_LIMIT, get} from './api.js';
+import {actOnChosen, anyChosen, chooseNone, isChosen, toggle, whenChosen} from './chosen.js';
 import {button, byId, element, placeholder, update} from './dom.js';
+import {noteColleagues} from './edits.js';
 import {noteNewAlerts, now} from './freshness.js';
-import {person} from './parts.js';
+import {earlierBadge, person} from './parts.js';
 import {poll} from './poll.js';
 import {me} from './session.js';
 import {currentView, linkTo} from './view.js';
@@ -12,6 +14,8 @@ import {age, dateTime, notRefreshed, phone, plural, whole} from './words.js';
 
 const EVERY_MS = 3_000;
 const ROWS_A_PAGE = 100;
+/** A node sorts only by score, so for another order or a filter the page reads up to this many. */
+const MAX_READ = 5_000;
 /** Below this width the list and the alert take turns on the screen. It is also in inbox.css. */
 const SIDE_BY_SIDE = matchMedia('(min-width: 801px)');
 
@@ -23,41 +27,98 @@ const FOLDERS = {
   benign: {title: 'Benign', state: 'benign', empty: 'No alert is marked as benign.'},
 };
 
-let folder = null;
+const ORDERS = {
+  score: alert => -alert.score,
+  newest: alert => -alert.formed,
+  oldest: alert => alert.formed,
+  largest: alert => -alert.members.length,
+};
+
+/** The {folder, order, hours, find} that is listed. It stays while another page is open. */
+let query = null;
 let pages = 1;
-/** The folder's {alerts, counts, next}, or null while it loads. */
+/** The folder's {alerts, counts, next, verdicts}, or null while it loads. */
 let listing = null;
+/** The alert that is open, as it was last listed. It marks the place in the list, also once it has left the folder. */
+let anchor = null;
 let readAt = null;
 let counts = {};
 let stop = () => {};
 let panel = null;
 
 export function follow(view) {
-  const wanted = view.page === 'inbox' ? view.folder : folder ?? 'new';
-  if (wanted !== folder) {
-    folder = wanted;
+  const {folder, order, hours, find} = view.page === 'inbox' ? view : query ?? {folder: 'new', order: 'score', hours: null, find: null};
+  if (JSON.stringify({folder, order, hours, find}) !== JSON.stringify(query)) {
+    const before = query;
+    query = {folder, order, hours, find};
     pages = 1;
-    listing = null;
-    readAt = null;
-    refresh();
+    anchor = null;
+    if (folder !== before?.folder || hours !== before.hours || needsAll(query) !== needsAll(before)) {
+      listing = null;
+      readAt = null;
+      refresh();
+    }
+    queueMicrotask(chooseNone);
   }
+  byId('order').value = order;
+  byId('period').value = hours ?? '';
+  if (byId('find').value.trim() !== (find ?? '')) byId('find').value = find ?? '';
   byId('inbox').classList.toggle('chosen', Boolean(view.alert));
   // From another page, the way back leads to the alert that was open.
-  if (view.page === 'inbox' || panel) byId('to-inbox').href = view.page === 'inbox' ? '#' : `#folder=${folder}&alert=${panel.id}`;
+  if (view.page === 'inbox') byId('to-inbox').dataset.back = location.hash || '#';
+  byId('to-inbox').href = view.page === 'inbox' ? '#' : byId('to-inbox').dataset.back ?? '#';
   open(view.page === 'inbox' ? view.alert : null);
   render();
 }
 
-/** Opens the alert that is this many rows on, or the first if the open one has left the folder. */
-export function step(rows) {
-  if (currentView().page !== 'inbox' || !listing) return;
-  const ids = listing.alerts.map(alert => alert.id);
-  const place = ids.includes(panel?.id) ? ids.indexOf(panel.id) + rows : 0;
-  if (ids[place]) {
-    location.assign(linkTo({alert: ids[place]}));
-    byId('alerts').querySelectorAll('.row')[place].scrollIntoView({block: 'nearest'});
+/** What a key does in the inbox, if anything. */
+export function actionOf({key, repeat}) {
+  if (currentView().page !== 'inbox' || !listing) return null;
+  const act = action => () => repeat || (anyChosen() ? actOnChosen(action) : panel?.press(action));
+  return {
+    j: () => step(1),
+    k: () => step(-1),
+    x: () => toggle(matching().filter(alert => alert.id === panel?.id)),
+    X: () => toggle(matching()),
+    Escape: chooseNone,
+    s: () => byId('find').select(),
+    t: act('take'),
+    g: act('give'),
+    f: act('fraud'),
+    b: act('benign'),
+  }[key];
+}
+
+const needsAll = ({order, find}) => order !== 'score' || find !== null;
+
+const compare = (a, b) => (FOLDERS[query.folder].byOwner && d3.ascending(a.owner ?? '', b.owner ?? ''))
+  || ORDERS[query.order](a) - ORDERS[query.order](b);
+
+/** Digits are a part of a member's number, however they are spaced, and #17 is an id. Anything else is looked for in the row's words. */
+function matches({id, members, owner, watched}) {
+  const text = query.find?.toLowerCase() ?? '';
+  const digits = text.replace(/[+\s().-]/g, '');
+  if (/^\d+$/.test(digits)) return id === digits || members.some(member => String(member).includes(digits));
+  const earlier = listing.verdicts?.[id];
+  return text === `#${id}` || text === `ring of ${members.length}`
+    || `${owner ?? ''} ${watched.length ? 'watched' : ''} ${earlier ? `reopened was ${earlier}` : ''}`.toLowerCase().includes(text);
+}
+
+const matching = () => listing.alerts.filter(matches).sort(compare);
+
+/** Opens the alert after the open one, or before it, and returns whether there is one. Equal ones come as the node lists them. */
+function step(way) {
+  const alerts = matching();
+  let place = alerts.findIndex(alert => alert.id === panel?.id);
+  if (place >= 0) {
+    place += way;
+  } else {
+    const before = anchor ? d3.sum(alerts, alert => (compare(alert, anchor) || anchor.score - alert.score || anchor.id - alert.id) < 0) : 0;
+    place = anchor && way < 0 ? before - 1 : before;
   }
-  if (listing.next && place >= ids.length - 1) showMore();
+  if (alerts[place]) location.assign(linkTo({alert: alerts[place].id}));
+  if (place >= pages * ROWS_A_PAGE - 1) showMore();
+  return Boolean(alerts[place]);
 }
 
 function open(id) {
@@ -68,25 +129,27 @@ function open(id) {
 }
 
 function takeUpNext() {
-  const next = folder === 'new' && listing?.alerts.find(alert => alert.id !== panel.id);
-  location.assign(linkTo({folder: 'new', alert: next?.id}));
+  if (!(listing && (step(1) || step(-1)))) location.assign(linkTo({folder: 'new', alert: null}));
 }
 
 function refresh() {
   stop();
-  stop = poll({everyMs: EVERY_MS, evenHidden: true, fetch: () => fetchFolder(FOLDERS[folder]), show, fail});
+  stop = poll({everyMs: EVERY_MS, evenHidden: true, fetch: () => fetchFolder(FOLDERS[query.folder]), show, fail});
 }
 
-async function fetchFolder({state, onlyMine, byOwner}) {
-  const hours = byId('period').value;
+async function fetchFolder({state, onlyMine}) {
+  const {hours} = query;
+  const [limit, wanted] = needsAll(query) ? [MAX_LIMIT, MAX_READ / MAX_LIMIT] : [ROWS_A_PAGE, pages];
   const since = hours ? Math.round(now()) - hours * 3_600_000 : null;
   const alerts = [];
+  const verdicts = {};
   let page;
-  for (let i = 0; i < pages && (!page || page.next); i++) {
-    page = await get('/v1/alerts', {state, since, owner: onlyMine ? me() : null, limit: ROWS_A_PAGE, cursor: page?.next});
+  for (let i = 0; i < wanted && (!page || page.next); i++) {
+    page = await get('/v1/alerts', {state, since, owner: onlyMine ? me() : null, limit, cursor: page?.next});
     alerts.push(...page.alerts);
+    Object.assign(verdicts, page.verdicts);
   }
-  return {...page, alerts: byOwner ? d3.sort(alerts, alert => alert.owner ?? '') : alerts};
+  return {...page, alerts, verdicts};
 }
 
 function show(answer) {
@@ -94,6 +157,7 @@ function show(answer) {
   readAt = now();
   counts = answer.counts;
   noteNewAlerts(counts.new);
+  noteColleagues(answer.alerts.map(alert => alert.owner));
   byId('new-count').hidden = !counts.new;
   byId('new-count').textContent = whole(counts.new);
   byId('queue-problem').hidden = true;
@@ -108,47 +172,62 @@ function fail(problem) {
 
 function render() {
   if (currentView().page !== 'inbox') return;
-  if (!panel && listing?.alerts.length && SIDE_BY_SIDE.matches) {
-    history.replaceState(null, '', linkTo({alert: listing.alerts[0].id}));
+  const alerts = listing ? matching() : [];
+  if (!panel && alerts.length && SIDE_BY_SIDE.matches) {
+    history.replaceState(null, '', linkTo({alert: alerts[0].id}));
     follow(currentView());
     return;
   }
   update(byId('folders'), Object.entries(FOLDERS).map(([name, {title, state, onlyMine}]) =>
-    element('a', {href: linkTo({folder: name, alert: null}), ariaCurrent: name === folder, className: name},
+    element('a', {href: linkTo({folder: name, alert: null}), ariaCurrent: name === query.folder, className: name},
       title, !onlyMine && counts[state] ? element('b', {title: 'Of any time'}, whole(counts[state])) : '')));
-  update(byId('alerts'), listing ? rows(listing) : byId('queue-problem').hidden ? [placeholder('loading', 'Loading…')] : []);
+  const place = alerts.findIndex(alert => alert.id === panel?.id);
+  pages = Math.max(pages, Math.ceil((place + 1) / ROWS_A_PAGE));
+  update(byId('alerts'), listing ? rows(alerts) : byId('queue-problem').hidden ? [placeholder('loading', 'Loading…')] : []);
+  if (place >= 0 && anchor?.id !== panel.id) byId('alerts').querySelector('[aria-current=true]').scrollIntoView({block: 'nearest'});
+  anchor = alerts[place] ?? anchor;
 }
 
-function rows({alerts, next}) {
-  const {byOwner, empty} = FOLDERS[folder];
-  if (alerts.length === 0) return [placeholder('empty', byId('period').value ? 'None of these formed in that time.' : empty)];
+function rows(all) {
+  const {byOwner, empty} = FOLDERS[query.folder];
+  const unread = listing.next && needsAll(query)
+    ? [element('p', {className: 'problem stale'}, `Only the ${whole(MAX_READ)} with the highest scores are searched and sorted. Choose a shorter time for the rest.`)] : [];
+  if (all.length === 0) {
+    return [...unread, placeholder('empty', query.find ? 'No alert in this folder matches.' : query.hours ? 'None of these formed in that time.' : empty)];
+  }
+  const alerts = all.slice(0, pages * ROWS_A_PAGE);
+  const hasMore = needsAll(query) ? all.length > alerts.length : listing.next;
   const listed = !byOwner ? alerts.map(row) : d3.groups(alerts, alert => alert.owner).flatMap(([owner, own]) =>
-    [element('h3', {}, owner ? person(owner) : 'Nobody', element('span', {className: 'quiet'}, `${next ? 'at least ' : ''}${plural(own.length, 'alert')}`)), ...own.map(row)]);
-  return next
-    ? [...listed, element('p', {className: 'more quiet'}, `These are the ${whole(alerts.length)} with the highest scores.`, button('Show more', showMore))]
-    : listed;
+    [element('h3', {}, owner ? person(owner) : 'Nobody', element('span', {className: 'quiet'}, `${hasMore ? 'at least ' : ''}${plural(own.length, 'alert')}`)), ...own.map(row)]);
+  const extent = needsAll(query) ? `These are ${whole(alerts.length)} of ${whole(all.length)}.` : `These are the ${whole(alerts.length)} with the highest scores.`;
+  return [...unread, ...listed, ...(hasMore ? [element('p', {className: 'more quiet'}, extent, button('Show more', showMore))] : [])];
 }
 
 function showMore() {
-  pages = Math.ceil(listing.alerts.length / ROWS_A_PAGE) + 1;
+  pages = Math.min(pages, Math.ceil(listing.alerts.length / ROWS_A_PAGE)) + 1;
   refresh();
 }
 
-function row({id, members, score, formed, owner, watched}) {
+function row(alert) {
+  const {id, members, score, formed, owner, watched} = alert;
   const ageMs = now() - formed;
+  const tick = event => (event.preventDefault(), toggle([alert]));
   return element('a', {href: linkTo({alert: id}), className: 'row', ariaCurrent: id === panel?.id},
     element('span', {className: 'score', title: 'Score: higher is more surprising', style: `--heat: ${heat(score)}`}, whole(score)),
-    element('strong', {}, `Ring of ${members.length}`, watched.length ? element('span', {className: 'badge watch'}, 'Watched') : ''),
+    element('strong', {}, `Ring of ${members.length}`, earlierBadge(listing.verdicts?.[id]), watched.length ? element('span', {className: 'badge watch'}, 'Watched') : ''),
     element('time', {title: dateTime(formed)}, ageMs < 120_000 ? 'just now' : `${age(ageMs)} ago`),
-    element('span', {className: 'numbers'}, `${phone(members[0])} and ${members.length - 1} more`),
-    owner && !FOLDERS[folder].byOwner ? person(owner) : '');
+    element('span', {className: 'tick', role: 'checkbox', ariaChecked: isChosen(id), ariaLabel: `Tick alert ${id}`, onclick: tick}),
+    element('span', {className: 'numbers'}, `#${id} · ${phone(members[0])} and ${members.length - 1} more`),
+    owner && !FOLDERS[query.folder].byOwner ? person(owner) : '');
 }
 
 const heat = d3.scaleLog([3, 150], [0, 1]).clamp(true);
 
-byId('period').onchange = () => {
-  listing = null;
-  readAt = null;
-  refresh();
-  render();
+whenChosen(wereChanged => (wereChanged ? refresh() : render()));
+byId('order').onchange = () => location.assign(linkTo({order: byId('order').value}));
+byId('period').onchange = () => location.assign(linkTo({hours: byId('period').value || null}));
+byId('find').oninput = () => location.replace(linkTo({find: byId('find').value.trim() || null}));
+byId('find').onkeydown = ({key}) => {
+  if (key === 'Enter' || key === 'Escape') byId('find').blur();
+  if (key === 'Enter') location.assign(linkTo({alert: null}));
 };

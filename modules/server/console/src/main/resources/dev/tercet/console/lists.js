@@ -13,7 +13,7 @@ const EVERY_MS = 10_000;
 const MAX_NOTE_LENGTH = 200;
 
 const LISTS = {
-  watch: {title: 'Watch-list', verb: 'Watch', other: 'allow', effect: 'A group with one of these numbers raises an alert at a lower score.'},
+  watch: {title: 'Watch-list', verb: 'Watch', other: 'allow', effect: 'One of these raises an alert with one sudden triangle, or when as many as its threshold close within an hour.'},
   allow: {title: 'Allow-list', verb: 'Allow', other: 'watch', effect: 'These numbers are left out of new alerts. Use it for switchboards and test lines.'},
 };
 
@@ -27,6 +27,9 @@ export function followLists() {
     return section(name);
   }));
 }
+
+/** Its entries by number, as last read. */
+export const watchList = () => known.watch.entries;
 
 /** Buttons that put the number on each list or take it off, and stay current. */
 export const listToggles = number => Object.entries(LISTS).map(([name, {verb, title}]) => {
@@ -63,11 +66,11 @@ const listTitle = name => LISTS[name].title.toLowerCase();
 const origin = ({author, stamp, note}) => `${author} added it on ${dateTime(stamp)}${note ? `, with the reason “${note}”` : ''}.`;
 
 /** Returns whether the number and its note are now on the list. */
-async function add(name, number, note = '', remark = '') {
+async function add(name, number, note = '', remark = '', threshold = undefined) {
   const entries = await entriesOf(number);
   if (!entries) return false;
   const {[name]: same, [LISTS[name].other]: opposite} = entries;
-  if (same && !note) {
+  if (same && !note && !threshold) {
     toast(`Already listed: ${phone(number)} is on the ${listTitle(name)}. ${origin(same)}`);
     return true;
   }
@@ -76,8 +79,8 @@ async function add(name, number, note = '', remark = '') {
       + `${origin(opposite)} Take it off that list first.`, 'problem');
     return false;
   }
-  return change(name, 'PUT', number, note ? {note} : undefined,
-    same ? `Already listed: ${phone(number)} is on the ${listTitle(name)}. Your reason is saved.` : `${phone(number)} is on the ${listTitle(name)}.${remark}`);
+  return change(name, 'PUT', number, note || threshold ? {note, threshold} : undefined,
+    same ? `Already listed: ${phone(number)} is on the ${listTitle(name)}. Your ${note ? 'reason' : 'threshold'} is saved.` : `${phone(number)} is on the ${listTitle(name)}.${remark}`);
 }
 
 /** The entry is read again after the question, since a colleague may have added to the reason meanwhile. */
@@ -120,9 +123,10 @@ function show(name, {numbers}) {
   }
 }
 
-const row = (name, {subscriber, author, stamp, note}) => element('li', {},
+const row = (name, {subscriber, author, stamp, note, threshold}) => element('li', {},
   element('div', {}, numberLink(subscriber), element('p', {className: 'quiet'}, note ?? ''),
     known[LISTS[name].other].entries.has(subscriber) ? element('p', {className: 'problem'}, 'On both lists, so it is allowed and not watched.') : ''),
+  threshold ? element('span', {className: 'quiet', title: 'Its threshold'}, `${threshold} an hour`) : '',
   person(author),
   element('time', {title: dateTime(stamp)}, minute(stamp)),
   button('Remove', () => remove(name, subscriber), {ariaLabel: `Remove ${phone(subscriber)}`}));
@@ -140,14 +144,17 @@ function section(name) {
   const why = element('input', {name: 'why', placeholder: 'Why (optional)', ariaLabel: 'Why'});
   keepDraft(number, `${name}-list number`);
   keepDraft(why, `${name}-list reason`);
-  const form = element('form', {noValidate: true}, number, why, element('button', {className: 'primary'}, verb));
+  const threshold = element('input', {name: 'threshold', type: 'number', min: 1, max: 1e9, placeholder: '10 an hour', ariaLabel: 'Threshold: triangles in an hour'});
+  const form = element('form', {noValidate: true}, number, why, name === 'watch' ? threshold : '', element('button', {className: 'primary'}, verb));
   form.onsubmit = async event => {
     event.preventDefault();
+    if (!threshold.reportValidity()) return;
     const [typed, note] = [number.value.trim(), why.value.trim()];
     const excess = tooLong(note, MAX_NOTE_LENGTH);
     const given = excess ? refuse(why, excess) : await readNumber(number);
     if (given && await isMeant(given, typed)
-      && await add(name, given.subscriber, note, given.valid ? '' : ' Check it, since no country is known to have such a number.')) {
+      && await add(name, given.subscriber, note, given.valid ? '' : ' Check it, since no country is known to have such a number.', threshold.valueAsNumber || undefined)) {
+      threshold.value = '';
       dropDraftIfSaved(number.dataset.draft, typed);
       dropDraftIfSaved(why.dataset.draft, note);
     }

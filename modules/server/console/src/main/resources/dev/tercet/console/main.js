@@ -15,7 +15,8 @@ import {person} from './parts.js';
 import {poll} from './poll.js';
 import {keepToken, me, signOut, token, whySignedOut} from './session.js';
 import {showCount, showCountProblem} from './totals.js';
-import {currentView, linkToNumber, takeToken} from './view.js';
+import {currentView, linkToAlert, linkToNumber, takeToken} from './view.js';
+import * as watch from './watch.js';
 import {instant} from './words.js';
 
 const COUNT_EVERY_MS = 1_000;
@@ -53,6 +54,7 @@ function follow() {
   if (counting?.at !== view.at) pollCount(view.at);
   inbox.follow(view);
   explore.follow(view);
+  watch.follow(view);
 }
 
 function pollCount(at) {
@@ -71,7 +73,9 @@ function adoptToken() {
 
 byId('search').onsubmit = async event => {
   event.preventDefault();
-  const given = await readNumber(byId('number'));
+  const alert = byId('number').value.trim().match(/^#(\d+)$/)?.[1];
+  if (alert) location.assign(linkToAlert(alert));
+  const given = !alert && await readNumber(byId('number'));
   if (!given) return;
   const link = linkToNumber(given.subscriber);
   if (link === location.href) follow();
@@ -90,8 +94,8 @@ byId('sign-in').onsubmit = event => {
   start();
 };
 addEventListener('keydown', event => {
-  if (event.target.matches('input:not([type=range]), textarea, select') || event.ctrlKey || event.metaKey || event.altKey) return;
-  const action = {'/': () => byId('number').select(), j: () => inbox.step(1), k: () => inbox.step(-1)}[event.key];
+  if (event.target.matches('input:not([type=range]), textarea, select, dialog *') || event.ctrlKey || event.metaKey || event.altKey) return;
+  const action = event.key === '/' ? () => byId('number').select() : inbox.actionOf(event);
   if (action) {
     event.preventDefault();
     action();

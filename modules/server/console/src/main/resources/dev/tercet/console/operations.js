@@ -1,6 +1,7 @@
 // The operators' page: sites, links, nodes, and what holds T back. All of it comes from /v1/status.
 
 import {byId, element} from './dom.js';
+import {showHealth} from './health.js';
 import {Table} from './table.js';
 import {age, bytes, cause, percent} from './words.js';
 
@@ -20,7 +21,7 @@ const nodeTable = new Table(byId('nodes'), [
   {title: 'Lag', numeric: true, cell: row => (row.up ? lag(row.lag_ms) : '–')},
   {title: 'Memory', numeric: true, cell: row => (row.up ? percent(row.memory_bytes / row.memory_budget_bytes) : '–')},
   {title: 'Disk free', numeric: true, cell: row => (row.up ? bytes(row.disk_free_bytes) : '–')},
-  {title: 'Version', cell: row => row.version ?? '–'},
+  {title: 'Version', cell: row => element('span', {className: 'wrapped'}, row.version ?? '–')},
   {title: 'Roles', cell: row => element('span', {className: 'quiet wrapped'}, row.roles.join(', '))},
 ]);
 
@@ -36,6 +37,7 @@ const moveTable = new Table(byId('moves'), [
 
 export function showOperations(status) {
   const context = {watermark: status.watermark};
+  showHealth(status);
   byId('served-by').textContent = `as ${status.node} sees them`;
   nodeTable.show({rows: status.nodes.map(({scrubs, ...node}) => node), name: 'nodes', context});
   byId('moves').hidden = !status.moves?.length;
@@ -58,9 +60,9 @@ export function showOperations(status) {
   const item = (health, text) => element('li', {className: `dot ${health}`}, text);
   const causes = status.held_back_by.map(held => item('down', cause(held) + (held.remedy ? `. To end the wait, ${held.remedy}.` : '')));
   byId('causes').replaceChildren(
-    ...(status.state === 'fresh' ? [item('healthy', 'Nothing holds T back.')] : causes),
+    ...(status.state === 'fresh' ? [item('healthy', 'Nothing holds counting back.')] : causes),
     ...status.shortages.map(shortage => item('down', `Batches are refused: ${shortage}.`)),
-    ...(status.redundant ? [item('healthy', 'Redundancy is whole.')] : status.repairs.map(repair => item('degraded', repair))));
+    ...(status.redundant ? [item('healthy', 'Everything has a spare copy.')] : status.repairs.map(repair => item('degraded', repair))));
 }
 
 function healthOf(site, nodes, causes) {

@@ -8,6 +8,9 @@ export const numberLink = number => element('a', {href: linkToNumber(number), cl
 
 export const stateBadge = state => element('span', {className: `badge ${state}`}, STATES[state]);
 
+/** For an alert that was reopened. */
+export const earlierBadge = verdict => (verdict ? element('span', {className: `badge ${verdict}`}, `Was ${verdict}`) : '');
+
 /** A name with an initial, whose colour is the same on every screen. */
 export function person(name) {
   const hue = [...name].reduce((sum, letter) => (sum * 31 + letter.charCodeAt(0)) % 360, 0);

@@ -1,5 +1,10 @@
 import {button, downloadCsv, element, placeholder, toast, update} from './dom.js';
-import {explain, whole} from './words.js';
+import {explain, iso, whole} from './words.js';
+
+/** Fields that hold stamps, and their names in a file. */
+const TIMES = {watermark: 'exact_at', since: 'since', stamp: 'time', first_seen: 'first_call', closed_at: 'closed_at', changed_at: 'changed_at'};
+
+export const readable = row => Object.fromEntries(Object.entries(row).map(([name, value]) => (TIMES[name] ? [TIMES[name], iso(value)] : [name, value])));
 
 /** A titled table that exports itself. A column is {title, cell(row, rows), numeric}. */
 export class Table {
@@ -68,7 +73,7 @@ export class Table {
         this.#export.textContent = `${whole(count)} rows…`;
       });
       downloadCsv(`${[name, extent?.replaceAll(' ', '-'), context.watermark].filter(Boolean).join('-')}.csv`,
-        rows.map(row => ({...row, ...context, ...(extent && {extent})})));
+        rows.map(row => readable({...row, ...context, ...(extent && {extent})})));
     } catch (problem) {
       toast(`No file was saved. ${problem.name === 'AbortError' ? 'Its table was closed before every row had come.' : explain(problem)}`, 'problem');
     }

@@ -1,7 +1,7 @@
-// A slider over the time in which a ring formed, above bars that show when the first records of its pairs were received.
+// A slider over the time in which a ring formed, above bars that show when its pairs made their first calls.
 
 import {button, element} from './dom.js';
-import {clock, plural} from './words.js';
+import {clock, minute, plural} from './words.js';
 
 const STEPS = 100;
 const BARS = 50;
@@ -45,7 +45,8 @@ export class Timeline {
     const tallest = d3.max(heights.values());
     this.#bars.replaceChildren(...d3.range(BARS).map(bar =>
       element('i', {style: `--share: ${(heights.get(bar) ?? 0) / tallest || 0}`})));
-    this.#ends.replaceChildren(element('span', {}, clock(start)), element('span', {}, 'new links'), element('span', {}, clock(last)));
+    const time = d3.utcDay.count(first, last) ? minute : clock;
+    this.#ends.replaceChildren(element('span', {}, time(start)), element('span', {}, 'new links'), element('span', {}, time(last)));
     this.#move();
   }
 

@@ -1,9 +1,10 @@
 // What is being looked at lives in the address's fragment, so that Back works and any view can be shared.
 
 export const WINDOWS_S = [10, 60, 300, 900];
-const DEFAULTS = {page: 'inbox', folder: 'new', window: 60};
-const PAGES = ['inbox', 'explore', 'lists', 'operations'];
+const DEFAULTS = {page: 'inbox', folder: 'new', order: 'score', window: 60};
+const PAGES = ['inbox', 'explore', 'watch', 'lists', 'operations'];
 const FOLDERS = ['new', 'mine', 'team', 'fraud', 'benign'];
+const ORDERS = ['score', 'newest', 'oldest', 'largest'];
 
 const isNumber = text => /^[1-9]\d{0,14}$/.test(text);
 
@@ -13,9 +14,13 @@ export function currentView() {
   const oneOf = (name, choices) => choices.find(choice => choice === given.get(name)) ?? DEFAULTS[name];
   const ring = given.get('ring')?.split(',');
   const page = given.has('number') || ring ? 'explore' : oneOf('page', PAGES);
+  if (page === 'watch') {
+    const numbers = [...new Set(given.get('numbers')?.split(',').filter(isNumber))].map(Number);
+    return {page, numbers: numbers.length ? numbers : null, at: null};
+  }
   if (page !== 'explore') {
     const alert = given.get('alert')?.match(/^[\w-]+$/)?.[0] ?? null;
-    return {page, folder: oneOf('folder', FOLDERS), alert, at: null};
+    return {page, folder: oneOf('folder', FOLDERS), order: oneOf('order', ORDERS), hours: number('hours'), find: given.get('find') || null, alert, at: null};
   }
   return {
     page,
@@ -28,13 +33,18 @@ export function currentView() {
 
 function link(view) {
   const fields = Object.entries(view).filter(([name, value]) => value != null && value !== DEFAULTS[name]);
-  return `${location.origin}/#${fields.map(([name, value]) => `${name}=${value}`).join('&')}`;
+  return `${location.origin}/#${fields.map(([name, value]) => `${name}=${name === 'find' ? encodeURIComponent(value) : value}`).join('&')}`;
 }
 
 /** Built from the known fields alone, so a token cannot get into it. */
 export const linkTo = changes => link({...currentView(), ...changes});
 
-export const linkToNumber = number => linkTo({page: 'explore', number, ring: null, alert: null, folder: null});
+export function linkToNumber(number) {
+  const {window, at} = currentView();
+  return link({page: 'explore', number, window, at});
+}
+
+export const linkToWatch = numbers => link({page: 'watch', numbers: numbers.length ? numbers : null});
 
 /** It names no moment and no folder, so it works for anybody for as long as the alert is kept. */
 export const linkToAlert = alert => link({alert});

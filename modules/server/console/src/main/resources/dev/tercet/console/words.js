@@ -46,6 +46,15 @@ export const datedReason = ({reason, formed, edges}) => {
   return `As found ${from === to ? `on ${from}` : `between ${from} and ${to}`}: ${reason}`;
 };
 
+export const earlierVerdict = ({author, state, stamp, members}) =>
+  `${author} marked ${whole(members.length)} of these numbers as ${state} on ${minute(stamp)}. The ring has gained members since.`;
+
+/** A first call keeps its minute for a day or two, and then only its day. */
+export const began = stamp => (stamp == null ? 'unknown' : d3.utcFormat(stamp % 86_400_000 ? '%-d %b, %H:%M' : '%-d %b')(stamp));
+
+/** For files. */
+export const iso = stamp => (stamp ? new Date(stamp).toISOString() : '');
+
 /** Without a clear refusal, a change may have been saved after all. */
 export const explainChange = problem => (['no_reply', 'in_doubt', 'no_quorum', 'internal', 'corrupt', 'fenced'].includes(problem.code)
   ? 'There was no confirmation, so this may or may not be saved. Check before you try again.'

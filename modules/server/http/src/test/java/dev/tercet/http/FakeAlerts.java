@@ -25,7 +25,7 @@ final class FakeAlerts implements Alerts {
     @Override
     public Page list(Filter filter, int limit, String cursor) {
         asked.add(filter);
-        return new Page(4_000, List.of(ALERT), null, Map.of("new", 1L));
+        return new Page(4_000, List.of(ALERT), null, Map.of("new", 1L), Map.of());
     }
 
     @Override

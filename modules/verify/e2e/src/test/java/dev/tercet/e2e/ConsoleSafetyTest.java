@@ -317,7 +317,7 @@ class ConsoleSafetyTest {
                 window.fetch = (url, request) => (url.includes(part) ? Promise.reject() : real(url, request));""", part);
     }
 
-    private static LongStream clique(long first, int size) {
+    static LongStream clique(long first, int size) {
         return LongStream.range(first, first + size)
                 .flatMap(a -> LongStream.range(first, a).flatMap(b -> LongStream.of(a, b)));
     }

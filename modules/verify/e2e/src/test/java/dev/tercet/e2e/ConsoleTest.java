@@ -14,8 +14,11 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -39,6 +42,9 @@ class ConsoleTest {
     private static final long LAST_BUT_ONE = RING.member(7);
     private static final int ORDINARY_CALLS = 100_000;
     private static final String NOTE = "Bought at one shop <script>alert(1)</script>";
+
+    private static final DateTimeFormatter IN_FILES =
+            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
     @TempDir
     Path folder;
@@ -220,7 +226,7 @@ class ConsoleTest {
     private void theEvidenceIsExported() throws IOException {
         browser.click("#save-pairs");
         List<String> csv = browser.awaitDownload("alert-" + alert + ".csv");
-        assertThat(csv.getFirst()).isEqualTo("alert,a,b,first_received,state,exported_by,exported");
+        assertThat(csv.getFirst()).isEqualTo("alert,a,b,first_received,state,exported_by,exported,first_call");
         List<String[]> rows = csv.stream().skip(1).map(line -> line.split(",")).toList();
         assertThat(rows.stream().map(row -> Set.of(row[1], row[2])))
                 .containsExactlyInAnyOrderElementsOf(RING.lines().stream()
@@ -232,8 +238,14 @@ class ConsoleTest {
 
         browser.click("#save-report");
         assertThat(String.join("\n", browser.awaitDownload("alert-" + alert + ".html")))
-                .contains("<svg", "+" + LAST, "Marked as fraud", "by kari", "&lt;script&gt;", "/#alert=" + alert)
-                .doesNotContain("<script", kari);
+                .contains(
+                        "<svg",
+                        "+" + LAST,
+                        "Marked as fraud",
+                        "by kari",
+                        "&lt;script&gt;",
+                        "not the likelihood of fraud")
+                .doesNotContain("<script", kari, node);
     }
 
     private void aPhoneShowsTheListAndThenTheAlert() {
@@ -245,7 +257,7 @@ class ConsoleTest {
         browser.awaitExactly("#queue", "");
         browser.click("#picture .member .place");
         browser.awaitText("#members .outside", "0 contacts outside the ring");
-        for (String page : List.of("explore", "lists", "operations", "inbox")) {
+        for (String page : List.of("explore", "watch", "lists", "operations", "inbox")) {
             browser.click("#pages [data-page=" + page + "]");
             browser.awaitCount("#" + page + ":not([hidden])", 1);
             assertThat(browser.run("return [...document.querySelectorAll('html, main')]"
@@ -291,9 +303,10 @@ class ConsoleTest {
         browser.awaitCount("#detail .faces path", RING.trianglesOfMember());
         browser.awaitCount("#surges tbody tr", RING.size() + 1);
         browser.click("#surges button");
-        String moments = "," + (Long.parseLong(at) - 600_000) + "," + at;
+        String moments = "," + IN_FILES.format(Instant.ofEpochMilli(Long.parseLong(at) - 600_000)) + ","
+                + IN_FILES.format(Instant.ofEpochMilli(Long.parseLong(at)));
         List<String> csv = browser.awaitDownload("surges-" + at + ".csv");
-        assertThat(csv.getFirst()).isEqualTo("subscriber,closed,since,watermark");
+        assertThat(csv.getFirst()).isEqualTo("subscriber,closed,since,exact_at");
         List<String> rows = new ArrayList<>(List.of(OUTSIDER + ",1" + moments));
         for (int i = 0; i < RING.size(); i++) {
             rows.add(RING.member(i) + "," + (RING.trianglesOfMember() + (i < 7 ? 0 : 1)) + moments);
@@ -315,6 +328,7 @@ class ConsoleTest {
         browser.awaitTitle("FROZEN");
         browser.click("#pages [data-page=operations]");
         browser.awaitText("#map .site.down", "virginia");
+        browser.awaitText("#health", "Counting has stopped");
         browser.awaitCount("#nodes .dot.down", 2);
 
         cluster.cut("oslo");

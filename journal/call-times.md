@@ -1,0 +1,25 @@
+# The time of a call, from files and Kafka
+
+**Problem.** An edge keeps the date with which it first arrives, and nothing can correct it. A batch has one date. Files come in any order, and write times in many ways.
+
+## Order
+
+| Option | Cost | Outcome |
+|---|---|---|
+| Begin a new batch whenever the minute changes | A batch for each row of a shuffled file, and a repeat may come before its first call | Only the Java `Producer` does this, for callers who add in order |
+| Sort, and send eight batches at a time | Batches overtake each other, so a date can be some minutes late | Not built |
+| Sort, and wait after each minute | 1,440 waits for a day's file, however small. At 0.1 s each that is over two minutes (computed) | The Python client, which sends one batch at a time anyway |
+| **Sort, and send in rounds of 262,144 records, in which a repeat travels with its edge's first call** | A hash look-up for each record, and one wait a round | Chosen for files |
+
+The sort keeps a list for each minute, and moves them to one scratch file every 2 million records. Calls that are too old to keep their minute share their day's list, so 90 days take about 90 lists and not 130,000.
+
+A Kafka slice is cut by minute, earliest first. Its batches are still named by their places in the slice, so a replay gives the same names. A bundle of quiet partitions that spans two minutes goes slice by slice.
+Slices are in flight together, so there an edge can get the time of a later call. Waiting for all partitions would let an idle one stop the rest.
+
+## Spellings
+
+A list of formats would need one for each combination of date, clock and zone. So `CallTimes` finds the time of day, takes what follows as the zone, and what precedes as the date. A time with no zone is refused, and so is a date whose day and month could change places.
+
+**A wrong guess.** We took any 10, 13, 16 or 19 digits for a time since 1970. But `01082027100500` is 8 January 2027, and was read without a word as a moment in 2004. Such dates are now tried first, and digits with a leading 0 are never a time since 1970.
+
+Parquet's timestamps in UTC, local ones, INT96 and dates were tried by hand, on files that PyArrow wrote. Avro's local timestamps and dates were not tried.

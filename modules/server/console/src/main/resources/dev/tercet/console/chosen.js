@@ -1,0 +1,64 @@
+// The alerts that have been ticked in the list, and what is done to all of them at once.
+
+import {agree, button, byId, element, toast, update} from './dom.js';
+import {askForColleague, changeListed} from './edits.js';
+import {me} from './session.js';
+import {plural, whole} from './words.js';
+
+/** By id, each as it was when it was ticked. */
+const chosen = new Map();
+let progress = null;
+let onChange = () => {};
+
+export const isChosen = id => chosen.has(id);
+export const anyChosen = () => chosen.size > 0;
+
+/** The listener is told whether alerts were changed, and not only ticked. */
+export function whenChosen(listener) {
+  onChange = listener;
+}
+
+/** Ticks these, or takes their ticks away if all have one. */
+export function toggle(alerts) {
+  if (progress) return;
+  const areAll = alerts.every(alert => chosen.has(alert.id));
+  alerts.forEach(alert => (areAll ? chosen.delete(alert.id) : chosen.set(alert.id, alert)));
+  show(false);
+}
+
+export const chooseNone = () => chosen.size && toggle([...chosen.values()]);
+
+/** `action` is take, give, fraud or benign. Those that could not be changed stay ticked. */
+export async function actOnChosen(action) {
+  if (progress) return;
+  const alerts = [...chosen.values()];
+  const change = await changeFor(action, plural(alerts.length, 'alert'));
+  if (!change) return;
+  const refusals = [];
+  for (const [done, alert] of alerts.entries()) {
+    progress = `Saving ${whole(done + 1)} of ${whole(alerts.length)}…`;
+    show(false);
+    const refusal = await changeListed(alert, change);
+    if (refusal) refusals.push(`Alert ${alert.id}: ${refusal}`);
+    else chosen.delete(alert.id);
+  }
+  progress = null;
+  const saved = `${plural(alerts.length - refusals.length, 'alert')} changed.`;
+  toast(refusals.length ? `${saved} ${whole(refusals.length)} not, and still ticked. ${refusals[0]}` : saved, refusals.length ? 'problem' : '');
+  show(true);
+}
+
+async function changeFor(action, what) {
+  if (action === 'give') return askForColleague(what);
+  if (action === 'take') return {state: 'open', owner: me()};
+  return await agree(`Mark ${what} as ${action}?`, {yes: `Mark as ${action}`, no: 'Cancel'}) ? {state: action, owner: me()} : null;
+}
+
+function show(wereChanged) {
+  byId('chosen').hidden = chosen.size === 0;
+  const actions = Object.entries({take: 'Take', give: 'Give…', fraud: 'Fraud', benign: 'Benign'})
+    .map(([action, label]) => button(label, () => actOnChosen(action), {className: action}));
+  update(byId('chosen'), [element('strong', {}, progress ?? `${whole(chosen.size)} ticked`),
+    ...(progress ? [] : [...actions, button('✕', chooseNone, {ariaLabel: 'Tick none'})])]);
+  onChange(wereChanged);
+}

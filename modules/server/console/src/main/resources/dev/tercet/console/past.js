@@ -1,0 +1,51 @@
+// A subscriber's past: the alerts that it has been in, and when its contacts and triangles began.
+/* global d3 */
+
+import {askAll, get} from './api.js';
+import {element, placeholder} from './dom.js';
+import {earlierBadge, numberLink, stateBadge} from './parts.js';
+import {linkToAlert} from './view.js';
+import {began, explain, minute, plural, whole} from './words.js';
+
+const MAX_CASES = 50;
+const MAX_DATED_ROWS = 20_000;
+
+/** Fills itself in. */
+export function casesOf(number) {
+  const box = element('div', {className: 'cases quiet'}, 'Looking for its alerts…');
+  get('/v1/alerts', {number, limit: MAX_CASES}).then(({alerts, next, verdicts}) => box.replaceChildren(
+    alerts.length ? `In ${next ? 'over ' : ''}${plural(alerts.length, 'alert')}:` : 'It is in no alert of the last 90 days.',
+    ...d3.sort(alerts, alert => -alert.formed).map(({id, members, formed, state, owner}) => element('a', {href: linkToAlert(id)},
+      stateBadge(state), earlierBadge(verdicts[id]), `#${id}, ring of ${members.length}, ${minute(formed)}${owner ? `, ${owner}` : ''}`))),
+  problem => box.replaceChildren(element('span', {className: 'problem'}, `Its alerts are not known. ${explain(problem)}`)));
+  return box;
+}
+
+/** Its present contacts and triangles, by the day on which each began. Fills itself in. */
+export function byDate(counts) {
+  const box = element('div', {className: 'days rows', tabIndex: 0}, placeholder('loading', 'Loading…'));
+  const read = async field => (counts[field] > MAX_DATED_ROWS ? null
+    : askAll(`/v1/subscribers/${counts.subscriber}/${field}`, field, counts.watermark, () => {}));
+  Promise.all([read('contacts'), read('triangles')]).then(([contacts, triangles]) => {
+    const items = [
+      ...(contacts ?? []).map(({subscriber, first_seen: stamp}) => ({stamp, others: [subscriber]})),
+      ...(triangles ?? []).map(({members, closed_at: stamp}) => ({stamp, others: members.filter(member => member !== counts.subscriber)})),
+    ];
+    const leftOut = Object.entries({contacts, triangles}).filter(([, rows]) => !rows).map(([field]) =>
+      element('p', {className: 'problem stale'}, `It has over ${whole(MAX_DATED_ROWS)} ${field}, so they are left out here. Their CSV has the dates.`));
+    box.replaceChildren(...leftOut, ...d3.groups(d3.sort(items, item => -item.stamp), item => item.stamp && +d3.utcDay(item.stamp)).map(day));
+  }, problem => box.replaceChildren(placeholder('problem', explain(problem))));
+  return box;
+}
+
+/** A day's rows are made only once it is opened, since there may be thousands. */
+function day([start, items], place, days) {
+  const contacts = d3.sum(items, item => item.others.length === 1);
+  const list = element('ul');
+  const fill = () => list.replaceChildren(...items.map(({stamp, others}) =>
+    element('li', {}, element('time', {}, began(stamp)), element('span', {className: 'quiet'}, others.length === 1 ? 'contact' : 'triangle'), ...others.map(numberLink))));
+  return element('details', {open: days.length === 1, ontoggle: fill},
+    element('summary', {}, element('strong', {}, start ? d3.utcFormat('%A %-d %B %Y')(start) : 'Over 90 days ago, or unknown'),
+      ` ${plural(contacts, 'contact')} · ${plural(items.length - contacts, 'triangle')}`),
+    list);
+}
