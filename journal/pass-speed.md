@@ -41,10 +41,13 @@ The builds ran side by side, or in turn, on a very busy machine, where **one run
 | | The same, `warm` | 243 | 232 |
 | A far row's new neighbours are appended, since a set needs no order | Intersecting, `kronecker` | 3,187; 2,639; 2,935 | **2,536; 2,482; 2,561** |
 | Credits go to their table by the batch, and take one word there | Intersecting, `kronecker` | 2,536; 2,482; 2,561 | 2,190; 2,353; 2,958 |
-| | Intersecting, `carrier` | 254, 253, 250 | **219, 191, 227** |
+| | Intersecting, `carrier` | 254, 253, 250 | 219, 191, 227 |
 | A `Sieve` drops those of a long row's neighbours that no far row has | Intersecting, `hubs` | 906, 873 | **742, 836** |
 | | Intersecting, `storm` | 1,368; 1,260 | 1,274; 1,258 |
 | A row's offers are counted only as far as needed, and fetched ahead | Intersecting, `hubs` and `storm` | 836 and 1,258 | 760 and 1,185 |
+
+The gain of the batched credits is in doubt: a later build that had them took 238, 212 and 258 ns, and the first build of all took 229, 266 and 234.
+Six real nodes with all these changes took 1.2M records of `kronecker` and 3M of `storm`, and a full recount found every answer right. They starved on four cores, so those runs say nothing about speed.
 
 Merging takes one pass for each doubling of the parts. With eight parts and `kronecker`, summing took 119 ns, and the old way was not timed there. We expect the two to be level at about thirty parts.
 
