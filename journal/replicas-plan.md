@@ -1,6 +1,6 @@
 # The plan for layers and storing replicas
 
-**Nothing here is built, except the patch of step 1.** The design is in [layers](layers.md), [storing replicas](storing-replicas.md) and [a backup by parts](backup-by-parts.md). This page says what must stay true, and how five people can build it at once.
+**This was the plan, and what was built differs from it in places.** The present design is in [layers](layers.md), [storing replicas](storing-replicas.md) and [a backup by parts](backup-by-parts.md). This page says what must stay true, and how five people can build it at once.
 
 ## Invariants
 
