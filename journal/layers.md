@@ -1,6 +1,6 @@
 # Packed layers
 
-**This is not in the product yet.** The layer itself is written and tested, as [a patch](../experiments/packed-layer/README.md), but no replica packs or saves one. Figures marked (M) were measured, and the others are reasoned.
+Figures marked (M) were measured, and the others are reasoned.
 [Storing replicas](storing-replicas.md) build on it, and [the plan](replicas-plan.md) has the order of work.
 
 **Problem.** A shard is an immutable file and a *delta*, which is a hash table of the changes since that file. The larger a delta may grow, the less often its file is rewritten. But a delta exists only in memory, so a restart must replay all its changes from the log.
@@ -38,11 +38,11 @@ file + layer + active  --freeze-->  file + layer + frozen + active  --pack----->
 | The index | Built at each load | Saved | The same walk checks every row's bounds, and the index is no part of the format |
 | Checksums | One for all rows | One for each page | It is read whole, and never repaired |
 
-When memory is short, a node first packs the shard with the most loose changes, if those are at least an eighth of its packed ones. Only then does it rewrite. If a rewrite comes due while a shard is being packed, the next epoch waits for the packing, so replicas still rewrite at the same epochs.
+When memory is short, a node first packs the shards whose loose changes take 30% of their deltas' bytes, which is about an eighth of their changes. Only then does it rewrite. A shard whose deltas are larger than its file is rewritten at once. If a rewrite comes due while a shard is being packed, the next epoch waits for the packing, so replicas still rewrite at the same epochs.
 
 ## The format
 
-A layer is saved as `layers/SHARD-FILE_EPOCH-EPOCH`, behind the same padded [label](file-labels.md) as a shard file. It is written as a draft, and gets its name once both it and the log through its epoch are synced. One whose epoch is not after its file's, as in a rewind, is never saved.
+A layer is saved as `layers/SHARD-FILE_EPOCH`, behind a [label](file-labels.md). A newer one replaces it by a rename, and its name makes it count as being as old as its file when an erasure is waited for. It is written as a draft, and gets its name once both it and the log through its epoch are synced. One whose epoch is not after its file's, as in a rewind, is never saved.
 Numbers are little-endian. The first page of 4,096 bytes is the header.
 
 | Offset | Bytes | Field |
@@ -87,7 +87,7 @@ The log's next record checks that number, and the next rewrite checks the edits 
 ## Measured
 
 One shard, on one thread, with an empty file so that only the layers are timed. Its changes are made up to resemble the real ones: log-normal rows, telephone numbers of five regions, and 15 renewals to 8 arrivals and 8 departures.
-The young shard has 100,000 rows, and only arrivals. Each cell gives **the delta alone / packed at an eighth**, both in the patched code.
+The young shard has 100,000 rows, and only arrivals. Each cell gives **the delta alone / packed at an eighth**, from `LayerCost` in the graph's tests, with arguments such as `settled 1500000 14000000 0 8`.
 
 The two took turns three times, and these are the medians of processor time. **The machine was shared and very busy**, and single turns differed up to threefold. The bytes are exact.
 
@@ -122,5 +122,80 @@ The index could be built during the merge. Also, each epoch's changes are sorted
 
 Shards grow alike, and their thresholds differ by only a half. So after a founding or a restore, all first rewrites fall in the last third of a cycle. The rewrites that erasure demands do not bunch, because each shard has a phase of its own in the six hours.
 
-So that phase should serve for both. Halve the six hours again and again, and give a shard a *turn* wherever the epoch meets its phase in one of those periods. At a turn, take the longest such period.
-The shard is rewritten if, at its rate since its file, it would pass its threshold within that period, and has reached a quarter of it. Under a steady load each shard then settles on one period, with phases spread evenly over it. The rule still looks only at the log. It has not been tried.
+The first design gave each shard *turns* in a hierarchy of halved periods. A wider range of thresholds does nearly as well in one line. If they reach up to twice the least, the first round of rewrites ends just as the second begins,
+and the busiest stretch has 1.4 times the steady rate, where it had 2.5. So a large shard is now rewritten once 4% to 8% of it has changed, instead of 2% to 3%. Its log then takes up to a fifth of the files' room.
+
+## The debt
+
+A node saves the layer of the shard with the most unsaved changes whenever all of them pass 8 million for each thread. The plan also had a term for reading the layers, and early rewrites. At 3 ns a change that term never decides, so it was left out.
+The limit began at 20 million, but a node that wakes its replicas is busy with others too.
+
+## Scrubs after a restart
+
+The plan kept a date for each file. What was built is one date for each replica, `ScrubRecord`, and only on nodes whose graphs take over 30 s to read. A smaller node gains nothing by the weaker promise, so it keeps the stronger one.
+The record counts only once the replica has all its files and a log that fits them. It is deleted within a second of any damage being found, and the node still begins to read everything at once.
+
+The price is that damage done while a large node was down is found after status has said `redundant`. Unlike in the plan, the end of a move also accepts such a remembered check of the other copies.
+The simulation's nodes are too small to use the record, so only `ScrubRecordTest` covers it. No rolling restart has been timed at size.
+
+## What is checked
+
+| Invariant of [the plan](replicas-plan.md) | Check |
+|---|---|
+| 1. Packing changes nothing else | `SavedLayerTest` packs one replica three times a second, and compares the epochs of its files and its rows. Cramped seeds pack at different epochs on each node |
+| 2. A saved layer equals its log | A node recovers from a misfit by itself, so no answer would show one. It is counted, and any count fails the seed |
+| 3. No layer is needed | `SavedLayerTest` deletes, damages, swaps and puts back the layers of all replicas at once. The seeds' disk faults hit layers like other files |
+| 4. None is used beyond the log | The log is synced before the rename, and a start deletes a layer that it does not reach. There is no check of its own |
+| 7. A replay is bounded | `SavedLayerTest` follows the unsaved changes epoch by epoch |
+| 10. Erasure | A layer goes with its file. The search for an erased number already looked at every bit, so it needed no decoder |
+
+## On `settled`
+
+`TMPDIR=/dev/shm bin/suite settled --capacity 750k`, in turn on 32 cores (M). `29243bec` has packing, [storing replicas](storing-replicas.md) and the two cures below, so this is their gain together. All answers were right.
+
+| | `7af7dd32` | `29243bec` |
+|---|--:|--:|
+| M records/s | 0.50, 0.48, 0.92 | 1.73, 1.42, 1.76 |
+| Seconds that the cores waited for the host | 359, 204, 166 | 26, 31, 43 |
+| µs a record | 43.5, 43.7, 24.3 | 13.9, 17.3, 14.0 |
+| Bytes rewritten for a record, taken files included | 441, 424, 329 | 81, 87, 78 |
+| Deltas, MB | 1,049, 1,044, 1,056 | 618, 617, 618 |
+| Caches on a node, MB | 26 | 66 |
+
+The medians differ 3.5 times, but the baseline's first two runs were far below its usual 0.9M/s. Against its best run the rate is **1.9 times**, and rewriting times memory is **a seventh**.
+The window suited 0.75M/s, so 10 million edges arrived in the faster runs while 6 million departed, which made them somewhat too easy.
+
+| Change | Its gain by itself |
+|---|---|
+| Packing | A half to two thirds of the memory for a change (M, above). It was not timed alone in a cluster |
+| Looking an age up without unpacking its run, and fetching the ages ahead | From 610 to 790 ns a lookup to 340 to 440 (M, `FileCost`, two turns on a busy machine) |
+| Writing dated pages. At a page's end the writer had tried every shorter run, and gone through its dates for each | From 34 to 50 ns an entry to 25 to 31 (M, the same), with the same bytes |
+| No cache for storing replicas, which at first counted as computing | Up to twice the cache for the leaders |
+| More of a small node's memory for half pages, which came after these runs | From 36 to 54 MB of caches in a budget of 160, and from 58 to 28 MB of deltas (M, three nodes) |
+
+**It computes, and does not wait.** Of 32 cores, 18.5 ran programs, 7 the kernel, and 4 were idle. The busiest site's leaders computed for 70% of their time, and waited for each other for 23% (M).
+The largest item in a profile of three nodes was reading pages, at 15%, out of 41% for all of the graph's computing. A part's 37,000 pages get more lookups than that in an epoch, so every page without a half page is read again in nearly every epoch.
+With half pages for a quarter of them, that is over a million pages a second, each copied twice and checked. The least is the two rows of each edge that comes or goes, which is a fifth of that.
+
+| For a record, µs | Least | Now |
+|---|--:|--:|
+| 1.36 lookups, of five overlapped misses each | 0.1 | 0.5 |
+| Reading pages, at 1 µs each, or 3 now | 0.2 | 2.5 |
+| Rewriting 8 entries | 0.04 | 0.2 |
+| Applying and packing 0.8 changes | 0.05 | 0.5 |
+
+These are reasoned from the units above. They come to a quarter of the 14 µs, so the store alone cannot double the rate again.
+
+**A wrong profile.** The first one, on four cores, showed a cluster that could not even keep up with its sweep. A local cluster on a small machine uses only the JVM's quick compiler. Add `-XX:TieredStopAtLevel=4` to `TERCET_JAVA_OPTS`.
+
+## Limits at size
+
+With 900 million subscribers, 30 billion edges and 24 parts, one node's preload took 17 minutes of processor time, and wrote four replicas of 4.1 GB each (M). That is 70 bytes of files for an edge, since the rows are short.
+
+| | With 20 parts | Limit |
+|---|--:|--:|
+| Pages of a shard | 80,000 | 2^31 |
+| A shard's layer, just before its rewrite | 50 MB | It is rewritten instead from 1 GiB on |
+| A shard's delta, if it is never packed | 150 MB | 8 GiB |
+| Places of subscribers in the workload | 1.35 billion | 2^31 |
+| Heap for each page: its fence, its frame and its half page | 32 bytes, or 0.8% of the files | Not checked |

@@ -30,7 +30,7 @@ Each file has one owner. `StoreTuning`, `Counter` and the simulation's lists of 
 
 | | Step | Owns | Done when |
 |--:|---|---|---|
-| 1 | Pack in hot replicas, and spread the rewrites | All of `core/graph`, starting from [the patch](../experiments/packed-layer/README.md). In `shard-store`: `LoadedShard`, `LoadedShards`, `Rewriter`, `RewriteRule`, `Replayer`, `MemoryShares` | Invariants 1 and 11 hold, and `settled` is timed |
+| 1 | Pack in hot replicas, and spread the rewrites | All of `core/graph`. In `shard-store`: `LoadedShard`, `LoadedShards`, `Rewriter`, `RewriteRule`, `Replayer`, `MemoryShares` | Invariants 1 and 11 hold, and `settled` is timed |
 | 2 | Save and load layers, bound the debt, and remember scrubs | `ShardFolder`, `StoredFile`, `Loader`, `Stores`, and new `LayerFolder`, `Debt` and `ScrubRecord`. `platform.Scrubber` | 2, 3, 4, 7 and 10 hold, and a rolling restart is timed |
 | 3 | Store without applying, both ways | `PartStore`, `Replica`, `LogFollower`, `Comparer`, `Mender`, `FileCopy`, `Calls`, `Inventory`, `OtherReplicas`, and new `RunningSums`, `Taking` and `Alone` | 5 and the first half of 9 hold, `BusyFollowerTest` passes, and the trade-off is timed |
 | 4 | Who wakes, and when a shadow copies | All of `closing`. `GraphReport`, `PackedReport`, and what reads them: `Frontier`, `Copies`, `Agreement`, `Nearest`, `Sources`, `LossAcceptance`, `CopyThrottle`. The planner's sizing | 6, 8, 12 and the rest of 9 hold, and a cold shadow is timed |
