@@ -22,4 +22,4 @@ A list of formats would need one for each combination of date, clock and zone. S
 
 **A wrong guess.** We took any 10, 13, 16 or 19 digits for a time since 1970. But `01082027100500` is 8 January 2027, and was read without a word as a moment in 2004. Such dates are now tried first, and digits with a leading 0 are never a time since 1970.
 
-Parquet's timestamps in UTC, local ones, INT96 and dates were tried by hand, on files that PyArrow wrote. Avro's local timestamps and dates were not tried.
+Parquet's timestamps in UTC, local ones, INT96 and dates were tried once, on files that PyArrow wrote. Avro's local timestamps and dates were not tried.

@@ -340,6 +340,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An alert with a note left the inbox when its ring merged with another](noted-alert-left-the-inbox.md)
 - [Ordinary files were refused, for reasons that misled](ordinary-files-were-refused.md)
 - [The launcher accepted JDKs on which reading Parquet can hang](jdk-on-which-parquet-hangs.md)
+- [Digits were taken for another time than they meant](digits-taken-for-another-time.md)
 
 ## Backups, restores and upgrades
 

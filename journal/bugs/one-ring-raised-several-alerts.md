@@ -18,6 +18,6 @@ A new group also joins an open alert, instead of raising one, if most of its mem
 
 **A wrong guess.** We thought that unrelated groups are hardly ever tied by recent links. But a ring whose members have 1,000 one-off contacts each is tied to half of a small town, and it swallowed a third of all other rings. So a link counts only if both ends have under 100 recent ones.
 
-**What remains.** The webhook and the feed still get the fragments that were raised before the whole was seen: 1.4 to 1.8 messages for such a ring. Holding small alerts back would delay every real small ring.
+**What remained.** The webhook and the feed still got the fragments that were raised before the whole was seen: 1.4 to 1.8 messages for such a ring. Holding all small alerts back would delay every real small ring, so [only the corners of larger groups wait](../dated-alerts.md#one-ring-one-message).
 
 **Tests.** `DetectorTest.aRingThatFormsInRandomOrderIsOneAlert`, and `AlertsTest.openAlertsThatTurnOutToBeOneRingAreListedOnceAndPointToEachOther`.
