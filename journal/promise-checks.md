@@ -19,6 +19,34 @@ Its program is not in this repository. `bin/checker` does the same for the main 
 | `1aa3bf9a` | Six, at 25,000 records/s, with 58 million records. They had random faults, lost voters, a death at a shadow site, a death beside a restart, an overload, a retirement, retention, erasures, bad disks, wrong clocks and stops of all nodes | No batch was lost, 101,265 answers were exact, and T never went back. It was at most 14.2 s old without an excuse. Only promise 41 was broken, once: a lane [acknowledged nothing for 15.01 s](bugs/slow-neighbours-fenced-each-other.md) after a stop of all nodes, on saturated cores |
 | `1125c34c` | One, of the random faults that had broken promise 41 at `b31f5d3f` | No promise was broken |
 | `f7a6685a` | Four, at 25,000 records/s, with 70 million records, on busy cores. They had large batches, a death beside a restart, lost voters, random faults, retention, erasures, a restore, a death at a shadow site and an overload | No promise was broken. 71,003 answers were exact, and T was at most 12.9 s old without an excuse. Stops of all nodes, bad disks, wrong clocks and changes of triples were not tried |
+| `980155e9` | Two, with storing replicas and following tallies. One had five sites at 20,000 records/s, with random faults, a death beside a restart, a retirement and lost voters. The other had three sites at 6,000 records/s and [small limits](#small-limits), with retention, erasures, empty and old disks, stops of all nodes and a restore. Both also recounted a table that was kept from the feed of changes, and a service's look-ups | No promise was broken. 40,926 answers were exact, and T was at most 14.9 s old without an excuse, on saturated cores. Overloads, wrong clocks and changes of triples were not tried |
+
+### Small limits
+
+A run of minutes never has enough changes for a saved layer, nor enough repeats for a shadow site to copy. So some runs used a build that differs in its tuning alone, and saves layers after 2,000 changes for each thread.
+Layers were then saved, taken by twins and loaded, and none failed to fit its log in the run whose counters were read. **No check has loaded a layer under the default limits.**
+
+### Dates, deadlines and the feed
+
+A second program sends dated batches to six nodes at three sites, each with a `not_after`. It abandons a quarter of its requests, and settles them by `through`. Meanwhile it erases numbers, grows a hub of 81,000 contacts, and runs `tercet changes`.
+A model then judges every `first_seen`, every `closed_at` and the rounds of the feed, also for past stamps and after a restore from an incremental backup.
+
+| Commit | Faults | Saved batches | Answers judged | Wrong |
+|---|---|--:|--:|--:|
+| `7c5a55c5`, without the feed | Kills of a node, a site and all nodes; a pause; a cut; empty, old and damaged disks | 3,931 | 2,231 | 0 |
+| `ecaabc13` | The same | 3,144 | 1,899 | 0 |
+| `6fd99677`, with small limits | The same | 2,821 | 1,631 | 0 |
+| `c530da8f`, with small limits | Two orderly stops, and two deaths at once | 2,480 | 1,270 | 0 |
+
+### Single trials on real processes
+
+| Commit | Trial | Result |
+|---|---|---|
+| `7c5a55c5` | The 67 scripts for the bugs of `789b7753`, on two or three cores each | All kept their promise. One had to be changed first: it read Kafka's offsets at once, and those are now committed 10 s later |
+| `7c5a55c5` | All disks go back by 5 s under a running `ingest` | It found the 1,000 lost records, sent them again and said so |
+| `7c5a55c5` | A revoked token is tried while its node starts on an old disk, starts while cut off, and starts with all others | It got only 401 and 503, and saved nothing |
+| `fb93c299` | 72 ways to write a time in a file | Packed dates such as `01082027100500` were saved as times since 1970, in spite of `--date-order`. `9dd66a87` is the fix. The others were right or rejected |
+| `6fd99677` | A service's token on every route, and ID tokens from a mock provider | The service was refused every change but the listing of its own token. Forged, expired and revoked sign-ins were refused. But a renewed sign-in outlived `token revoke-older`, and names such as `o'brien@halvard.no` could not sign in |
 
 ## How each promise is judged
 
