@@ -13,6 +13,7 @@ import dev.tercet.platform.Counter;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -74,6 +75,11 @@ class TallyFaultsTest {
             assertThat(rig.reports("b-2"))
                     .allMatch(report -> report.applied()
                             >= (report.follows() ? earlier : rig.progress().watermark()));
+            assertThat(rig.reports("b-2"))
+                    .allMatch(own -> Stream.of("b-2", "b-3")
+                            .flatMap(node -> rig.reports(node).stream())
+                            .anyMatch(here -> here.part().equals(own.part())
+                                    && here.applied() >= rig.progress().watermark()));
         }
     }
 
