@@ -2,14 +2,28 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
+import dev.tercet.cluster.Progress;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.feed.Chunk;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Json;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
+import java.util.Arrays;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -18,10 +32,11 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class StandbyTest {
     private static final int SITE_B = 1;
+    private static final Tuning CRAMPED = Tuning.from(Draw.random(new Random(1), true));
 
-    private final Cluster cluster =
-            new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS)).with(Tuning.from(Draw.random(new Random(1), true)));
+    private final Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS)).with(CRAMPED);
     private final World world = cluster.world;
+    private boolean losesRecords;
 
     @AfterEach
     void close() {
@@ -67,6 +82,32 @@ class StandbyTest {
         cluster.assertExact();
     }
 
+    /** The home site misses some of its records. Its logs are sound and its shadow copies them, so only a sample can tell. */
+    @Test
+    void aSampleFindsAHomeSiteThatComputesWrongly() {
+        world.machines().forEach(machine -> machine.setMemoryBytes(64 << 10));
+        cluster.startAll();
+        for (Machine machine : world.machines(SITE_B)) {
+            Platform platform = machine.boot(CRAMPED);
+            cluster.start(machine.name(), platform.withNetwork(losingRecords(platform.network())), cluster.topology);
+        }
+        world.runFor(8_000);
+        cluster.grow(50);
+        assertThat(countAtShadowOfB(Counter.GRAPH_STANDBYS)).isPositive();
+
+        world.runFor(2_000);
+        losesRecords = true;
+        Ingest ingest = cluster.call("a-1", Engine::ingest);
+        Random random = new Random(9);
+        for (int batch = 0; batch < 300 && !isDisputed(); batch++) {
+            Edges records = Edges.wrap(random.longs(40, 2_000_000, 2_001_500).toArray());
+            var _ = world.machine("a-1").start(() -> ingest.save(new Ingest.Batch(null, 0, records)));
+            world.runFor(100);
+        }
+
+        assertThat(isDisputed()).isTrue();
+    }
+
     @Test
     void andFromOneThatIsLost() {
         outgrowMemory();
@@ -77,6 +118,59 @@ class StandbyTest {
         cluster.operate(operations -> operations.retire("b"));
 
         cluster.assertGraphsHoldEveryEdge();
+    }
+
+    private boolean isDisputed() {
+        return Json.read(world.document(Progress.KEY).bytes(), Progress.class).disputed();
+    }
+
+    /** It empties the shares of duty b that one node deals to the other. */
+    private Network losingRecords(Network network) {
+        long classes = cluster.record().newestRules().assignment().held().get(SITE_B);
+        return new Network() {
+            @Override
+            public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
+                return network.call(node, rpc, request, timeoutMillis);
+            }
+
+            @Override
+            public <Q, R> Inbound<R> open(String node, Rpc<Q, R> rpc, Q request) {
+                return network.open(node, rpc, request);
+            }
+
+            @Override
+            public <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, R> handler) {
+                network.serve(rpc, handler);
+            }
+
+            @Override
+            @SuppressWarnings("unchecked")
+            public <Q, R> void serveStream(Rpc<Q, R> rpc, BiConsumer<Q, Consumer<R>> handler) {
+                network.serveStream(rpc, (request, out) -> {
+                    boolean isOfDuty = request.toString().contains("Share[classes=" + classes + ",");
+                    handler.accept(
+                            request,
+                            reply -> out.accept(
+                                    losesRecords && isOfDuty && reply instanceof Chunk chunk
+                                            ? (R) emptied(chunk)
+                                            : reply));
+                });
+            }
+
+            @Override
+            public void learn(Topology topology) {
+                network.learn(topology);
+            }
+        };
+    }
+
+    /** A share's first two bytes say that it has no erasures, and how many passes it needs. */
+    private static Chunk emptied(Chunk shares) {
+        return new Chunk(
+                shares.through(),
+                shares.items().stream()
+                        .map(item -> new Chunk.Item(item.epoch(), Arrays.copyOf(item.payload(), 2)))
+                        .toList());
     }
 
     private int repeatFor(long millis) {
