@@ -34,7 +34,9 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [placement](placement.md): which site counts which triangles.
 - [routing](routing.md): what the plan buys on the links, and its hedge against traffic without locality.
 - [mesh](mesh.md): going round a broken path between two nodes, and round a starved link sooner.
-- [late-sites](late-sites.md): a rule by which a site that trails waits for its own credits, and why it is not merged.
+- [late-sites](late-sites.md): when a site that trails waits for its own results, and when it turns to the other site's.
+- [copying-shadow](copying-shadow.md): when a shadow site copies instead of computing, and the sample that still checks the home site.
+- [slow-machines](slow-machines.md): how work leaves a node that is slow or is told to stop.
 - [fixed-cost](fixed-cost.md): what an idle cluster costs, and timers that ring together.
 - [link-health](link-health.md): one view of which links work, with one backoff.
 - [striping](striping.md): carrying the full rate over links that lose packets.

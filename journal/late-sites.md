@@ -1,7 +1,5 @@
 # When a late site turns to another
 
-**The rule below is not in the product.** It is [a patch](../experiments/feeds/README.md), because it [fails a test](#why-it-is-not-merged). Only its metric is merged.
-
 ## The problem
 
 Two sites compute every duty, and each site's tallies read the credits that are made there. A tally turns to the other site
@@ -11,6 +9,28 @@ against 1.3 and 3.0 at `80fd9a5`. On 40 machines, one slow machine filled a link
 Nothing counted those bytes by kind, so `tercet_feed_fetched_bytes_total` came first.
 
 ## The rule
+
+A leader decides, and says in gossip whether its site's tallies should wait for it (`closing.Standing`). They wait, and so hold T back and slow ingest down, unless one of these holds:
+
+- The other site is ahead, has taken **less than half the time for the same epochs** (`closing.Lag`), and the link is under 70% full. Waiting for records counts as time taken.
+- The team has just changed, and may have to rewind.
+- T has passed the leader by 3 s.
+
+They return when the leader has reached T, since that costs nothing. Followers always stay with their own leader. A leader gives up, and copies changes, once the other site has had its next epoch for 7.5 s. That used to be a count of epochs.
+
+No limit on the delay could do this job. Admission allows a backlog of about 3.5 s, and in an overload the slightly slower site has all of it. A patience below that turns in every overload, and one above it lets a slow machine cause refusals.
+The ratio of the times tells the two apart. In `LagTest`, a site that slows to a third at 70% load releases its tallies within 2.5 s of lag. It took 3.1 s with our first memory of 3 s and a margin of 500 ms on top.
+
+## What the first attempt had missed
+
+- **Followers could leave their leader.** A reader avoids a replica that has sent nothing for 1.5 s while another is ahead. On `kronecker` one epoch takes longer than that, and the patch had exempted only tallies. After 3 s, a follower's direct search for the next epoch also crossed the link, unseen by the metric.
+- **`MemoryTest` passed its budget** because one task both synced a replica's log and shrank its cache. [That bug](bugs/cache-waited-for-a-sync.md) was older than the patch.
+- **Its refusal was a real overload.** A trace showed both sites of a duty 3 to 4.8 s behind, and equally fast. Taking each epoch from the luckier site had kept T just under admission's limit. The new rule was refused there too, until second replicas [only stored](storing-replicas.md) and deltas were packed. So the rule does cost up to a second of T at the edge of capacity.
+- **The [run that stalled for 54 s](fixed-cost.md) is not explained.** Its logs were not kept, and reading the patch showed no wait without an end.
+
+## The first attempt
+
+The rest of this page is about [that patch](../experiments/feeds/README.md), which limited the delay.
 
 The patch's `feed.OwnSite` lets a reader wait for its own site while that is *merely late*:
 
@@ -28,15 +48,15 @@ Otherwise the old limit of a second holds. A reader that has left returns at hal
 
 These were reasoned, not built. The cost of the rule is that T is up to 2 s older than before while one site is slow but whole.
 
-## Standing by
+### Standing by
 
-Two suspicions about [a site that stands by](beyond-memory.md) were both right. The patch's `LateSiteTest` shows them on the simulated runtime, and the product still has both.
+Two suspicions about [a site that stands by](beyond-memory.md) were both right. Both are [mended](bugs/standby-followed-itself.md).
 
 - Its first replica copied from the second, which copied from the first. They moved only when they were a second behind, so the site trailed by up to 1.6 s.
   With the patch the first replica takes its own site last, and the site trails by under 0.5 s.
 - A third site read from whichever of the two was nearer, even if that only copied. With the patch it prefers a home site that is disk-bound.
 
-## Measured
+### Measured
 
 The commit before against this rule, in turn, on 32 cores. Every run's answers were right, by a sampled recount. The two workloads ran side by side, on 16 cores each:
 
@@ -53,21 +73,16 @@ That left the nodes cold and badly overloaded, with T up to 28 s old on both com
 | Changes fetched, MB | 136, 109, 106 | 138, 154, 80 | 196, 193, 241 | 255, 226, 213 |
 | Oldest T, s | 15.6, 12.3, 11.1 | 11.8, 13.3, 10.4 | 28, 27, 21 | 21, 24, 21 |
 
-## Why it is not merged
+### Why it was not merged
 
 `MemoryTest.epochsThatOutrunTheRewritesStayWithinTheBudget` gives every disk slow syncs. It passes without the rule. With the rule a batch is refused, because counting is 4.5 s behind.
 With [fewer reviews](fixed-cost.md) as well, nothing is refused, but a node's memory reaches 1.008 times its budget. The first looks like the rule's own cost, a slow site that holds T back.
-The second suggests that the budget has little slack there. Neither was traced.
+The second suggests that the budget has little slack there.
 
 With both patches, the other tests of `engine`, `feed`, `closing` and `tally` behaved as they do without them, and 303 seeds of five families broke no promise that concerns the feeds.
 Two of those failed `REFUSED_NEVER_COUNTS`, as other seeds did at that commit without the patches. T was at most 8.1 s old through one fault. No fault test has run on real processes.
 
-The two cures for standing by do not depend on the waiting, and could be merged first. They are `Sources.isSecondHand` and `OwnSite.followsReader`.
-
-## What is left
+### What it left
 
 **Our guess was half wrong.** We expected that a tally which waits would hold T back, so that ingest would slow down before the site fell far enough behind to copy its changes.
 The credits halved on `young`. But the changes did not fall, they are the largest share, and `kronecker` gained nothing.
-
-Changes cross a link once `closing.Readiness` finds a replica 7.5 s behind the best one, and that lag is still a count of epochs, with the leaps that are described above. The next step is the same rule there:
-measure the delay in time, and go on computing while the other site is late too. It needs care, because a leader that is far behind makes its whole team rewind, and the rewind must fit in memory.
