@@ -18,6 +18,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [security](security.md): who gets in at the HTTP door, and how much they may hold.
 - [single-sign-on](single-sign-on.md): signing in without a key on the nodes, and replacing keys while they run.
 - [cluster-format](cluster-format.md): changing the format without a stop, with a way back.
+- [containers](containers.md): an image without a daemon, and nodes behind forwarded addresses.
+- [routine](routine.md): warnings of expiring tokens and stalled sources, and dry runs.
 - [local-password](local-password.md): keeping a machine's other users out of a local cluster.
 - [admission](admission.md): refusing by work in flight, and only when refusing helps.
 - [files-as-they-come](files-as-they-come.md): reading real call-record files without misreading a number.

@@ -4,6 +4,7 @@ global:
 
 rule_files:
   - alerts.yml
+  - tool-alerts.yml
 
 scrape_configs:
   # The alert rules expect this job name.
@@ -22,3 +23,9 @@ scrape_configs:
         targets: ['oregon-1.example.net:7100', 'oregon-2.example.net:7100', 'oregon-3.example.net:7100']
       - labels: {site: singapore}
         targets: ['singapore-1.example.net:7100', 'singapore-2.example.net:7100', 'singapore-3.example.net:7100']
+
+  # Each `tercet kafka` and `tercet changes` that runs with --metrics.
+  - job_name: tercet-tools
+    static_configs:
+      - labels: {site: oslo}
+        targets: []

@@ -63,6 +63,9 @@ public interface Operations {
      */
     int reassign(Map<String, String> owners);
 
+    /** Changes nothing, and fails as the change itself would. */
+    Replan.Preview preview(Replan change);
+
     /** Leaves each triple with its present owner. What was copied is dropped. */
     int cancelReassignment();
 

@@ -4,6 +4,7 @@ import dev.tercet.alerts.Alerting;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Releases;
+import dev.tercet.api.Replan;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.cluster.AgreedClock;
@@ -21,6 +22,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.reads.GraphClient;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What operators see and do at a node that has joined. */
@@ -39,6 +41,7 @@ final class ControlPlane implements Operations {
     private final TokenRegistry tokens;
     private final Revocations revocations;
     private final Finalizer finalizer;
+    private final Previews previews;
     private final int seenVersion;
 
     /** Starts its background tasks. */
@@ -61,13 +64,15 @@ final class ControlPlane implements Operations {
         Pace pace = new Pace(platform.tuning().engine(), disks);
         ClassSizes sizes = new ClassSizes(state, new GraphClient(platform, membership), disks);
         Departures departures = new Departures(state.self(), peers, alerting::isHandedOver);
-        moves = new MoveReport(
+        Supplier<MoveReport> reports = () -> new MoveReport(
                 platform, new Copies(state, peers), disks, new ReassignmentReport(state, pace), departures);
+        moves = reports.get();
         disputes = new Disputes(platform, state, peers);
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());
         page = new StatusPage(lateMillis, configured, membership, redundancy, moves, leaps, lanes::shortages);
         changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
+        previews = new Previews(state, changes, lanes, reports);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);
         finalizer = new Finalizer(platform, membership, editor);
@@ -92,6 +97,7 @@ final class ControlPlane implements Operations {
         this.tokens = other.tokens;
         this.revocations = other.revocations;
         this.finalizer = other.finalizer;
+        this.previews = other.previews;
         this.changes = other.changes.havingSeen(seenVersion);
         this.seenVersion = seenVersion;
     }
@@ -109,6 +115,11 @@ final class ControlPlane implements Operations {
                 Privacy.fingerprint("cluster", record.seed()),
                 record.settings().stampOf(record.firstEpoch()),
                 record.version());
+    }
+
+    @Override
+    public Replan.Preview preview(Replan change) {
+        return previews.of(change);
     }
 
     @Override

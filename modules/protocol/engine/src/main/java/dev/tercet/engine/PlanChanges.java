@@ -55,6 +55,10 @@ final class PlanChanges {
         this.goals = goals;
     }
 
+    PlanChanges asDryRuns() {
+        return new PlanChanges(scheduler, state, editor.forDryRuns(), goals, sizes);
+    }
+
     /** See {@link RecordEditor#order}. */
     PlanChanges havingSeen(int version) {
         return new PlanChanges(scheduler, state, editor, goals, sizes, version);

@@ -19,11 +19,22 @@ final class RecordEditor {
     private final Scheduler scheduler;
     private final Registry registry;
     private final ClusterState state;
+    private final boolean isDryRun;
 
     RecordEditor(Platform platform, ClusterState state) {
-        this.scheduler = platform.scheduler();
-        this.registry = platform.registry();
+        this(platform.scheduler(), platform.registry(), state, false);
+    }
+
+    private RecordEditor(Scheduler scheduler, Registry registry, ClusterState state, boolean isDryRun) {
+        this.scheduler = scheduler;
+        this.registry = registry;
         this.state = state;
+        this.isDryRun = isDryRun;
+    }
+
+    /** An editor whose orders only return the record that they would write. */
+    RecordEditor forDryRuns() {
+        return new RecordEditor(scheduler, registry, state, true);
     }
 
     /**
@@ -31,6 +42,9 @@ final class RecordEditor {
      * since. So it fails with NOT_READY if they have changed anything after the version that its sender had seen.
      */
     ClusterRecord order(int seenVersion, UnaryOperator<ClusterRecord> edit) {
+        if (isDryRun) {
+            return edit.apply(read());
+        }
         return change(present -> {
             if (present.lastOrder() > seenVersion) {
                 state.learn(present);

@@ -1,6 +1,8 @@
 package dev.tercet.http;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Replan;
 import dev.tercet.api.Role;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -43,6 +45,7 @@ final class OperatorEndpoints {
                 Route.post("/v1/sites/{site}/retire", this::retire).taking(SEEN),
                 Route.post("/v1/sites/{site}/restore", this::restore).taking(SEEN),
                 Route.post("/v1/replan", this::replan).taking(SEEN),
+                Route.post("/v1/replan/preview", this::preview),
                 Route.post("/v1/triples", this::reassign).taking(SEEN),
                 Route.post("/v1/triples/cancel", this::cancelReassignment).taking(SEEN),
                 Route.post("/v1/sites/{site}/regions/{region}", this::moveRegion)
@@ -91,6 +94,29 @@ final class OperatorEndpoints {
         Topology topology = json.length == 0 ? null : TopologyFile.parse(json);
         note(exchange, "replan", topology == null ? "the present topology" : "a new topology");
         exchange.reply(Map.of("moves", orders(exchange).replan(topology)));
+    }
+
+    private void preview(Exchange exchange) throws IOException {
+        record Request(
+                @Nullable ObjectNode topology,
+                boolean keepsTriples,
+                boolean cancels,
+                @Nullable Map<String, String> owners) {}
+        byte[] json = exchange.body().readNBytes(MAX_TOPOLOGY_BYTES);
+        Request asked;
+        try {
+            asked = json.length == 0
+                    ? new Request(null, false, false, null)
+                    : Objects.requireNonNull(Json.read(json, Request.class));
+        } catch (RuntimeException malformed) {
+            throw Parameters.bad(
+                    "the body must be empty, or JSON with one of topology, keeps_triples, cancels and owners");
+        }
+        if (asked.owners != null && asked.owners.containsValue(null)) {
+            throw Parameters.bad("each of the owners must name a duty");
+        }
+        Topology topology = asked.topology == null ? null : TopologyFile.parse(Json.write(asked.topology));
+        exchange.reply(operations.preview(new Replan(topology, asked.keepsTriples, asked.cancels, asked.owners)));
     }
 
     private void reassign(Exchange exchange) throws IOException {

@@ -6,6 +6,7 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Releases;
+import dev.tercet.api.Replan;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
@@ -181,6 +182,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     public ExportPage changes(long since, int limit, String cursor, Moment moment) {
         return new ExportPage(
                 resolve(moment), ExportTable.SUBSCRIBERS.columns(), new long[][] {{71, since, limit}}, null);
+    }
+
+    @Override
+    public Replan.Preview preview(Replan change) {
+        return new Replan.Preview(List.of("settings.backlog_mb goes from 1 to 2"), status().moves());
     }
 
     @Override

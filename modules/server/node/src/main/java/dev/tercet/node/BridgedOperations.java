@@ -2,6 +2,7 @@ package dev.tercet.node;
 
 import dev.tercet.api.Operations;
 import dev.tercet.api.Releases;
+import dev.tercet.api.Replan;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.Topology;
@@ -126,5 +127,10 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
     @Override
     public void raiseFormat(int format) {
         bridge.run(backend -> backend.operations().raiseFormat(format));
+    }
+
+    @Override
+    public Replan.Preview preview(Replan change) {
+        return bridge.call(backend -> backend.operations().preview(change));
     }
 }

@@ -8,6 +8,8 @@ import dev.tercet.client.TercetClient;
 import dev.tercet.kafka.ChangeTopic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import io.micrometer.core.instrument.Gauge;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +74,12 @@ final class ChangesCommand implements Callable<Void> {
     private Target target;
 
     @Mixin
+    private MetricsPort metrics;
+
+    @Mixin
     private Output output;
+
+    private final AtomicLong completed = new AtomicLong();
 
     private interface Round {
         /** @param since null for a snapshot */
@@ -87,12 +95,22 @@ final class ChangesCommand implements Callable<Void> {
         } else if ((topic == null) != (brokers == null)) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "--to-kafka and --bootstrap-server go together");
         }
+        try (Closeable _ = metrics.serve(
+                meters -> Gauge.builder("tercet.changes.watermark.timestamp.seconds", () -> completed.get() / 1000.0)
+                        .description("The watermark of this process's last whole round, or 0")
+                        .register(meters))) {
+            run();
+        }
+        return null;
+    }
+
+    private void run() throws IOException, InterruptedException {
         // A mistyped address fails here. From then on, the feed outwaits any outage.
         Operations.Identity cluster = target.client().identity();
         ChangeFeed feed = new ChangeFeed(target.clients(shares, FOR_EVER));
         if (topic == null || brokers == null) {
             follow(cluster, after, (since, watermark) -> print(feed, since, watermark));
-            return null;
+            return;
         }
         try (ChangeTopic sink =
                 new ChangeTopic(KafkaCommand.settings(config, Map.of("bootstrap.servers", brokers)), topic, cluster)) {
@@ -102,7 +120,6 @@ final class ChangesCommand implements Callable<Void> {
                     .orElse(null);
             follow(cluster, since, (from, watermark) -> publish(feed, sink, from, watermark));
         }
-        return null;
     }
 
     private void follow(Operations.Identity cluster, @Nullable Long first, Round round) throws InterruptedException {
@@ -119,6 +136,7 @@ final class ChangesCommand implements Callable<Void> {
                         "another cluster now answers at this address, so the feed must begin again with a snapshot");
             }
             round.run(since, watermark);
+            completed.set(watermark);
             output.print(new Mark(watermark), () -> "Complete at " + Words.watermark(watermark));
             if (once) {
                 return;

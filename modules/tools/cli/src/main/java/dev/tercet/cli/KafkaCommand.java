@@ -1,6 +1,10 @@
 package dev.tercet.cli;
 
 import dev.tercet.kafka.KafkaSource;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -69,6 +73,9 @@ final class KafkaCommand implements Callable<Void> {
     private Target target;
 
     @Mixin
+    private MetricsPort metrics;
+
+    @Mixin
     private Output output;
 
     @Override
@@ -88,7 +95,8 @@ final class KafkaCommand implements Callable<Void> {
             source.stop();
             stopped.completeOnTimeout(null, STOP_TIMEOUT_S, TimeUnit.SECONDS).join();
         }));
-        try (ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor()) {
+        try (Closeable _ = metrics.serve(meters -> expose(source, meters));
+                ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor()) {
             ticker.scheduleAtFixedRate(
                     () -> show(source.progress()), PROGRESS_EVERY_S, PROGRESS_EVERY_S, TimeUnit.SECONDS);
             source.run();
@@ -116,6 +124,20 @@ final class KafkaCommand implements Callable<Void> {
         overrides.forEach(properties::setProperty);
         return properties.stringPropertyNames().stream()
                 .collect(Collectors.toMap(name -> name, properties::getProperty));
+    }
+
+    private static void expose(KafkaSource source, MeterRegistry meters) {
+        FunctionCounter.builder(
+                        "tercet.kafka.records", source, it -> it.progress().records())
+                .description("Records that the cluster has acknowledged")
+                .register(meters);
+        FunctionCounter.builder(
+                        "tercet.kafka.dead.letters", source, it -> it.progress().deadLetters())
+                .description("Messages that could not be used")
+                .register(meters);
+        Gauge.builder("tercet.kafka.paused", () -> source.progress().paused() ? 1 : 0)
+                .description("1 while the cluster takes no batch")
+                .register(meters);
     }
 
     private void show(KafkaSource.Progress progress) {

@@ -1,11 +1,13 @@
 package dev.tercet.cli;
 
+import dev.tercet.api.Replan;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -41,6 +43,9 @@ final class ReplanCommand implements Runnable {
     @ArgGroup
     private Change change = new Change();
 
+    @Option(names = "--dry-run", description = "Only say what would change, and what would move.")
+    private boolean isDryRun;
+
     @Mixin
     private Target target;
 
@@ -49,7 +54,22 @@ final class ReplanCommand implements Runnable {
 
     @Override
     public void run() {
-        report(order(target.client()), output);
+        if (isDryRun) {
+            Topology topology = change.config == null ? null : TopologyFile.read(change.config);
+            Replan.Preview preview =
+                    target.client().preview(new Replan(topology, change.keepsTriples, change.cancels, change.owners));
+            output.print(preview, () -> describe(preview));
+        } else {
+            report(order(target.client()), output);
+        }
+    }
+
+    private static String describe(Replan.Preview preview) {
+        Table moves = new Table("WOULD MOVE", "FROM", "TO", ">SIZE");
+        preview.moves().forEach(move -> moves.row(move.part(), move.from(), move.to(), Words.bytes(move.bytes())));
+        return "This is a dry run, so nothing was changed.\n"
+                + preview.differences().stream().map(line -> line + "\n").collect(Collectors.joining())
+                + (preview.moves().isEmpty() ? "Nothing would have to move." : moves.toString());
     }
 
     static void report(int moves, Output output) {

@@ -8,6 +8,7 @@ import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Releases;
+import dev.tercet.api.Replan;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.Json;
@@ -202,6 +203,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     /** See {@link Operations#cancelReassignment}. */
     public int cancelReassignment() {
         return Json.read(order("/v1/triples/cancel", new byte[0]), Replanned.class).moves;
+    }
+
+    /** See {@link Operations#preview}. */
+    public Replan.Preview preview(Replan change) {
+        return Json.read(post("/v1/replan/preview", Json.write(change)), Replan.Preview.class);
     }
 
     public Releases releases() {

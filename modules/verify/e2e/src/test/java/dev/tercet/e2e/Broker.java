@@ -47,6 +47,12 @@ final class Broker implements AutoCloseable {
         server = Program.java(folder, "kafka.Kafka", config);
     }
 
+    static String freeAddress() throws IOException {
+        try (ServerSocket socket = anyPort()) {
+            return HOST + ":" + socket.getLocalPort();
+        }
+    }
+
     private static ServerSocket anyPort() throws IOException {
         return new ServerSocket(0, 1, InetAddress.ofLiteral(HOST));
     }

@@ -11,8 +11,10 @@ import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Edges;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,7 +58,8 @@ class KafkaSourceTest {
                         folder.resolve("cluster"), Clique.threeSites(), ClusterOptions.OWNED.withNodesPerSite(2));
                 Admin admin = Admin.create(broker.settings())) {
             publish(broker, lines.subList(0, third));
-            try (Program source = source(broker, cluster, "--topic=calls")) {
+            String metrics = Broker.freeAddress();
+            try (Program source = source(broker, cluster, "--topic=calls", "--metrics=" + metrics)) {
                 await("the first third is committed", () -> committed(admin) == third);
 
                 // Alone, the site can acknowledge nothing, so the source reads messages that it must not commit.
@@ -64,6 +67,12 @@ class KafkaSourceTest {
                 publish(broker, lines.subList(third, 2 * third));
                 publish(broker, MALFORMED);
                 source.awaitOutput("paused");
+                try (InputStream scraped =
+                        URI.create("http://" + metrics + "/metrics").toURL().openStream()) {
+                    assertThat(scraped)
+                            .asString(StandardCharsets.UTF_8)
+                            .contains("tercet_kafka_paused 1.0", "tercet_kafka_records_total " + third + ".0");
+                }
                 assertThat(committed(admin)).isEqualTo(third);
                 source.kill();
             }

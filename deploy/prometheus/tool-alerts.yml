@@ -1,0 +1,37 @@
+# For `tercet kafka` and `tercet changes`, when they are given --metrics.
+groups:
+  - name: tercet-tools
+    rules:
+      - alert: TercetToolDown
+        expr: up{job="tercet-tools"} == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The Kafka source or feed of changes at {{ $labels.instance }} is not running."
+
+      - alert: TercetKafkaSourcePaused
+        expr: tercet_kafka_paused == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The cluster takes no batch from the Kafka source at {{ $labels.instance }}; the source's log says why."
+
+      # It goes by site, since a source that has been given no partition is idle with good reason.
+      - alert: TercetKafkaSourceStalled
+        expr: sum by (site) (increase(tercet_kafka_records_total[5m])) == 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The Kafka sources of {{ $labels.site }} have delivered no record for 10 minutes."
+
+      - alert: TercetKafkaDeadLetters
+        expr: increase(tercet_kafka_dead_letters_total[15m]) > 100 + 0.05 * increase(tercet_kafka_records_total[15m])
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 5% of the messages at {{ $labels.instance }} are dead letters; the source's output gives the reasons."
+
+      - alert: TercetChangesBehind
+        expr: time() - (tercet_changes_watermark_timestamp_seconds > 0) > 600
+        labels: {severity: ticket}
+        annotations:
+          summary: "The feed of changes at {{ $labels.instance }} is {{ $value | humanizeDuration }} behind. Beyond history_s it needs a new snapshot."
