@@ -40,7 +40,7 @@ class StandInTest(unittest.TestCase):
                 self.end_headers()
                 self.wfile.write(json.dumps(body).encode())
 
-            do_POST = do_GET
+            do_POST = do_DELETE = do_GET
 
             def log_message(self, *_):
                 pass
@@ -84,6 +84,12 @@ class StandInTest(unittest.TestCase):
         with self.assertRaisesRegex(tercet.TercetError, "in_doubt"):
             tercet.Client([doubtful, working]).call("POST", "/v1/replan")
         self.assertEqual(len(sent), 3)
+
+    def test_later_questions_wait_until_an_erasure_is_done(self):
+        replies = {"/livez?": {"live": True}, "/v1/subscribers/47?": {"stamp": 700, "done": 900}}
+        client = tercet.Client(self.serve(lambda path: (200, replies[path])))
+        client.erase("+47")
+        self.assertEqual(client.watermark, 900)
 
     def test_any_node_with_a_quorum_is_preferred_to_a_local_answer(self):
         no_quorum = (503, {"code": "no_quorum", "detail": "it is alone"})
@@ -277,7 +283,7 @@ class ClientTest(unittest.TestCase):
         self.assertLessEqual(set(MEMBERS), set(self.client.surges(900, limit=100)["subscriber"]))
         self.assertEqual(list(self.client.rings(900).columns), ["members", "closed"])
 
-    def test_listings_changes_watches_lists_and_erasures(self):
+    def test_listings_changes_watches_and_lists(self):
         a, b, c = (65_000_001_000 + i for i in range(3))
         start = self.client.count()["watermark"]
         stamp = self.client.ingest([(a, b), (b, c), (a, c)])
@@ -301,10 +307,6 @@ class ClientTest(unittest.TestCase):
         self.assertIn("after", self.client.alert_feed())
         self.assertIn("nodes", self.client.status())
         self.assertEqual(self.client.call("GET", "/v1/written-number", text="+47 912 34 567")["subscriber"], 4791234567)
-
-        self.client.erase(a)
-        self.client.erase(b)
-        self.assertEqual(sorted(self.client.changes(stamp).values.tolist()), [[a, 0, 0], [b, 0, 0], [c, 0, 0]])
 
     def test_a_batch_whose_reply_is_lost_keeps_its_stamp_at_the_next_node(self):
         stamps = []
