@@ -383,6 +383,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A stranger ended a node with unfinished heads of requests](heads-of-many-pieces.md)
 - [A relay overwrote a saved ledger entry in spite of TLS](plain-bytes-under-tls.md)
 - [One token could block a lane's named batches for two hours](receipts-under-many-names.md)
+- [A renewed sign-in escaped `revoke-older`](renewal-escaped-revoke-older.md)
 - [A full list of revocations stayed full for good](revocations-stayed-full.md)
 - [Revocations made the cluster's record grow without a bound](revocations-without-a-bound.md)
 - [`token revoke-older` brought a revoked token back](revoke-older-revived-a-token.md)

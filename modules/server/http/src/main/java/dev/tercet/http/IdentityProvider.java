@@ -54,6 +54,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,7 @@ final class IdentityProvider {
     private static final int LONGEST_SESSION_S = 12 * 3_600;
 
     private static final String ID_PREFIX = "sso-";
+    private static final Pattern OTHER_CHARACTER = Pattern.compile("^[._@-]|[^A-Za-z0-9._@-]");
     private static final int TIMEOUT_MS = 5_000;
     private static final int MAX_KEY_BYTES = 1 << 20;
     private static final int MAX_CACHED = 10_000;
@@ -161,13 +163,9 @@ final class IdentityProvider {
         }
     }
 
-    /** Its id stays the same through renewals. Its mark is the time of the sign-in, so a revocation ends earlier ones. */
+    /** Its id, date and mark are the sign-in's, so that a renewal escapes no revocation. */
     private Token tokenOf(IDTokenClaimsSet claims) {
-        String name = claims.getStringClaim(settings.nameClaim());
-        if (name == null || !TokenIssuer.NAME.matcher(name).matches()) {
-            throw refused("the ID token's claim " + settings.nameClaim()
-                    + " is not a name of up to 64 characters from A-Z a-z 0-9 . _ @ -");
-        }
+        String name = nameOf(claims);
         Instant issued = claims.getIssueTime().toInstant();
         Instant expires = Collections.min(List.of(claims.getExpirationTime().toInstant(), issued.plus(LONGEST_LIFE)));
         Long signedIn = claims.getAuthenticationTime() == null
@@ -178,10 +176,21 @@ final class IdentityProvider {
                 ID_PREFIX + HexFormat.of().toHexDigits(session.getLeastSignificantBits()),
                 name,
                 roleOf(name, claims),
-                issued.toEpochMilli(),
+                signedIn == null ? 0 : signedIn,
                 expires.toEpochMilli(),
                 null,
                 signedIn);
+    }
+
+    /** A name is also that of a file in the audit log, so any other character is written as its code. */
+    private String nameOf(IDTokenClaimsSet claims) {
+        String name = OTHER_CHARACTER
+                .matcher(Objects.requireNonNullElse(claims.getStringClaim(settings.nameClaim()), ""))
+                .replaceAll(other -> "u%04x".formatted(other.group().codePointAt(0)));
+        if (!TokenIssuer.NAME.matcher(name).matches()) {
+            throw refused("the ID token's claim " + settings.nameClaim() + " is missing, or longer than 64 characters");
+        }
+        return name;
     }
 
     private Role roleOf(String name, IDTokenClaimsSet claims) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tercet.api.Moment;
+import dev.tercet.api.Role;
 import dev.tercet.client.TercetClient;
+import dev.tercet.http.TokenIssuer;
 import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.ErrorCode;
@@ -33,7 +35,7 @@ class SignInTest {
                 Browser.isInstalled() && Files.exists(PROVIDER.resolve("node_modules")),
                 "it needs Chromium, and `npm ci` in modules/verify/e2e/provider");
         Path users = Files.writeString(folder.resolve("users.json"), """
-                {"kari": ["staff", "fraud"], "nils": ["fraud", "platform"], "ola": ["staff"]}""");
+                {"kari": ["staff", "fraud"], "o'nils": ["fraud", "platform"], "ola": ["staff"]}""");
         try (LocalCluster cluster = LocalCluster.up(
                         folder.resolve("cluster"), Clique.threeSites(), ClusterOptions.OWNED.withNodesPerSite(1));
                 Browser browser = new Browser(folder)) {
@@ -72,9 +74,22 @@ class SignInTest {
                     other.awaitText("#sign-in-problem", "not begun in this tab");
                     signIn(other, "ola", true);
                     other.awaitText("#sign-in-problem", "in no group that has a role");
-                    signIn(other, "nils", true);
-                    other.awaitText("#me", "nils");
+                    signIn(other, "o'nils", true);
+                    other.awaitText("#me", "ou0027nils");
                     assertThat(clientOf(other, console).tokens()).isNotEmpty();
+
+                    Thread.sleep(2_000); // The cluster's time may be that far behind the sign-in.
+                    // The page is left, so that it does not sign out before it has renewed.
+                    other.open(console + "livez");
+                    String newest = TokenIssuer.load(cluster.directory().resolve("secrets"))
+                            .issue("root", Role.OPERATOR)
+                            .token();
+                    TercetClient.of(List.of(URI.create(console)), newest, null)
+                            .withPatience(Duration.ofMinutes(2))
+                            .revokeOlder(false);
+                    Thread.sleep(1_000);
+                    assertThat(renewNow(other)).isEqualTo(true);
+                    assertThatThrownBy(clientOf(other, console)::tokens).hasMessageContaining("revoked");
                 }
             }
         }
