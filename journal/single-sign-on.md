@@ -29,3 +29,5 @@ A certificate and its key are two files, and the JDK accepts a pair that does no
 ## Evidence
 
 `SignInTest` drives Chromium against `oidc-provider` 8.8.1 and three real nodes, in 49 s on three cores. Keycloak was passed over because it alone took 69 s to start in an earlier trial.
+
+Replacing the authority by rolling restarts has no test. An earlier trial by hand did the first two rounds, but not the third, which drops the old authority.
