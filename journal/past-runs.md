@@ -272,3 +272,28 @@ With an operator's token, a driver also records the settings of retention, the c
 For ten billion edges through the front door, give the drivers `--workload sorted --density 3 --records 10000000020 --rate max --timeout 900`.
 
 For the large graph, first run `bin/jmh dev.tercet.benchmarks.Preload CONFIG 100000000 NODE DATA MS` on each machine, with the same present time for MS. It takes under three minutes. Then give the drivers `--workload aged --subscribers 100M`.
+
+## The settled graph, with only the new entry
+
+Both builds ran `TMPDIR=/dev/shm bin/suite settled --capacity 750k`, in turn.
+The median rate is 1.2 times the baseline's, but **the ranges overlap, so these runs do not settle the gain**. The host was busier during every run of `d8051cd4`.
+The baseline's graph has no dates or preloaded deltas. More edges arrived than departed, most of all in the fastest run, which was therefore too easy.
+The counts of the whole graph and of the watched subscribers were checked, departures included, but surges and other lists were not. All of those 38,710 to 42,159 checks a run were right.
+
+| Figure | `7af7dd32` | `d8051cd4` |
+|---|--:|--:|
+| M records/s | 0.92, 0.83, 0.96 | 1.62, 1.11, 0.90 |
+| The same in the worst 15 s | 0.37, 0.51, 0.53 | 1.33, 0.75, 0.47 |
+| µs a record | 25.3, 28.3, 23.8 | 15.6, 21.1, 26.3 |
+| Seconds that the cores waited for the host, in all | 20, 16, 16 | 62, 296, 148 |
+| p99 in seconds, while more is offered than is let in | 30.8, 32.7, 28.0 | 16.5, 27.3, 25.6 |
+| Copies of a record between sites | 5.74, 5.99, 6.12 | 4.87, 5.28, 4.92 |
+| Bytes a record between sites | 30.9, 33.8, 32.1 | 25.8, 28.6, 28.0 |
+| Bytes a record rewritten | 336, 348, 328 | 193, 218, 233 |
+| Bytes of memory for an edge | 10.7, 10.7, 10.6 | 10.4, 10.6, 10.7 |
+| Bytes of shard files for an edge | 50.7, 50.7, 50.7 | 56.3, 56.3, 56.4 |
+| Bytes of disk for an edge | 101, 99, 102 | 114, 107, 107 |
+| Deltas, MB | 1,057, 1,049, 1,053 | 1,060, 1,059, 1,046 |
+| M edges that arrived | 6.2, 6.0, 6.7 | 10.0, 7.2, 7.1 |
+| M edges that departed | 5.8, 5.9, 5.9 | 5.9, 5.8, 5.9 |
+| `pace changes` | 0, 0, 0 | 0, 0, 0 |
