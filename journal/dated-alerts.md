@@ -75,7 +75,7 @@ Precision depends on the mix. A third of the chats of strangers, and a sixth of 
 ## On real processes
 
 Five sites of one node took a backfill of 151,000 calls, and then one shuffled file of a day with 22,500 (M, once). It had 30 rings, ten of each speed, and half of them across three regions. It also had 40 households, and 40 teams and 40 classes with one old contact in common.
-Fifteen seconds after the file there were 30 alerts, one for each ring. No run with planted slow rings was made at 2M records/s.
+Fifteen seconds after the file there were 30 alerts, one for each ring. No run with planted slow rings was made at 2M records/s. **The limit of 5% of the processor time has not been checked.**
 
 ## One ring, one message
 
