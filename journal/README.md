@@ -87,7 +87,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 ## Designed, and not built yet
 
 - [layers](layers.md): a shard's changes packed and saved, so that a start need not replay them; the format, and what it costs.
-- [real size](real-size.md): 900 million subscribers on 100 machines.
+- [real size](real-size.md): the question and the machines for 900 million subscribers; not yet run.
 - [backup-by-parts](backup-by-parts.md): a backup from each part's own node, which holds no T while it reads the graph.
 - [replicas-plan](replicas-plan.md): the invariants of those three, their checks, and five steps that can be built side by side.
 

@@ -143,7 +143,7 @@ The simulation's nodes are too small to use the record, so only `ScrubRecordTest
 | Invariant of [the plan](replicas-plan.md) | Check |
 |---|---|
 | 1. Packing changes nothing else | `SavedLayerTest` packs one replica three times a second, and compares the epochs of its files and its rows. Cramped seeds pack at different epochs on each node |
-| 2. A saved layer equals its log | A node recovers from a misfit by itself, so no answer would show one. It is counted, and any count fails the seed |
+| 2. A saved layer equals its log | A node recovers from a misfit by itself, so no answer would show one. It is counted, and any count fails the seed. That check has not yet been seen to catch a planted bug |
 | 3. No layer is needed | `SavedLayerTest` deletes, damages, swaps and puts back the layers of all replicas at once. The seeds' disk faults hit layers like other files |
 | 4. None is used beyond the log | The log is synced before the rename, and a start deletes a layer that it does not reach. There is no check of its own |
 | 7. A replay is bounded | `SavedLayerTest` follows the unsaved changes epoch by epoch |
@@ -173,7 +173,7 @@ The window suited 0.75M/s, so 10 million edges arrived in the faster runs while 
 | No cache for storing replicas, which at first counted as computing | Up to twice the cache for the leaders |
 | More of a small node's memory for half pages, which came after these runs | From 36 to 54 MB of caches in a budget of 160, and from 58 to 28 MB of deltas (M, three nodes) |
 
-**It computes, and does not wait.** Of 32 cores, 18.5 ran programs, 7 the kernel, and 4 were idle. The busiest site's leaders computed for 70% of their time, and waited for each other for 23% (M).
+**It mostly computes.** Of 32 cores, 18.5 ran programs, 7 the kernel, and 4 were idle. The busiest site's leaders computed for 70% of their time, and waited for each other for 23% (M).
 The largest item in a profile of three nodes was reading pages, at 15%, out of 41% for all of the graph's computing. A part's 37,000 pages get more lookups than that in an epoch, so every page without a half page is read again in nearly every epoch.
 With half pages for a quarter of them, that is over a million pages a second, each copied twice and checked. The least is the two rows of each edge that comes or goes, which is a fifth of that.
 
@@ -187,6 +187,38 @@ With half pages for a quarter of them, that is over a million pages a second, ea
 These are reasoned from the units above. They come to a quarter of the 14 µs, so the store alone cannot double the rate again.
 
 **A wrong profile.** The first one, on four cores, showed a cluster that could not even keep up with its sweep. A local cluster on a small machine uses only the JVM's quick compiler. Add `-XX:TieredStopAtLevel=4` to `TERCET_JAVA_OPTS`.
+
+## Why it is no faster
+
+A second comparison, on a quiet host, gave **1.25 times**: 1.20, 1.78 and 1.38M records/s for `5d066eac`, against 1.10, 1.43 and 0.98 (M). The new build had a window for 2M/s, and so up to 2.7 times the departures of the old.
+It also had the later division of memory, whose effect on the rate is therefore still unknown.
+
+In these runs the nodes kept 21 to 26 cores busy, whatever the rate (M). Much of that goes by the second, and not by the record, so a saving for each record shows only in what is left.
+This account is reasoned from profiles of three nodes and of `paced`, for 1.4M records/s and 105,000 departures a second. No profile of `settled` on 32 cores exists.
+
+| Work | Cores | It grows with |
+|---|--:|---|
+| Passes, at 20 µs for each edge that comes or goes in a duty, reads included | 4.8 | The window, for three fifths |
+| Messages, tasks and logs | 3.5 | Mostly the epochs |
+| Reading pages for lookups | 2.5 | The epochs, since each touches most pages |
+| Compiling and collecting garbage | 2 | The ten young JVMs |
+| Credits and tallies | 2 | As the passes |
+| Analysts and scans | 1.5 | Nothing |
+| Rewriting, taking files and halving pages | 1.3 | Changes |
+| Lookups; applying and packing; reading batches that are then refused | 1 each | Records, or the overload |
+
+That explains 21 of 25 cores. The cures below are in the order in which to try them. None is built, and their gains are guesses.
+
+| | Cure | Why | Gain |
+|--:|---|---|---|
+| 1 | Give both builds as many departures as arrivals, and run for longer | The first minute is a collapse and a recovery, and one build's runs differ by half | A figure that can be trusted |
+| 2 | Split a pass into strands by its changing edges | `Grouping.strandsFor` wants 4,096 records for a strand. Under retention a pass gets only the 2,000 or so that change, so it runs on one thread, for a quarter or more of a leader's time | The 4 idle cores, and a lower p99 |
+| 3 | Fill fewer epochs while a duty reads most of its pages in each | An epoch of twice the records reads hardly more pages. Admission assumes that it costs twice as much | 2 to 3 cores here, and little at the real size |
+| 4 | Let half pages have the 28 MB that are kept for one epoch's changes | A settled epoch needs about 1 MB | 1 core here |
+| 5 | Read a span straight into its frames, and stop remapping small caches at each resize | They took 1.5% and 2.8% of a profile (M) | 1 core |
+| 6 | Refuse a batch without reading it | There are 80,000 refusals in a run | 1 core, and some of the driver's |
+
+Together they might give a further half. That is still short of 2.5 times, unless the passes and the messages get cheaper too.
 
 ## Limits at size
 

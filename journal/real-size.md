@@ -2,6 +2,8 @@
 
 **This run is prepared, and has not been made.** It waits until one machine takes 2.5 times the baseline's rate on `settled`. [At `5d066eac`](../docs/performance.md#on-one-machine) that was 1.25 times.
 
+**This has not been run,** because [one machine](layers.md#why-it-is-no-faster) still shows what to mend first.
+
 ## The question
 
 On one machine, [`settled`](settled.md) has 224 million edges, and its files lie in memory. Every page is then read in nearly every epoch, so more records cost few more reads.
