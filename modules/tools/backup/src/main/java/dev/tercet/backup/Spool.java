@@ -18,10 +18,13 @@ import java.util.List;
 final class Spool implements PairSink, AutoCloseable {
     private static final int BLOCK_BYTES = 64 << 10;
 
+    /** A varint has 63 bits, and the difference of two edges with ages and dates can have 64. */
+    private static final int LOW_BITS = 1;
+
     private record Block(long offset, int length, int crc) {}
 
     private final FileChannel file;
-    private final PairCodec.Writer writer = new PairCodec.Writer(BLOCK_BYTES, 0, this::write);
+    private final PairCodec.Writer writer = new PairCodec.Writer(BLOCK_BYTES, LOW_BITS, this::write);
     private final List<List<Block>> runs = new ArrayList<>();
     private List<Block> run = new ArrayList<>();
     private long size;
@@ -52,7 +55,7 @@ final class Spool implements PairSink, AutoCloseable {
     /** A new cursor for each run that has ended. */
     List<Pairs> runs() {
         return runs.stream()
-                .map(blocks -> PairCodec.read(blocks.stream().map(this::read).iterator(), 0))
+                .map(blocks -> PairCodec.read(blocks.stream().map(this::read).iterator(), LOW_BITS))
                 .toList();
     }
 

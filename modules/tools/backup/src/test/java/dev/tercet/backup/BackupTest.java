@@ -193,6 +193,17 @@ class BackupTest {
     }
 
     @Test
+    void numbersOfAnyLengthAreKeptWithTheirAges() {
+        graph.retentionS = 86_400;
+        for (long number = 1; number < Numbers.MAX / 2; number *= 2) {
+            graph.link(number, 2 * number + 1);
+            graph.link(number, Numbers.MAX - number);
+        }
+        graph.backUp(location, 1_000_000_000, scratch);
+        assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+    }
+
+    @Test
     void edgesThatDoNotMatchTheTalliesAreNotStored() {
         try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
             writer.toggleEdge(5, 301, 0, 0);
