@@ -1,6 +1,6 @@
 # A backup taken part by part
 
-**This is a design. None of it is built, and every figure is reasoned.** [Backup](backup.md) describes what runs today. [The plan](replicas-plan.md) has the order of work.
+**This is a design, and every figure is reasoned.** [A simpler form](backup-in-drafts.md) is built, but not merged. [Backup](backup.md) describes what runs today. [The plan](replicas-plan.md) has the order of work.
 
 **Problem.** One process reads and sorts the whole graph, which would take 31 hours for 100 billion edges. With retention on it must also read all edges at one T, and the cluster holds a T for only a quarter of `erasure_s`,
 six hours by default. So the customer's graph cannot be backed up at all. A backup should take the same time on any number of machines, go on after a failure, and hold nothing in the cluster.
