@@ -20,11 +20,13 @@ Its program is not in this repository. `bin/checker` does the same for the main 
 | `1125c34c` | One, of the random faults that had broken promise 41 at `b31f5d3f` | No promise was broken |
 | `f7a6685a` | Four, at 25,000 records/s, with 70 million records, on busy cores. They had large batches, a death beside a restart, lost voters, random faults, retention, erasures, a restore, a death at a shadow site and an overload | No promise was broken. 71,003 answers were exact, and T was at most 12.9 s old without an excuse. Stops of all nodes, bad disks, wrong clocks and changes of triples were not tried |
 | `980155e9` | Two, with storing replicas and following tallies. One had five sites at 20,000 records/s, with random faults, a death beside a restart, a retirement and lost voters. The other had three sites at 6,000 records/s and [small limits](#small-limits), with retention, erasures, empty and old disks, stops of all nodes and a restore. Both also recounted a table that was kept from the feed of changes, and a service's look-ups | No promise was broken. 40,926 answers were exact, and T was at most 14.9 s old without an excuse, on saturated cores. Overloads, wrong clocks and changes of triples were not tried |
+| `e8dd7f06` | One, with three sites at 3,000 records/s, small limits, and shadow sites that copy. It had a death beside a restart, and a site that crashed in its replay | No batch was lost, 5,696 answers were exact, and T never went back. **Promises 29 and 41 were broken**: after two nodes restarted, T was 21 to 46 s old for about three minutes. The six nodes got under two cores, beside other programs. That is the likely cause, but no run on idle cores has ruled out the copying. Promise 32 was broken too, first while two of the three sites' first nodes restarted and there was no quorum |
 
 ### Small limits
 
 A run of minutes never has enough changes for a saved layer, nor enough repeats for a shadow site to copy. So some runs used a build that differs in its tuning alone, and saves layers after 2,000 changes for each thread.
-Layers were then saved, taken by twins and loaded, and none failed to fit its log in the run whose counters were read. **No check has loaded a layer under the default limits.**
+Layers were then saved, taken by twins and loaded, and none failed to fit its log in the two runs whose counters were read. At `e8dd7f06`, shadow sites also copied whatever it cost, with a sample every 10 s.
+**No check has exercised either under the default limits.**
 
 ### Dates, deadlines and the feed
 
@@ -46,7 +48,7 @@ A model then judges every `first_seen`, every `closed_at` and the rounds of the 
 | `7c5a55c5` | All disks go back by 5 s under a running `ingest` | It found the 1,000 lost records, sent them again and said so |
 | `7c5a55c5` | A revoked token is tried while its node starts on an old disk, starts while cut off, and starts with all others | It got only 401 and 503, and saved nothing |
 | `fb93c299` | 72 ways to write a time in a file | Packed dates such as `01082027100500` were saved as times since 1970, in spite of `--date-order`. `9dd66a87` is the fix. The others were right or rejected |
-| `6fd99677` | A service's token on every route, and ID tokens from a mock provider | The service was refused every change but the listing of its own token. Forged, expired and revoked sign-ins were refused. But a renewed sign-in outlived `token revoke-older`, and names such as `o'brien@halvard.no` could not sign in |
+| `6fd99677` | A service's token on every route, and ID tokens from a mock provider | The service was refused every change but the listing of its own token. Forged, expired and revoked sign-ins were refused. But a renewed sign-in outlived `token revoke-older`, and names such as `o'brien@halvard.no` could not sign in. `7b9a7676` is the fix for both. Neither that fix nor the one above was tried again here |
 
 ## How each promise is judged
 
