@@ -184,21 +184,18 @@ public final class ChangeTopic implements AutoCloseable {
             });
         }
         ConsumerRecord<byte[], byte[]> mark = last.get();
-        return mark != null && isOwn(mark)
-                ? OptionalLong.of(Json.read(mark.value(), Mark.class).watermark)
-                : OptionalLong.empty();
+        return mark == null ? OptionalLong.empty() : OptionalLong.of(ownWatermark(mark));
     }
 
-    /** A restored cluster may take over its origin's topic, with a snapshot. Any other would empty it by mistake. */
-    private boolean isOwn(ConsumerRecord<byte[], byte[]> mark) {
+    /** Any other cluster is refused. Even a restored one may be only a drill, which must not overwrite a live topic. */
+    private long ownWatermark(ConsumerRecord<byte[], byte[]> mark) {
         Header author = mark.headers().lastHeader(CLUSTER);
-        boolean isOwn = author != null && cluster.name().equals(new String(author.value(), UTF_8));
-        if (!isOwn && cluster.firstStamp() == 0) {
+        if (author == null || !cluster.name().equals(new String(author.value(), UTF_8))) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "the topic " + topic + " has another cluster's counts; give this cluster a topic of its own");
         }
-        return isOwn;
+        return Json.read(mark.value(), Mark.class).watermark;
     }
 
     private long numberOf(ConsumerRecord<byte[], byte[]> message) {
