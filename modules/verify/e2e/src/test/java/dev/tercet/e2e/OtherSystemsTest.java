@@ -1,13 +1,16 @@
 package dev.tercet.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Operations.Identity;
 import dev.tercet.client.NodeClient;
 import dev.tercet.client.TercetClient;
+import dev.tercet.kafka.ChangeTopic;
 import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Edges;
@@ -120,6 +123,10 @@ class OtherSystemsTest {
         assertThat(changes(topic, server, "--once", "--after=1000").exitsWith(0).err())
                 .contains("new snapshot");
         assertThat(changes("--to-kafka=calls", server).exitsWith(2).err()).contains("something other");
+        Identity restored = new Identity("drill", lastStamp);
+        try (var drill = new ChangeTopic(Map.of("bootstrap.servers", broker.address()), "counts", restored)) {
+            assertThatThrownBy(drill::watermark).hasMessageContaining("another cluster's counts");
+        }
 
         assertThat(checkEachWatermark(broker)).containsExactlyInAnyOrder(CLIQUE.member(1), CLIQUE.member(3));
         try (Admin admin = Admin.create(broker.settings())) {
