@@ -2,6 +2,7 @@ package dev.tercet.store;
 
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedSource;
+import dev.tercet.feed.Gap;
 import dev.tercet.feed.Patch;
 import dev.tercet.model.Sections;
 import dev.tercet.platform.Scheduler;
@@ -66,7 +67,10 @@ final class Storer {
         replica.sums = before;
         RunningSums after = before;
         if (before.through() < log.through()) {
-            Chunk chunk = log.read(before.through(), Sections.ALL, FeedSource.NO_SITE);
+            Chunk read = log.read(before.through(), Sections.ALL, FeedSource.NO_SITE);
+            // A file of the log can hold epochs beyond the log's end. A waking ignores them too.
+            Chunk chunk =
+                    Patch.of(new Gap(before.through(), log.through()), read).chunk();
             try {
                 after = sumsAlong(before, chunk).getLast();
             } catch (Mismatch mismatch) {
