@@ -21,6 +21,21 @@ They return when the leader has reached T, since that costs nothing. Followers a
 No limit on the delay could do this job. Admission allows a backlog of about 3.5 s, and in an overload the slightly slower site has all of it. A patience below that turns in every overload, and one above it lets a slow machine cause refusals.
 The ratio of the times tells the two apart. In `LagTest`, a site that slows to a third at 70% load releases its tallies within 2.5 s of lag. It took 3.1 s with our first memory of 3 s and a margin of 500 ms on top.
 
+## Measured
+
+`816be3ac` and then `0952f99e`, which adds this rule, took three turns each on 32 cores. Every answer was right, by a sampled recount.
+
+    bin/suite --depth sample --seconds 22 --cluster-options '--jvm-warm-up 10' young kronecker
+
+| | `young` before | After | `kronecker` before | After |
+|---|---|---|---|---|
+| Copies between sites | 2.99, 2.64, 2.55 | **2.25, 1.75, 1.99** | 6.44, 6.73, 5.76 | 4.87, 6.70, 5.34 |
+| Bytes a record between sites | 17.5, 16.0, 15.2 | 13.5, 10.8, 12.6 | 34.9, 36.0, 32.1 | 29.4, 38.5, 31.7 |
+| M/s | 2.45 (a busy host), 3.83, 3.62 | 3.71, 3.64, 3.53 | 0.86, 0.93, 0.88 | 0.92, 0.88, 0.97 |
+| Oldest T, s | 8.3, 6.9, 6.3 | 5.9, 6.5, 6.5 | 19.9, 17.6, 19.5 | 18.0, 19.6, 17.2 |
+
+**The targets of 1.3 and 3 copies are missed.** `young` sends a quarter fewer, and on `kronecker` the ranges overlap. The bytes were not divided by kind. We suspect that single epochs of many seconds still release the tallies, by the ratio or by T's leaps.
+
 ## What the first attempt had missed
 
 - **Followers could leave their leader.** A reader avoids a replica that has sent nothing for 1.5 s while another is ahead. On `kronecker` one epoch takes longer than that, and the patch had exempted only tallies. After 3 s, a follower's direct search for the next epoch also crossed the link, unseen by the metric.
