@@ -20,7 +20,9 @@ Its program is not in this repository. `bin/checker` does the same for the main 
 | `1125c34c` | One, of the random faults that had broken promise 41 at `b31f5d3f` | No promise was broken |
 | `f7a6685a` | Four, at 25,000 records/s, with 70 million records, on busy cores. They had large batches, a death beside a restart, lost voters, random faults, retention, erasures, a restore, a death at a shadow site and an overload | No promise was broken. 71,003 answers were exact, and T was at most 12.9 s old without an excuse. Stops of all nodes, bad disks, wrong clocks and changes of triples were not tried |
 | `980155e9` | Two, with storing replicas and following tallies. One had five sites at 20,000 records/s, with random faults, a death beside a restart, a retirement and lost voters. The other had three sites at 6,000 records/s and [small limits](#small-limits), with retention, erasures, empty and old disks, stops of all nodes and a restore. Both also recounted a table that was kept from the feed of changes, and a service's look-ups | No promise was broken. 40,926 answers were exact, and T was at most 14.9 s old without an excuse, on saturated cores. Overloads, wrong clocks and changes of triples were not tried |
-| `e8dd7f06` | One, with three sites at 3,000 records/s, small limits, and shadow sites that copy. It had a death beside a restart, and a site that crashed in its replay | No batch was lost, 5,696 answers were exact, and T never went back. **Promises 29 and 41 were broken**: after two nodes restarted, T was 21 to 46 s old for about three minutes. The six nodes got under two cores, beside other programs. That is the likely cause, but no run on idle cores has ruled out the copying. Promise 32 was broken too, first while two of the three sites' first nodes restarted and there was no quorum |
+| `e8dd7f06` | One, with three sites at 3,000 records/s, small limits, and shadow sites that copy. It had a death beside a restart, and a site that crashed in its replay | No batch was lost, 5,696 answers were exact, and T never went back. **Promises 29 and 41 were broken**: after two nodes restarted, T was 21 to 46 s old for about three minutes. The six nodes got under two cores, beside other programs. That is the likely cause. Promise 32 was broken too, first while two of the three sites' first nodes restarted and there was no quorum |
+| `e8dd7f06` | The same schedule and seed once more, with a share of 32 cores, to tell starvation from a bug | No promise was broken, 4,351 answers were exact, and T was at most 8.5 s old while no site was out. One run makes starvation likely, and does not prove it. Another cluster with copying shadows had stood still for two minutes on the same crowded cores |
+| `e49df64d` | One, with three sites at 3,000 records/s, default settings and a new seed. It had faults of disks, and a death beside a restart | No promise was broken, and 4,682 answers were exact |
 
 ### Small limits
 

@@ -40,7 +40,7 @@ an internal error, or be told that a moment within the history is gone, and a wh
 | Forgetting | 4,000,000 | Faults with retention and erasures | Drawn for two in three | 192 | 2 |
 | Plans | 5,000,000 | Faults during a change of plan | Drawn for odd seeds | 96 | 2 |
 | Sites | 6,000,000 | A site is added, and then one of the first table | Drawn for odd seeds | 64 | 1 |
-| Upkeep | 9,000,000 | Every setting but `routing` is changed or refused, and nodes restart; bits flip in what tallies have spilled; after a power cut no replica has an intact file of a shard. Every other seed has retention and erasures | Cramped | 40 | 1 |
+| Upkeep | 9,000,000 | Every setting but `routing` is changed or refused, and nodes restart; bits flip in what tallies have spilled; after a power cut no replica has an intact file of a shard. Every other seed has retention and erasures | Cramped | 64 | 1 |
 | Regions | 11,000,000 | Regions move, under storms, splits, handovers, retirements and second changes. A fifth add a site first, and two fifths have retention and erasures | Drawn for odd seeds | 64 | 2 |
 | Slow moves | 12,000,000 | A duty of 8 or 12 parts takes up to minutes to move. T must stay fresh through a second change and a node's fault, and be fresh 30 s after the old home is retired | Shipped | 16 | 1 |
 | Reviews | 13,000,000 | The scans run, and notes, verdicts, contacts and exports are judged, under the acts of the three tables. A quarter have retention and erasures | Shipped | 64 | 1 |

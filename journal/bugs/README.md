@@ -102,6 +102,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## The graph, the tallies and their files
 
+- [A storing replica looped for ever](sums-ran-past-the-log.md)
 - [A backfill raised alerts without a warning when its node stopped](backfill-marked-too-late.md)
 - [After a start, the caches took the room of tallies that were still loading](caches-took-the-room-of-tallies.md)
 - [The simulation demanded a change of nodes while most voters had no power](change-demanded-without-a-quorum.md)
