@@ -30,6 +30,7 @@ A replica is *complete* if it has an unbroken log, and for each shard an intact 
 | `DISAGREEING` | | No | No |
 
 Each record of the log names its shard's checksum before it. `RunningSums` begins at the checksums of the files or layers, and adds each record. So a storing replica knows that its disk fits together, never logs a record that does not fit, and has a checksum to compare with the other three.
+At first the sums could pass the log's end, because a file of the log may hold later epochs. The replica then looped for ever. Two seeds of the whole set found that, and our samples of some 200 had not.
 The scrub reads its files as it does a hot replica's.
 
 ## Who is hot
@@ -61,6 +62,9 @@ A layer fits only the file that it continues. If the storing replica wrote a new
 | A hot replica's node | The other site's hot replicas. **No waking is on this path** |
 | Two at once, so that each site lacks some part of one duty | The replicas that wake |
 
+[`deaths.sh`](../experiments/rewriting-alone/deaths.sh) killed two such nodes of ten, after 110 s of `carrier` at 2M records/s on 32 cores. In that one run, four wakings took 3.8 to 3.9 s, and T was at most 7.3 s old. The watched subscribers' counts were right.
+The cluster kept its rate for 15 s. From about 30 s after the deaths it refused batches, and took only 1.2M records/s. We did not find out whether the survivors' double work or the first rewrites were the limit.
+
 Six real nodes shared four cores, with 48 MB each, at 60,000 records/s. T was at most 2.4 s old in the five-second samples after one was killed. After two were killed at once it reached 9.9 s, and the four that were left refused batches until the others returned.
 Wakings took 1.2 to 6.6 s. A full recount of every subscriber was right.
 
@@ -75,7 +79,14 @@ Three things can make a waking longer than the bound.
 A storing replica's files must still be replaced, or its log could never be trimmed and erased numbers would stay. `Mirror` takes each one that its twin writes. It checks every page's CRC, and that its own log leads from the file's checksum to its own running sum.
 It could instead load one shard at a time and write the file itself, which [an experiment](../experiments/rewriting-alone/README.md) does.
 
-The two have not been timed against each other yet.
+Ten nodes with 256 MB each took 1.5M records/s of `carrier` on 32 cores, so that they kept rewriting. The two builds of `0bc54727` took turns, and all sampled answers were right. The host was busy during the first run of each.
+
+| | µs a record | Bytes of new files a record | p99 from record to answer, s |
+|---|--:|--:|--:|
+| Taking (chosen) | 15.4, 13.0, 13.0 | 38, 37, 37 | 1.36, 1.17, 1.15 |
+| Alone | 15.2, 14.2, 13.8 | 42, 36, 39 | 1.26, 1.16, 1.16 |
+
+Taking saved 8% and 6% in the two quiet pairs, and nothing in the busy one, so the ranges overlap. We had asked for a twentieth. The settled graph was not timed.
 
 Taking has a price. A rewrite that goes wrong behind its checksums spoils both copies at that site, and only the other site's remain.
 
