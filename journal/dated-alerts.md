@@ -75,7 +75,18 @@ Precision depends on the mix. A third of the chats of strangers, and a sixth of 
 ## On real processes
 
 Five sites of one node took a backfill of 151,000 calls, and then one shuffled file of a day with 22,500 (M, once). It had 30 rings, ten of each speed, and half of them across three regions. It also had 40 households, and 40 teams and 40 classes with one old contact in common.
-Fifteen seconds after the file there were 30 alerts, one for each ring. No run with planted slow rings was made at 2M records/s. **The limit of 5% of the processor time has not been checked.**
+Fifteen seconds after the file there were 30 alerts, one for each ring. No run with planted slow rings was made at 2M records/s.
+
+## What it costs
+
+`bin/suite paced` sends 2M records/s to a young graph. `be21f5a1` took turns on 32 cores with a copy of itself that has neither scans nor clues (M).
+
+| | µs a record | Processor seconds of the whole run | WAN bytes a record |
+|---|--:|--:|--:|
+| Without | 8.1, 7.1, 7.6 | 1,609, 1,508, 1,570 | 9.0 |
+| With | 8.1, 8.2, 7.9 | 1,603, 1,630, 1,597 | 9.2 |
+
+The medians differ by 6.6%, and the runs without differ among themselves by 14%. **So the limit of 5% is not shown to hold.** Dates themselves are in both builds, and `settled`, whose rows are longer, was not timed.
 
 ## One ring, one message
 
