@@ -8,8 +8,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Where a listing of triangles goes on: at its watermark, after the triangle whose other two members these would be. */
-public record TriangleCursor(long stamp, long low, long high) {
+/** Where a listing of triangles goes on: at one cluster's watermark, after the triangle whose other two members these would be. */
+public record TriangleCursor(long stamp, long low, long high, long cluster) {
     /** Nothing if the text is not one that {@link #text} gives. */
     public static Optional<TriangleCursor> parse(@Nullable String text) {
         if (text == null) {
@@ -19,8 +19,8 @@ public record TriangleCursor(long stamp, long low, long high) {
             long[] fields = Arrays.stream(text.split("-", -1))
                     .mapToLong(field -> Long.parseLong(field, Character.MAX_RADIX))
                     .toArray();
-            return fields.length == 3 && Numbers.isValid(fields[1])
-                    ? Optional.of(new TriangleCursor(fields[0], fields[1], fields[2]))
+            return fields.length == 4 && Numbers.isValid(fields[1])
+                    ? Optional.of(new TriangleCursor(fields[0], fields[1], fields[2], fields[3]))
                     : Optional.empty();
         } catch (NumberFormatException notOurs) {
             return Optional.empty();
@@ -28,7 +28,7 @@ public record TriangleCursor(long stamp, long low, long high) {
     }
 
     public String text() {
-        return LongStream.of(stamp, low, high)
+        return LongStream.of(stamp, low, high, cluster)
                 .mapToObj(field -> Long.toString(field, Character.MAX_RADIX))
                 .collect(Collectors.joining("-"));
     }

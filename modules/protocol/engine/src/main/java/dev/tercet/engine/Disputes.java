@@ -41,7 +41,12 @@ final class Disputes {
             }
             requireAgreement(present.watermark());
             Progress next = new Progress(
-                    present.version() + 1, present.watermark(), present.archived(), false, present.schedule());
+                    present.version() + 1,
+                    present.watermark(),
+                    present.archived(),
+                    false,
+                    present.schedule(),
+                    present.began());
             if (scheduler.await(registry.write(Progress.KEY, Json.write(next), present.registryVersion()))) {
                 state.learn(next);
                 LOG.warn("An operator has ended the dispute between tallies");

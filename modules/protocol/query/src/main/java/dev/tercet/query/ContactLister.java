@@ -23,10 +23,11 @@ final class ContactLister {
         Moment asked = moment;
         long after = 0;
         if (cursor != null) {
-            if (!cursor.matches("\\d{1,15}-\\d{1,15}")) {
+            if (!cursor.matches("\\d{1,15}-\\d{1,15}-\\d{1,15}")) {
                 throw new TercetException(ErrorCode.BAD_REQUEST, "the cursor is not one that an earlier page gave");
             }
             String[] fields = cursor.split("-", -1);
+            watermarks.requireOwnCursor(Long.parseLong(fields[2]));
             asked = new Moment(moment.local(), 0, Long.parseLong(fields[0]), moment.timeoutMs());
             after = Long.parseLong(fields[1]);
         }
@@ -43,6 +44,8 @@ final class ContactLister {
         return new Answers.ContactPage(
                 mark.stamp(),
                 page,
-                found.length > limit ? mark.stamp() + "-" + page.getLast().subscriber() : null);
+                found.length > limit
+                        ? mark.stamp() + "-" + page.getLast().subscriber() + "-" + watermarks.clusterTag()
+                        : null);
     }
 }

@@ -26,14 +26,17 @@ import org.jspecify.annotations.Nullable;
 final class Exporter {
     private static final Pattern SHARE = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
 
-    private record Cursor(ExportTable table, long stamp, long[] position) {
+    private record Cursor(long cluster, ExportTable table, long stamp, long[] position) {
+        private static final int TABLES = ExportTable.values().length;
+
         static Cursor parse(ExportTable table, String text) {
             try {
                 long[] fields = Arrays.stream(text.split("_", -1))
                         .mapToLong(field -> Long.parseLong(field, Character.MAX_RADIX))
                         .toArray();
-                if (fields.length > 2 && fields[0] == table.ordinal() && fields[1] >= 0) {
-                    return new Cursor(table, fields[1], Arrays.copyOfRange(fields, 2, fields.length));
+                if (fields.length > 2 && fields[0] % TABLES == table.ordinal() && fields[1] >= 0) {
+                    return new Cursor(
+                            fields[0] / TABLES, table, fields[1], Arrays.copyOfRange(fields, 2, fields.length));
                 }
             } catch (NumberFormatException notOurs) {
                 // Reported below.
@@ -42,7 +45,7 @@ final class Exporter {
         }
 
         String text() {
-            return LongStream.concat(LongStream.of(table.ordinal(), stamp), Arrays.stream(position))
+            return LongStream.concat(LongStream.of(cluster * TABLES + table.ordinal(), stamp), Arrays.stream(position))
                     .mapToObj(field -> Long.toString(field, Character.MAX_RADIX))
                     .collect(Collectors.joining("_"));
         }
@@ -78,6 +81,7 @@ final class Exporter {
     /** The hold is on the earlier stamp, because a tally remembers who has left only as far back as its log goes. */
     Answers.ExportPage changes(long since, int limit, @Nullable String cursorText, Moment moment) {
         Watermarks.Mark from = watermarks.resolve(new Moment(moment.local(), 0, since, moment.timeoutMs()));
+        watermarks.requireOwnWatermark(since);
         return page(ExportTable.SUBSCRIBERS, cursorText, moment, (mark, after, isFirst) -> {
             if (mark.stamp() < since) {
                 throw new TercetException(ErrorCode.BAD_REQUEST, "since must not be later than " + mark.stamp());
@@ -113,7 +117,7 @@ final class Exporter {
                 mark.stamp(),
                 table.columns(),
                 rows,
-                next == null ? null : new Cursor(table, mark.stamp(), next).text());
+                next == null ? null : new Cursor(watermarks.clusterTag(), table, mark.stamp(), next).text());
     }
 
     /** This node may have missed the earlier pages' holds, so the replicas say whether they can serve a later page. */
@@ -135,11 +139,12 @@ final class Exporter {
             return cursor;
         }
         return source.moved(cursor.position, resolve(cursor, moment).epoch())
-                .map(position -> new Cursor(cursor.table, at, position))
+                .map(position -> new Cursor(cursor.cluster, cursor.table, at, position))
                 .orElse(cursor);
     }
 
     private Watermarks.Mark resolve(Cursor cursor, Moment moment) {
+        watermarks.requireOwnCursor(cursor.cluster);
         return watermarks.resolve(new Moment(moment.local(), 0, cursor.stamp, moment.timeoutMs()));
     }
 

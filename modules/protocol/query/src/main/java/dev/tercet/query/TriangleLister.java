@@ -53,6 +53,8 @@ final class TriangleLister {
         TriangleCursor cursor = TriangleCursor.parse(cursorText).orElse(null);
         if (cursor == null && cursorText != null) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "the cursor is not one that an earlier page gave");
+        } else if (cursor != null) {
+            watermarks.requireOwnCursor(cursor.cluster());
         }
         Watermarks.Mark mark = watermarks.resolve(
                 cursor == null ? moment : new Moment(moment.local(), 0, cursor.stamp(), moment.timeoutMs()));
@@ -91,7 +93,9 @@ final class TriangleLister {
                                         .toList(),
                                 Dates.shownAt(mark.stamp()).stampOfFaded(dates.getOrDefault(corners, Dates.NONE))))
                         .toList(),
-                place.equals(Corners.END) ? null : new TriangleCursor(mark.stamp(), place.low(), place.high()).text());
+                place.equals(Corners.END)
+                        ? null
+                        : new TriangleCursor(mark.stamp(), place.low(), place.high(), watermarks.clusterTag()).text());
     }
 
     private List<GraphCalls.Triangles> ask(long number, long epoch, Corners after, int limit) {

@@ -5,6 +5,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
@@ -45,6 +46,29 @@ final class Watermarks {
         return moment.at() == null
                 ? new Mark(watermark, settings.stampOf(watermark))
                 : new Mark(settings.epochAt(moment.at()), moment.at());
+    }
+
+    /** Goes into every cursor, since a restored cluster has other rows at the same watermark. It does not give the seed away. */
+    long clusterTag() {
+        return Numbers.hash(2, state.record().seed()) >>> Integer.SIZE;
+    }
+
+    /** Fails with HISTORY_GONE unless a cursor has this cluster's tag. */
+    void requireOwnCursor(long tag) {
+        if (tag != clusterTag()) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE, "the cursor is another cluster's, or from before a restore; start again");
+        }
+    }
+
+    /** Fails with HISTORY_GONE if a reader must have had its rows at that stamp from another cluster. */
+    void requireOwnWatermark(long stamp) {
+        long began = state.record().settings().stampOf(state.progress().began());
+        if (stamp < began) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE,
+                    "this cluster was restored or founded at " + began + ", so start from a new snapshot");
+        }
     }
 
     long confirmedStamp() {

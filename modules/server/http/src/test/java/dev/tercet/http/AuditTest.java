@@ -74,7 +74,7 @@ class AuditTest extends Served {
 
     @Test
     void recordsAContactThatOnlyACursorShows() throws IOException {
-        cluster.nextTriangles = new TriangleCursor(1_000, 5, Long.MAX_VALUE).text();
+        cluster.nextTriangles = new TriangleCursor(1_000, 5, Long.MAX_VALUE, 7).text();
         call(
                 "GET /v1/subscribers/8/triangles",
                 issuer.issue("anna", Role.ANALYST).token());

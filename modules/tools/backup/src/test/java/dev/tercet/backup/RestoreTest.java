@@ -110,6 +110,42 @@ class RestoreTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 86_400})
+    void theOldClustersWatermarksAndCursorsAreGoneAfterARestore(int retentionS) {
+        topology = topology.with(topology.settings().withForgetting(retentionS, 86_400));
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        ingest(graph.grow(2_000));
+        long number = Model.number(1);
+        Answers.ExportPage old = ask(answers -> answers.export(ExportTable.SUBSCRIBERS, 1, null, moment));
+        String contact =
+                ask(answers -> answers.contacts(number, 1, null, moment)).next();
+        String triangle =
+                ask(answers -> answers.triangles(number, 1, null, moment)).next();
+        List<Function<Answers, Object>> sequels = List.of(
+                answers -> answers.changes(old.watermark(), 10, null, moment),
+                answers -> answers.export(ExportTable.SUBSCRIBERS, 1, old.next(), moment),
+                answers -> answers.contacts(number, 1, contact, moment),
+                answers -> answers.triangles(number, 1, triangle, moment));
+        sequels.forEach(this::ask);
+
+        long lostAt = world.nowMillis();
+        world.close();
+        world = new World(2, topology);
+        world.runFor(lostAt + 5_000 - world.nowMillis());
+        world.machines().forEach(machine -> restore(machine, 8));
+        startAll();
+        long own = ask(answers -> answers.count(Moment.LATEST)).watermark();
+        ingest(graph.grow(10));
+
+        assertThat(sequels)
+                .allSatisfy(sequel -> assertThatThrownBy(() -> ask(sequel))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE));
+        assertThat(ask(answers -> answers.changes(own, 10, null, moment)).watermark())
+                .isGreaterThan(own);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {0, 86_400})
     void datesSurviveARestoreAnEmptyDiskAndTheNextBackup(long retentionS) {
         long day = 86_400_000;

@@ -5,10 +5,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Operations;
 import dev.tercet.client.TercetClient;
 import dev.tercet.kafka.AlertTopic;
-import dev.tercet.model.ErrorCode;
-import dev.tercet.model.TercetException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -66,11 +63,8 @@ final class AlertsCommand implements Callable<Void> {
             description = "Send new alerts, growth and verdicts to this topic, resuming after the last in it.")
     private @Nullable String topic;
 
-    @Option(names = "--bootstrap-server", paramLabel = "HOST:PORT", description = "Brokers, separated by commas.")
-    private @Nullable String brokers;
-
-    @Option(names = "--kafka-config", paramLabel = "FILE", description = "Kafka client properties.")
-    private @Nullable Path config;
+    @Mixin
+    private KafkaOptions kafka;
 
     @Mixin
     private Target target;
@@ -80,11 +74,9 @@ final class AlertsCommand implements Callable<Void> {
 
     @Override
     public Void call() throws IOException, InterruptedException {
+        kafka.requireWith(topic);
         if (topic != null) {
-            if (brokers == null) {
-                throw new TercetException(ErrorCode.BAD_REQUEST, "--to-kafka needs --bootstrap-server");
-            }
-            Map<String, String> settings = KafkaCommand.settings(config, Map.of("bootstrap.servers", brokers));
+            Map<String, String> settings = kafka.settings();
             TercetClient client = target.client(FOR_EVER);
             Operations.Identity cluster = client.identity();
             try (AlertTopic sink = new AlertTopic(settings, topic, cluster)) {

@@ -11,14 +11,13 @@ import dev.tercet.model.TercetException;
 import io.micrometer.core.instrument.Gauge;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,11 +63,8 @@ final class ChangesCommand implements Callable<Void> {
             description = "Write to this compacted topic, resuming after the last watermark in it.")
     private @Nullable String topic;
 
-    @Option(names = "--bootstrap-server", paramLabel = "HOST:PORT", description = "Brokers, separated by commas.")
-    private @Nullable String brokers;
-
-    @Option(names = "--kafka-config", paramLabel = "FILE", description = "Kafka client properties.")
-    private @Nullable Path config;
+    @Mixin
+    private KafkaOptions kafka;
 
     @Mixin
     private Target target;
@@ -92,9 +88,8 @@ final class ChangesCommand implements Callable<Void> {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST,
                     "--every is 1s or more, --shares is from 1 to " + MAX_SHARES + ", and --after is not negative");
-        } else if ((topic == null) != (brokers == null)) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "--to-kafka and --bootstrap-server go together");
         }
+        kafka.requireWith(topic);
         try (Closeable _ = metrics.serve(
                 meters -> Gauge.builder("tercet.changes.watermark.timestamp.seconds", () -> completed.get() / 1000.0)
                         .description("The watermark of this process's last whole round, or 0")
@@ -108,21 +103,21 @@ final class ChangesCommand implements Callable<Void> {
         // A mistyped address fails here. From then on, the feed outwaits any outage.
         Operations.Identity cluster = target.client().identity();
         ChangeFeed feed = new ChangeFeed(target.clients(shares, FOR_EVER));
-        if (topic == null || brokers == null) {
-            follow(cluster, after, (since, watermark) -> print(feed, since, watermark));
+        if (topic == null) {
+            follow(cluster, after, (since, watermark) -> print(feed, since, watermark), _ -> {});
             return;
         }
-        try (ChangeTopic sink =
-                new ChangeTopic(KafkaCommand.settings(config, Map.of("bootstrap.servers", brokers)), topic, cluster)) {
+        try (ChangeTopic sink = new ChangeTopic(kafka.settings(), topic, cluster)) {
             // Going on from a later stamp than the topic's own would leave a gap in it.
             Long since = Stream.concat(sink.watermark().stream().boxed(), Stream.ofNullable(after))
                     .min(Long::compare)
                     .orElse(null);
-            follow(cluster, since, (from, watermark) -> publish(feed, sink, from, watermark));
+            follow(cluster, since, (from, watermark) -> publish(feed, sink, from, watermark), sink::endRound);
         }
     }
 
-    private void follow(Operations.Identity cluster, @Nullable Long first, Round round) throws InterruptedException {
+    private void follow(Operations.Identity cluster, @Nullable Long first, Round round, LongConsumer end)
+            throws InterruptedException {
         TercetClient client = target.client(FOR_EVER);
         if (first != null || topic != null) {
             client.advanceTo(confirmedWatermark(client, first == null ? 0 : first));
@@ -130,12 +125,10 @@ final class ChangesCommand implements Callable<Void> {
         for (Long since = first; ; ) {
             long startNanos = System.nanoTime();
             long watermark = client.count(Moment.LATEST).watermark();
-            if (!client.identity().name().equals(cluster.name())) {
-                throw new TercetException(
-                        ErrorCode.CONFLICT,
-                        "another cluster now answers at this address, so the feed must begin again with a snapshot");
-            }
+            requireSame(cluster, client);
             round.run(since, watermark);
+            requireSame(cluster, client);
+            end.accept(watermark);
             completed.set(watermark);
             output.print(new Mark(watermark), () -> "Complete at " + Words.watermark(watermark));
             if (once) {
@@ -143,6 +136,14 @@ final class ChangesCommand implements Callable<Void> {
             }
             since = watermark;
             Thread.sleep(Duration.ofSeconds(everyS).minusNanos(System.nanoTime() - startNanos));
+        }
+    }
+
+    private static void requireSame(Operations.Identity cluster, TercetClient client) {
+        if (!client.identity().name().equals(cluster.name())) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "another cluster now answers at this address, so the feed must begin again with a snapshot");
         }
     }
 
@@ -181,7 +182,6 @@ final class ChangesCommand implements Callable<Void> {
             }
             sink.overwrite(rows -> feed.snapshot(watermark, rows));
         }
-        sink.endRound(watermark);
     }
 
     private static boolean catchUp(ChangeFeed feed, long since, long watermark, Consumer<long[][]> sink) {
@@ -197,6 +197,7 @@ final class ChangesCommand implements Callable<Void> {
     }
 
     private static String tooFarBehind(long since) {
-        return "the feed is too far behind: the cluster no longer has the changes after " + since;
+        return "the feed is too far behind: the cluster no longer has the changes after " + since
+                + ", or was restored since then";
     }
 }

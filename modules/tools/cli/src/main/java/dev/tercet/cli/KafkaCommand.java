@@ -6,21 +6,16 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,12 +27,8 @@ final class KafkaCommand implements Callable<Void> {
     private static final long STOP_TIMEOUT_S = 15;
     private static final Duration STATUS_TIMEOUT = Duration.ofMinutes(2);
 
-    @Option(
-            names = "--bootstrap-server",
-            required = true,
-            paramLabel = "HOST:PORT",
-            description = "Brokers, separated by commas.")
-    private String brokers;
+    @Mixin
+    private KafkaOptions kafka;
 
     @Option(names = "--topic", required = true, split = ",", paramLabel = "TOPIC", description = "What to read.")
     private List<String> topics;
@@ -53,12 +44,6 @@ final class KafkaCommand implements Callable<Void> {
             paramLabel = "TOPIC",
             description = "For malformed messages. Default: the first topic + .dead.")
     private @Nullable String deadLetterTopic;
-
-    @Option(
-            names = "--kafka-config",
-            paramLabel = "FILE",
-            description = "Kafka client properties, such as those for TLS and SASL.")
-    private @Nullable Path config;
 
     // This lets the source pass a long run of bad messages, or read a topic in which most are of no use. It is off
     // because a wrong option would send a whole good topic to the dead letters
@@ -108,22 +93,9 @@ final class KafkaCommand implements Callable<Void> {
     }
 
     Map<String, String> settings() throws IOException {
-        Map<String, String> settings = new HashMap<>(settings(config, Map.of("bootstrap.servers", brokers)));
+        Map<String, String> settings = new HashMap<>(kafka.settings());
         settings.put("group.id", group != null ? group : settings.getOrDefault("group.id", "tercet"));
         return settings;
-    }
-
-    /** The properties in the file, if there is one, with some of them overridden. */
-    static Map<String, String> settings(@Nullable Path config, Map<String, String> overrides) throws IOException {
-        Properties properties = new Properties();
-        if (config != null) {
-            try (Reader in = Files.newBufferedReader(config)) {
-                properties.load(in);
-            }
-        }
-        overrides.forEach(properties::setProperty);
-        return properties.stringPropertyNames().stream()
-                .collect(Collectors.toMap(name -> name, properties::getProperty));
     }
 
     private static void expose(KafkaSource source, MeterRegistry meters) {
