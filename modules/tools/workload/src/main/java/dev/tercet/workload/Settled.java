@@ -51,8 +51,10 @@ public final class Settled implements Workload {
 
     /** By home. Those with more contacts are in it more often. */
     private final int[][] callers;
-    /** By person: the active arcs, from the most frequent to the least. */
-    private final int[][] ranked;
+    /** From each person's first arc on: the active arcs, from the most frequent to the least. */
+    private final int[] ranked;
+    /** By person: how many those are. */
+    private final int[] activeArcs;
     /** By site: the arcs, from their lower ends, of the coming edges that it brings. Ascending. */
     private final int[][] coming;
     /** By arc, if it is in {@link #coming}: its index there times the number of sites, plus its site. */
@@ -66,7 +68,13 @@ public final class Settled implements Workload {
         key = Dice.key(spec.seed(), "settled");
         newEvery = Math.round(1 / spec.newShare());
         newShare = 1.0 / newEvery;
-        ranked = IntStream.range(0, base.people).mapToObj(this::rankArcs).toArray(int[][]::new);
+        ranked = new int[base.firstArc(base.people)];
+        activeArcs = new int[base.people];
+        for (int person = 0; person < base.people; person++) {
+            int[] arcs = rankArcs(person);
+            activeArcs[person] = arcs.length;
+            System.arraycopy(arcs, 0, ranked, base.firstArc(person), arcs.length);
+        }
         callers = IntStream.range(0, base.homes).mapToObj(this::callersOf).toArray(int[][]::new);
         coming = IntStream.range(0, base.homes).mapToObj(this::comingFrom).toArray(int[][]::new);
         comingAt = new int[base.arcs()];
@@ -110,6 +118,7 @@ public final class Settled implements Workload {
         }
     }
 
+    /** Each table is read in a loop of its own, so that the records' cache misses overlap. */
     @Override
     public void fill(int site, long firstRecord, long[] ends) {
         long siteKey = Dice.roll(key, site);
@@ -118,10 +127,20 @@ public final class Settled implements Workload {
             if (record % newEvery == 0 && record / newEvery < comingEdges(site)) {
                 long index = Dice.shuffle(siteKey, record / newEvery, comingEdges(site));
                 int arc = coming[site][(int) (index / base.copies)];
-                put(base.from(arc), arc, (int) (index % base.copies), ends, at);
+                ends[at] = graph.place(base.from(arc), (int) (index % base.copies));
+                ends[at + 1] = arc;
             } else {
                 repeat(site, firstOfBurst(siteKey, record), ends, at);
             }
+        }
+        for (int at = 1; at < ends.length; at += 2) {
+            ends[at] = ends[at] < 0 ? ranked[(int) ~ends[at]] : ends[at];
+        }
+        for (int at = 1; at < ends.length; at += 2) {
+            ends[at] = graph.across((int) ends[at], graph.copy((int) ends[at - 1]));
+        }
+        for (int at = 0; at < ends.length; at++) {
+            ends[at] = graph.number((int) ends[at]);
         }
     }
 
@@ -168,19 +187,16 @@ public final class Settled implements Workload {
         return roll;
     }
 
+    /** Leaves the caller's place, and the complement of the arc's index in {@link #ranked}. */
     private void repeat(int site, long roll, long[] ends, int at) {
         boolean roams = Dice.fraction(Dice.roll(roll, 0)) < ROAMING_SHARE;
         int home = roams ? (site + 1 + (int) Dice.below(Dice.roll(roll, 1), base.homes - 1)) % base.homes : site;
         int caller = callers[home][(int) Dice.below(Dice.roll(roll, 2), callers[home].length)];
-        int[] arcs = ranked[caller];
+        int arcs = activeArcs[caller];
         // A last digit that differs between machines changes no count, since every active edge is there throughout.
-        int rank = (int) Math.pow(arcs.length + 1, Dice.fraction(Dice.roll(roll, 3)));
-        put(caller, arcs[Math.min(rank, arcs.length) - 1], (int) Dice.below(Dice.roll(roll, 4), base.copies), ends, at);
-    }
-
-    private void put(int person, int arc, int copy, long[] ends, int at) {
-        ends[at] = graph.number(graph.place(person, copy));
-        ends[at + 1] = graph.number(graph.across(arc, copy));
+        int rank = (int) Math.pow(arcs + 1, Dice.fraction(Dice.roll(roll, 3)));
+        ends[at] = graph.place(caller, (int) Dice.below(Dice.roll(roll, 4), base.copies));
+        ends[at + 1] = ~(base.firstArc(caller) + Math.min(rank, arcs) - 1);
     }
 
     private double periodsSilent(int arc, long edge) {
@@ -211,7 +227,7 @@ public final class Settled implements Workload {
     }
 
     private int timesCaller(int person) {
-        return Math.ceilDiv(ranked[person].length, EDGES_PER_CALLER);
+        return Math.ceilDiv(activeArcs[person], EDGES_PER_CALLER);
     }
 
     /** An edge between two people comes from the home of either. */
@@ -228,11 +244,11 @@ public final class Settled implements Workload {
         double ofHome = recordsPerPeriod() / base.copies / base.homes * (1 - newShare) * (1 - ECHO_SHARE);
         for (int person = 0; person < base.people; person++) {
             double ofPerson = ofHome * timesCaller(person) / callers[base.home(person)].length;
-            double logRanks = StrictMath.log(ranked[person].length + 1);
-            for (int rank = 0; rank < ranked[person].length; rank++) {
+            double logRanks = StrictMath.log(activeArcs[person] + 1);
+            for (int rank = 0; rank < activeArcs[person]; rank++) {
                 float ofContact = (float) (ofPerson * StrictMath.log1p(1.0 / (rank + 1)) / logRanks);
-                calls[ranked[person][rank]] += ofContact;
-                calls[base.reverse(ranked[person][rank])] += ofContact;
+                calls[ranked[base.firstArc(person) + rank]] += ofContact;
+                calls[base.reverse(ranked[base.firstArc(person) + rank])] += ofContact;
             }
         }
         return calls;
