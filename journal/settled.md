@@ -50,7 +50,8 @@ The change log renews those, and a node replays it as after any restart. These c
 
 - **Only a tenth of the departures came.** With the two parts of a local cluster, a part was large enough for `Pacer` to change the timetable at the start. The new period was as long as the old, so we first suspected the pacer's estimate of work, wrongly.
   But an age is known only to within a period, so after any change an overdue edge still waits for its old visit, and then for its new one. Departures then start from zero, and take a period to recover. The suite now founds four parts, as a deployed cluster of two nodes a site has, and prints `pace changes`.
-- **The pacer charges everything to departures.** Its cost for an entry is a leader's whole time, lookups of repeats included, over the entries that came or went. By arithmetic, a saturated cluster with more departures than arrivals is therefore paced. We have not seen it happen, but it is why the window should suit each build's capacity.
+- **The pacer charged everything to departures.** Its cost for an entry was a leader's whole time, lookups of repeats included, over the entries that came or went. So a saturated cluster with as many departures as arrivals seemed to spend half of its time on them, which is where pacing begins.
+  The pace did change in one of two runs at 2.3M records/s, presumably for that reason, and the departures halved. At a carrier, one busy hour could have stretched retention's slack. The cost now leaves out the time in which records are sifted and ages renewed.
 - **One virtual disk cannot carry ten nodes.** The baseline took 0.06M records/s on it, and 0.78M/s with its files in memory.
 - **800M records of `carrier` filled a disk of 80 GB**, at about 200 bytes an edge with the logs. The suite now sends 450M, and stops before a disk is full.
 

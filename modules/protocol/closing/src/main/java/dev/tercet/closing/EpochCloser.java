@@ -29,8 +29,9 @@ final class EpochCloser implements Forgetting.Team {
     /**
      * @param credits the whole duty's, for this part's subscribers, and then what this part copies to other duties
      * @param entries how many this part has gained or lost with the edges that arrived or departed
+     * @param siftingMillis the time for the records outside their passes. Under retention, that is what repeats cost.
      */
-    record Closed(byte[] credits, Agenda agenda, long entries, long records) {}
+    record Closed(byte[] credits, Agenda agenda, long entries, long records, long siftingMillis) {}
 
     /** What one step of a pass leaves: either messages to send, or the outcome. */
     private record Step(Pass pass, List<Message> messages, List<byte[]> encoded, Pass.@Nullable Outcome outcome) {}
@@ -46,6 +47,7 @@ final class EpochCloser implements Forgetting.Team {
     private final long epoch;
     private int rounds;
     private long entries;
+    private long passMillis;
 
     EpochCloser(
             Scheduler scheduler,
@@ -82,8 +84,10 @@ final class EpochCloser implements Forgetting.Team {
         // Copied edges count as records do, in that the sweep for expired edges must not end before they have left.
         boolean hasTransfer = transfers.hasStep(epoch);
 
+        long beforeArrivals = millisOutsidePasses();
         Pass.Outcome arrivals =
                 shares.isEmpty() && !hasTransfer ? new Pass.Outcome(Credits.NONE, List.of()) : forgetting.arrive(dealt);
+        long siftingMillis = millisOutsidePasses() - beforeArrivals;
         Supplier<byte[]> credits = () -> sumOverParts(arrivals.credits(), departures, forgetting.erased());
         List<byte[]> sections = new ArrayList<>();
         if (hasTransfer) {
@@ -96,7 +100,13 @@ final class EpochCloser implements Forgetting.Team {
             forgetting.finish(arrivals.changes());
             sections.add(stopwatch.during(Stage.CREDITING, () -> scheduler.await(sum)));
         }
-        return new Closed(Sections.select(sections, Sections.ALL), forgetting.agenda(), entries, dealt.count());
+        return new Closed(
+                Sections.select(sections, Sections.ALL), forgetting.agenda(), entries, dealt.count(), siftingMillis);
+    }
+
+    /** A clock that stands still during passes. */
+    private long millisOutsidePasses() {
+        return scheduler.monotonicMillis() - passMillis;
     }
 
     @Override
@@ -122,6 +132,7 @@ final class EpochCloser implements Forgetting.Team {
 
     @Override
     public Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges) {
+        long beganMillis = scheduler.monotonicMillis();
         int looks = clues.looks();
         Step step = store.compute(group -> {
             Pass pass = group.begin(half, valuation);
@@ -134,6 +145,7 @@ final class EpochCloser implements Forgetting.Team {
             step = store.compute(_ -> step(sent.pass, sent.pass.exchange(decode(received, sent.messages))));
         }
         clues.add(step.pass.clues(), step.pass.looksTaken());
+        passMillis += scheduler.monotonicMillis() - beganMillis;
         return step.outcome;
     }
 

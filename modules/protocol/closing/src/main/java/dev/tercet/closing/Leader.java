@@ -279,7 +279,7 @@ final class Leader {
         agenda = closed.agenda();
         byte[] sum = closed.credits();
         commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
-        cost.add(closed.entries(), platform.scheduler().monotonicMillis() - beganMillis);
+        cost.add(closed.entries(), platform.scheduler().monotonicMillis() - beganMillis - closed.siftingMillis());
         work += next.payloads().stream().mapToLong(share -> share.length).sum();
     }
 
