@@ -155,6 +155,19 @@ The combined acts were first run against the protocol as it was at `80fd9a5`, wh
 Two bugs that had been planted in `Publisher` had survived 300 basic seeds. Of 48 seeds of `LOSS_AT_A_DELETION`, 5 caught the one that trims
 the lanes before the logs are synced, and 1 the one that switches generations too early.
 
+### A task that never waits
+
+Such a task stops virtual time, so no limit in virtual time can catch it. [Two seeds hung](bugs/sums-ran-past-the-log.md) in that way, and printed nothing.
+
+| Option | Verdict |
+|---|---|
+| A limit on a seed's wall time | Seeds run at idle priority, so a sound one may get no processor for minutes. |
+| A limit on the calls to the platform in one turn | It would replay exactly, but a loop need not call the platform. |
+| A limit on the processor time of one turn | Chosen. It does not grow while other programs have the machine. |
+
+`fakes.Watchdog` looks at every `World` each 5 s, so it guards the modules' own tests too. Once a single turn has computed for three minutes, it prints the seed, the task and its stack, and ends the JVM.
+Java cannot end one thread, and going on beside several such loops would leave no cores for the other seeds. A thread that blocks for ever without computing is not caught.
+
 ## What it found
 
 | Seeds | Failed | Why |

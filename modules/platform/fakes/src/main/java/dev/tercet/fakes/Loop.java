@@ -18,6 +18,7 @@ final class Loop {
     private static final long SOON_MICROS = 5_000;
     private static final int MAX_EVENTS_AT_ONE_INSTANT = 1_000_000;
 
+    final long seed;
     final SplittableRandom random;
     private final PriorityQueue<Event> soon = new PriorityQueue<>();
 
@@ -34,8 +35,20 @@ final class Loop {
     @Nullable
     Task running;
 
+    /** For the {@link Watchdog}: how many turns there have been, and the thread of the last. */
+    long turns;
+
+    Thread thread = Thread.currentThread();
+
     Loop(long seed) {
+        this.seed = seed;
         random = new SplittableRandom(seed);
+    }
+
+    void giveTurnTo(Task task) {
+        turns++;
+        thread = Thread.currentThread();
+        running = task;
     }
 
     long nowMicros() {

@@ -58,7 +58,7 @@ final class Task {
             return;
         }
         wait++;
-        loop.running = this;
+        loop.giveTurnTo(this);
         try {
             continuation.run();
         } finally {

@@ -44,6 +44,7 @@ public final class World implements AutoCloseable {
         this.seed = seed;
         this.topology = topology;
         loop = new Loop(seed);
+        Watchdog.SHARED.watch(loop);
         links = new Links(loop, topology);
         outside = new FakeScheduler(loop, "outside", this::nowMillis, reason -> loop.fail(reason, null));
         List<Machine> voters = new ArrayList<>();
