@@ -5,8 +5,13 @@
 **Cause.** A storing replica sums its log until the sums stand exactly at the log's end. In both seeds, a file of the log held epochs beyond that end, one in the first and five in the second.
 Reading that file took the sums past the end. They were then neither behind the log nor equal to it, and the loop went round without waiting for anything.
 
-**Fix.** The sums stop at the log's end, as the replay of a waking replica already did. Both seeds then kept every promise.
+Such a file takes three steps, and no fault. A task is cancelled during an append, so its records are written but the log does not count them. The next append would cut them off, but the file is ended first, for its age.
+Last, a scrub indexes the file again, and finds them. We found these steps by reading the code, and repeated them in a test. The two seeds were not replayed to confirm that they took the same way.
 
-**What is left.** We have not traced how those files came to overlap the log's end. The simulation also has no limit on a task that never waits, so such a loop hangs the run and does not fail it.
+**Could an answer have been wrong?** We found no way. The extra records are whole epochs with intact checksums, and the same ones that the log goes on to hold. Replays stop at the epoch that they want, and the reader of a feed goes on after the last epoch that it got.
+Tallies have a log of another kind.
 
-**Test.** `SimulationTest`, which does not end without the fix.
+**Fix.** At first the sums were stopped at the log's end, and both seeds then kept every promise. Now `EpochLog` reads no file beyond the start of the next, so no reader has to know of this.
+A loop that never waits now [fails the run](../simulation.md#a-task-that-never-waits).
+
+**Test.** `EpochLogTest.whatACancelledAppendLeftInAFileIsNeverRead`.

@@ -177,7 +177,12 @@ public final class EpochLog {
         if (after >= tail.through()) {
             return Chunk.empty(Math.max(after, through));
         }
-        return read(segment(segments.floor(after)), after, maxBytes);
+        Long nextFile = segments.higher(after);
+        Chunk chunk = read(segment(segments.floor(after)), after, maxBytes);
+        // An append that was cancelled just before its file ended has left records there which the log never counted.
+        return nextFile == null
+                ? chunk
+                : Patch.of(new Gap(after, nextFile), chunk).chunk();
     }
 
     /** Deletes whole files that hold nothing after the epoch. Skips its turn while files are in use. */

@@ -8,6 +8,7 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Sections;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
 import java.nio.ByteBuffer;
@@ -88,6 +89,30 @@ class EpochLogTest {
                 machine.boot();
                 assertThat(machine.call(() -> epochs(open(machine)))).hasSize(130);
             }
+        }
+    }
+
+    @Test
+    void whatACancelledAppendLeftInAFileIsNeverRead() {
+        try (World world = new World(1, Topologies.of(2, 1)).bootAll()) {
+            Machine machine = world.machine("a-1");
+            EpochLog log = machine.call(() -> open(machine));
+            machine.run(() -> log.append(chunk(1)));
+            int size = machine.disk().read("log/0").length;
+            try (Scope writer = machine.platform().scope().child()) {
+                writer.spawn("append", () -> log.append(chunk(2)));
+                assertThat(world.runUntil(() -> machine.disk().read("log/0").length > size, 1_000))
+                        .isTrue();
+            }
+            machine.run(() -> {
+                log.endFileBegunBefore(1);
+                log.verify(_ -> {});
+                assertThat(log.through()).isEqualTo(1);
+                assertThat(epochs(log)).containsExactly(1L);
+
+                log.append(chunk(2));
+                assertThat(epochs(log)).containsExactly(1L, 2L);
+            });
         }
     }
 
