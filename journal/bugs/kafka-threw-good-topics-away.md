@@ -16,4 +16,6 @@ The common cause is that nothing limited the share of dead letters. Besides, one
 
 **Fix.** All five are read, and so are decimals, arrays, names with dots and a byte order mark. For the kinds that nobody has thought of, the source [stops when most messages are bad](../kafka-topics-as-they-come.md#when-to-stop).
 
+**Left.** If a topic changes its format midway, about 1,000 messages go to the dead letters before the source stops. They are kept whole there, and the source says so when it stops.
+
 **Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted` and `aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted`.

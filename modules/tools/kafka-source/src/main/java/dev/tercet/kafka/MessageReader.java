@@ -125,10 +125,12 @@ final class MessageReader {
         private TercetException mostlyBad() {
             String reason = Collections.max(reasons.entrySet(), Map.Entry.comparingByValue())
                     .getKey();
+            String earlier = hasGood ? " Earlier ones may already be among the dead letters." : "";
             return new TercetException(
                     ErrorCode.BAD_RECORD,
                     "most of the latest messages in " + topic + " cannot be read, most often because: " + reason
-                            + ". The source stops without committing them. Check --format and --fields, or add"
+                            + ". The source stops without committing them." + earlier
+                            + " Check --format and --fields, or add"
                             + " --allow-mostly-bad if they do belong with the dead letters");
         }
     }

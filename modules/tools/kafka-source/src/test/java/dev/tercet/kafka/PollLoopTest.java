@@ -470,6 +470,16 @@ class PollLoopTest {
     }
 
     @Test
+    void aSourceThatStopsAfterAChangeOfFormatPointsToTheDeadLetters() throws InterruptedException {
+        deadTopic = _ -> CompletableFuture.completedFuture(null);
+        poll(copies(1_000, "1,2"));
+        poll(copies(600, "{}"));
+        stepUntil(_ -> committed() == 1_600);
+        assertThatThrownBy(() -> poll(copies(2_000, "{}")))
+                .hasMessageContaining("Earlier ones may already be among the dead letters");
+    }
+
+    @Test
     void aTopicMayBeAllowedToBeMostlyBad() throws InterruptedException {
         deadTopic = _ -> CompletableFuture.completedFuture(null);
         allowsMostlyBad = true;
