@@ -2,17 +2,13 @@ package dev.tercet.experiments.core;
 
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Duty;
-import dev.tercet.graph.FileIdentity;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.HalfEpoch;
 import dev.tercet.graph.Message;
-import dev.tercet.graph.PageCache;
 import dev.tercet.graph.PageReader;
 import dev.tercet.graph.Pass;
 import dev.tercet.graph.Shard;
-import dev.tercet.graph.ShardFile;
 import dev.tercet.graph.ShardGroup;
-import dev.tercet.graph.ShardWriter;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
@@ -22,7 +18,6 @@ import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,19 +74,7 @@ public final class CoreRate {
     }
 
     static List<Shard> emptyShards(Grouping grouping, int index) {
-        List<Shard> shards = new ArrayList<>();
-        List<byte[]> files = new ArrayList<>();
-        // An empty file is one page.
-        PageReader reader =
-                batch -> batch.forEach(read -> read.into().copyFrom(MemorySegment.ofArray(files.get(read.file()))));
-        PageCache cache = new PageCache(reader, 4 * PageReader.PAGE_BYTES);
-        for (int file = 0; file < grouping.shardsPerGroup(); file++) {
-            int shard = index * grouping.shardsPerGroup() + file;
-            new ShardWriter(new FileIdentity(grouping.sharding(), shard, 0, 0), files::add).finish();
-            shards.add(new Shard(
-                    ShardFile.open(reader, file, PageReader.PAGE_BYTES, grouping.sharding(), shard), cache));
-        }
-        return shards;
+        return new HeapFiles().emptyShards(grouping, index, 4 * PageReader.PAGE_BYTES);
     }
 
     private void run() throws IOException, InterruptedException {

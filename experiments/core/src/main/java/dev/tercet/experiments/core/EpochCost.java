@@ -1,5 +1,8 @@
 package dev.tercet.experiments.core;
 
+import dev.tercet.graph.Changes;
+import dev.tercet.graph.Valuation;
+import dev.tercet.model.Dates;
 import com.sun.management.ThreadMXBean;
 import dev.tercet.graph.Duty;
 import dev.tercet.graph.Grouping;
@@ -23,17 +26,22 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * {@code EpochCost FILE PARTS}: one thread takes a duty's parts through their epochs, in turn. It prints the processor time
+ * {@code EpochCost FILE PARTS [layered]}: one thread takes a duty's parts through their epochs, in turn. It prints the processor time
  * and the garbage of each step for a record, and a hash of all credits, which no change of the pass may alter.
+ * With {@code layered}, it rewrites the shards after two fifths of the stream, packs them after three, and measures the rest.
  */
 public final class EpochCost {
     private static final int SHARDS_PER_PART = 16;
+    private static final long CACHE_BYTES = 512 << 20;
+    private static final int DATE = Dates.live(60_000_000);
+    private static final int RECORDS_PER_LOOK = 32;
     private static final ThreadMXBean THREAD = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final Map<String, long[]> nanosAndBytes = new LinkedHashMap<>();
     private final Grouping grouping;
     private final CreditCodec codec;
     private final List<List<Shard>> shards;
+    private final HeapFiles files = new HeapFiles();
     private long hash;
     private long rounds;
 
@@ -44,17 +52,21 @@ public final class EpochCost {
         grouping = Grouping.ofParts(new Sharding(CoreRate.SEED, parts * SHARDS_PER_PART), parts);
         codec = new CreditCodec(CoreRate.HOMES, CoreRate.SEED, parts);
         shards = IntStream.range(0, parts)
-                .mapToObj(part -> CoreRate.emptyShards(grouping, part))
+                .mapToObj(part -> files.emptyShards(grouping, part, CACHE_BYTES / parts))
                 .toList();
     }
 
     public static void main(String[] args) {
         Recording recording = new Recording(args[0]);
         EpochCost cost = new EpochCost(Integer.parseInt(args[1]));
-        for (int epoch = 0; epoch < recording.epochs(); epoch++) {
-            cost.close(HalfEpoch.arrivalsOf(epoch + 1), cost.grouping.deal(recording.epoch(epoch)));
+        int fifth = args.length > 2 ? recording.epochs() / 5 : 0;
+        for (int epoch = 1; epoch <= recording.epochs(); epoch++) {
+            cost.close(HalfEpoch.arrivalsOf(epoch), cost.grouping.deal(recording.epoch(epoch - 1)));
+            if (epoch == 2 * fifth || epoch == 3 * fifth) {
+                cost.mergeDeltas(epoch, epoch == 2 * fifth);
+            }
         }
-        long records = recording.records();
+        long records = recording.records() - 3L * fifth * Recording.EPOCH_RECORDS;
         cost.nanosAndBytes.forEach((step, sums) ->
                 System.out.printf(Locale.ROOT, "%s %d ns %d B; ", step, sums[0] / records, sums[1] / records));
         long busyNanos =
@@ -63,9 +75,23 @@ public final class EpochCost {
         System.out.printf(Locale.ROOT, "%d rounds; %d%% waiting; credits %x%n", cost.rounds, waiting, cost.hash);
     }
 
+    private void mergeDeltas(int epoch, boolean intoFiles) {
+        for (Shard shard : shards.stream().flatMap(List::stream).toList()) {
+            shard.freeze(epoch);
+            if (intoFiles) {
+                files.rewrite(shard);
+            } else {
+                shard.install(shard.pack(DATE).get());
+            }
+        }
+        nanosAndBytes.clear();
+        slowestNanos = 0;
+    }
+
     private void close(HalfEpoch half, List<Edges> records) {
         Duty duty = new Duty(CoreRate.HOMES, CoreRate.PLAN, 0);
-        List<Pass> passes = each("offer", part -> new ShardGroup(grouping, part, duty, shards.get(part)).begin(half));
+        List<Pass> passes = each("offer", part -> new ShardGroup(grouping, part, duty, shards.get(part)).begin(half, Valuation.of(DATE)));
+        passes.forEach(pass -> pass.allowLooks(records.getFirst().size() / RECORDS_PER_LOOK));
         List<List<Message>> next = each("offer", part -> passes.get(part).deduplicate(records.get(part)));
         for (; !next.getFirst().isEmpty(); rounds++) {
             List<List<Message>> sent = next;
@@ -79,6 +105,7 @@ public final class EpochCost {
                             shards.get(part).get(some.shard() % SHARDS_PER_PART).apply(some));
             return part;
         });
+        each("log", part -> outcomes.get(part).changes().stream().map(some -> Changes.decode(some.encode())).toList());
         List<List<byte[]>> shares =
                 each("split", part -> codec.split(outcomes.get(part).credits(), Credits.NONE));
         each("sum", part -> codec.sum(receivedBy(part, shares)))
