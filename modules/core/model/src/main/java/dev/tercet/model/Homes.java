@@ -1,50 +1,63 @@
 package dev.tercet.model;
 
+import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Gives each number its home region: by its leading digits, or by hash if no prefix matches. */
+/**
+ * Gives each number its home region: by its leading digits, or by hash if no prefix matches. A prefix stands for one range
+ * of numbers of each length, and a table mostly gives the region of a number's range in one step.
+ */
 public final class Homes {
-    private static final int MAX_DIGITS = 15;
-    private static final long[] POWERS_OF_TEN =
-            LongStream.iterate(1, power -> 10 * power).limit(MAX_DIGITS + 1).toArray();
-    private static final long BELOW_THREE_DIGITS = 1_000_000_000_000L;
-    private static final byte NO_PREFIX = -1;
-    private static final byte LONG_PREFIX = -2;
+    /** These two stand in the place of a region. */
+    private static final int NO_PREFIX = Regions.MAX;
 
-    /** Numbers and prefixes are compared with zeros appended up to 15 digits. */
-    private final long[] paddedPrefixes;
+    private static final int SEVERAL = NO_PREFIX + 1;
+    private static final int REGION_BITS = 4;
 
-    private final int[] prefixDigits;
-    private final byte[] byFirstThreeDigits = new byte[1000];
-    private final int[] prefixRegions;
+    /** A <i>bucket</i> is the numbers that agree in their highest bit, and in this many after it. */
+    private static final int BUCKET_BITS = 7;
+
+    private static final int FRACTION_BITS = 52;
+
+    private record Range(long first, long end, int region) {}
+
+    /** The ranges ascend without gaps, and the last one never ends. */
+    private final long[] lastOfRange;
+
+    private final int[] regionOfRange;
+
+    /** Each has the last number of its first range, then the region of the numbers above that, and then of the others. */
+    private final long[] buckets = new long[bucketOf(Numbers.MAX) + 1];
+
     private final int regions;
     private final long seed;
 
     public Homes(Topology topology, long seed) {
-        List<Topology.Site> sites = topology.sites();
-        List<String> prefixes =
-                sites.stream().flatMap(site -> site.prefixes().stream()).toList();
         regions = topology.regions();
-        prefixRegions = IntStream.range(0, regions)
-                .flatMap(region -> sites.get(region).prefixes().stream().mapToInt(_ -> region))
-                .toArray();
         this.seed = seed;
-        prefixDigits = prefixes.stream().mapToInt(String::length).toArray();
-        paddedPrefixes = prefixes.stream()
-                .mapToLong(prefix -> Long.parseLong(prefix) * POWERS_OF_TEN[MAX_DIGITS - prefix.length()])
-                .toArray();
-        Arrays.fill(byFirstThreeDigits, NO_PREFIX);
-        for (int i = 0; i < prefixRegions.length; i++) {
-            int first = (int) (paddedPrefixes[i] / BELOW_THREE_DIGITS);
-            if (prefixDigits[i] > 3) {
-                byFirstThreeDigits[first] = LONG_PREFIX;
-            } else {
-                Arrays.fill(byFirstThreeDigits, first, first + (int) POWERS_OF_TEN[3 - prefixDigits[i]], (byte)
-                        prefixRegions[i]);
+        List<Range> prefixed = rangesOfPrefixes(topology);
+        lastOfRange = new long[2 * prefixed.size() + 1];
+        regionOfRange = new int[lastOfRange.length];
+        Arrays.fill(regionOfRange, NO_PREFIX);
+        int count = 0;
+        for (Range range : prefixed) {
+            if (count == 0 || lastOfRange[count - 1] < range.first - 1) {
+                lastOfRange[count++] = range.first - 1;
             }
+            regionOfRange[count] = range.region;
+            lastOfRange[count++] = range.end - 1;
+        }
+        Arrays.fill(lastOfRange, count, lastOfRange.length, Long.MAX_VALUE);
+        for (int range = 0, bucket = 0; bucket < buckets.length; range++) {
+            long last = Math.min(lastOfRange[range], Numbers.MAX);
+            int end = bucketOf(Math.max(1, last)) + 1;
+            int above = range == count || bucketOf(lastOfRange[range + 1]) < end ? SEVERAL : regionOfRange[range + 1];
+            Arrays.fill(buckets, bucket, end, (last << REGION_BITS | above) << REGION_BITS | regionOfRange[range]);
+            bucket = end;
         }
     }
 
@@ -53,36 +66,57 @@ public final class Homes {
     }
 
     public int of(long number) {
-        int region = Numbers.isValid(number) ? byPrefix(number) : NO_PREFIX;
-        return region >= 0 ? region : (int) (((Numbers.hash(number, seed + 2) >>> 32) * regions()) >>> 32);
+        // The compiler moves this into the rare branch. Written there it would stay a call, and slow the callers' loops.
+        int byHash = (int) (((Numbers.hash(number, seed + 2) >>> 32) * regions) >>> 32);
+        int region = byBucket(number);
+        if (region >= NO_PREFIX) {
+            region = region == SEVERAL ? byRange(number) : region;
+            return region == NO_PREFIX ? byHash : region;
+        }
+        return region;
     }
 
     /** False for a number that gets its home by hash. */
     public boolean hasPrefix(long number) {
-        return Numbers.isValid(number) && byPrefix(number) >= 0;
+        return byRange(number) != NO_PREFIX;
     }
 
     public int edgeClass(long a, long b) {
         return Regions.edgeClass(of(a), of(b));
     }
 
-    private int byPrefix(long number) {
-        // 1233 / 4096 is log10(2), which leaves two candidates for the number of digits.
-        int fewest = (Long.SIZE - Long.numberOfLeadingZeros(number)) * 1233 >>> 12;
-        int digits = fewest + (int) (POWERS_OF_TEN[fewest] - 1 - number >>> 63);
-        long padded = number * POWERS_OF_TEN[MAX_DIGITS - digits];
-        int region = byFirstThreeDigits[(int) (padded / BELOW_THREE_DIGITS)];
-        return region == LONG_PREFIX || digits < 3 ? search(padded, digits) : region;
+    private int byBucket(long number) {
+        if (!Numbers.isValid(number)) {
+            return NO_PREFIX;
+        }
+        long bucket = buckets[bucketOf(number)];
+        // No branch, since a bucket in which a range ends may have many subscribers on either side.
+        int isAbove = (int) ((bucket >>> 2 * REGION_BITS) - number >> 63);
+        return (int) bucket >>> (REGION_BITS & isAbove) & (1 << REGION_BITS) - 1;
     }
 
-    private int search(long padded, int digits) {
-        for (int i = 0; i < prefixRegions.length; i++) {
-            long rest = padded - paddedPrefixes[i];
-            if (Long.compareUnsigned(rest, POWERS_OF_TEN[MAX_DIGITS - prefixDigits[i]]) < 0
-                    && digits >= prefixDigits[i]) {
-                return prefixRegions[i];
+    private int byRange(long number) {
+        int range = Arrays.binarySearch(lastOfRange, number);
+        return regionOfRange[range < 0 ? ~range : range];
+    }
+
+    /** A valid number converts to a double exactly. */
+    private static int bucketOf(long number) {
+        long bits = Double.doubleToRawLongBits((double) number) - Double.doubleToRawLongBits(1);
+        return (int) (bits >>> FRACTION_BITS - BUCKET_BITS);
+    }
+
+    /** Ascending. Prefixes do not overlap, so neither do these. */
+    private static List<Range> rangesOfPrefixes(Topology topology) {
+        List<Range> ranges = new ArrayList<>();
+        for (int region = 0; region < topology.regions(); region++) {
+            for (String prefix : topology.sites().get(region).prefixes()) {
+                for (long first = Long.parseLong(prefix), size = 1; first <= Numbers.MAX; first *= 10, size *= 10) {
+                    ranges.add(new Range(first, first + size, region));
+                }
             }
         }
-        return NO_PREFIX;
+        ranges.sort(Comparator.comparingLong(Range::first));
+        return ranges;
     }
 }
