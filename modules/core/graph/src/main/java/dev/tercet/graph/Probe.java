@@ -12,6 +12,10 @@ final class Probe {
     private static final int SEARCH_RATIO = 8;
 
     private static final int MAX_SEARCHES = 128;
+
+    /** A search takes its last steps in cells that lie in so few cache lines that they are all fetched at once. */
+    private static final int LAST_STEPS = 5;
+
     private static final int PIECE = 1024;
 
     final LongList numbers = new LongList();
@@ -29,6 +33,7 @@ final class Probe {
     private final int[] unfinished = new int[MAX_SEARCHES];
     private final Prefetch prefetch = new Prefetch();
     private int searches;
+    private int longSearches;
     private byte[] marks = {};
 
     void clearMarks() {
@@ -63,7 +68,8 @@ final class Probe {
             searchCellBytes[searches] = cellBytes;
             searchLengths[searches] = length;
             searchIndexes[searches] = index;
-            unfinished[searches] = searches;
+            unfinished[longSearches] = searches;
+            longSearches += oneIfLong(length);
             if (++searches == MAX_SEARCHES) {
                 finishSearches();
             }
@@ -72,27 +78,23 @@ final class Probe {
 
     /** Bisects all the lists in step, and without branches, so that their cache misses overlap. */
     void finishSearches() {
-        long[] asked = numbers.values;
-        for (int left = searches, kept; left > 0; left = kept) {
-            kept = 0;
-            prefetchMiddles(left);
-            for (int i = 0; i < left; i++) {
-                int search = unfinished[i];
-                int half = searchLengths[search] >>> 1;
-                long step = (long) searchCellBytes[search] * half;
-                long start = searchStarts[search];
-                searchStarts[search] =
-                        start + (step & Delta.neighbourAt(start + step) - asked[searchIndexes[search]] - 1 >> 63);
-                int length = searchLengths[search] - half;
-                searchLengths[search] = length;
-                unfinished[kept] = search;
-                kept += 1 - length >>> 31;
-            }
+        while (longSearches > 0) {
+            prefetchMiddles();
+            halveLongSearches();
         }
         for (int search = 0; search < searches; search++) {
+            long start = searchStarts[search];
+            prefetch.add(start, start + (long) searchCellBytes[search] * searchLengths[search]);
+        }
+        prefetch.run();
+        for (int search = 0; search < searches; search++) {
             int index = searchIndexes[search];
+            long asked = numbers.values[index];
             long cell = searchStarts[search];
-            marks[index] ^= (byte) ((Delta.neighbourAt(cell) ^ asked[index]) - 1 >>> 63 & Delta.flipAt(cell));
+            for (int step = 0, length = searchLengths[search]; step < LAST_STEPS; step++, length -= length >>> 1) {
+                cell = halfOf(cell, searchCellBytes[search], length, asked);
+            }
+            marks[index] ^= (byte) ((Delta.neighbourAt(cell) ^ asked) - 1 >>> 63 & Delta.flipAt(cell));
         }
         searches = 0;
     }
@@ -127,12 +129,36 @@ final class Probe {
     }
 
     /** A step of the search is too long a loop for the processor to overlap many of its misses. */
-    private void prefetchMiddles(int left) {
-        for (int i = 0; i < left; i++) {
+    private void prefetchMiddles() {
+        for (int i = 0; i < longSearches; i++) {
             int search = unfinished[i];
             prefetch.add(searchStarts[search] + (long) searchCellBytes[search] * (searchLengths[search] >>> 1));
         }
         prefetch.run();
+    }
+
+    private void halveLongSearches() {
+        int kept = 0;
+        for (int i = 0; i < longSearches; i++) {
+            int search = unfinished[i];
+            int length = searchLengths[search];
+            long asked = numbers.values[searchIndexes[search]];
+            searchStarts[search] = halfOf(searchStarts[search], searchCellBytes[search], length, asked);
+            searchLengths[search] = length - (length >>> 1);
+            unfinished[kept] = search;
+            kept += oneIfLong(searchLengths[search]);
+        }
+        longSearches = kept;
+    }
+
+    /** Where that half of some cells starts which could have the number. */
+    private static long halfOf(long cells, int cellBytes, int length, long number) {
+        long step = (long) cellBytes * (length >>> 1);
+        return cells + (step & Delta.neighbourAt(cells + step) - number - 1 >> 63);
+    }
+
+    private static int oneIfLong(int length) {
+        return (1 << LAST_STEPS) - length >>> 31;
     }
 
     /** Copies the list a piece at a time, so that the heap never holds a hub's slice. */
