@@ -60,11 +60,18 @@ final class Deduplicator {
         for (int start = 0, end, offered = 0; start < asked.size(); start = end) {
             end = rows.takeForLookup(group, asked, start);
             rows.markPresent(asked);
+            boolean canOfferAtOnce = rows.areWhole() && offered == found.size();
             for (int i = start; i < end; i++) {
                 found.addIf(rows.probe.mark(i - start) ^ absent, asked.key(i), asked.neighbour(i));
             }
+            if (canOfferAtOnce) {
+                rows.keepMarked(1 - absent, offered);
+                shipper.offer(found);
+                offered = found.size();
+            }
             while (offered < found.size() && (end == asked.size() || isTimeToOffer(found, offered))) {
-                offered = shipper.offer(found, offered);
+                offered = rows.take(group, found, offered);
+                shipper.offer(found);
             }
         }
         asked = new Entries();

@@ -34,7 +34,9 @@ final class Rows {
     /** Where each row's entries start among those that were given. One more cell has the end of the last. */
     private final int[] starts = new int[BATCH + 1];
 
+    private final int[] keptRows = new int[BATCH];
     private int size;
+    private boolean hasHalfPages;
 
     int size() {
         return size;
@@ -73,17 +75,63 @@ final class Rows {
         }
         end = entries.rowEnd(end - 1);
         starts[size] = end;
+        hasHalfPages = false;
         for (int row = 0; row < size; row++) {
             keys[row] = all[starts[row]];
             shards[row] = group.shardOf(keys[row]);
             shards[row].lookups += isLookup ? 1 : 0;
-            aim(row, fileOf(shards[row], entries, starts[row], isLookup));
+            FileRows file = fileOf(shards[row], entries, starts[row], isLookup);
+            hasHalfPages |= file != shards[row].stored();
+            aim(row, file);
         }
         locate();
         if (hasUncachedRow()) {
             readAhead(group, entries, start, isLookup);
         }
         return end;
+    }
+
+    /** Whether the rows can be read whole. */
+    boolean areWhole() {
+        return !hasHalfPages;
+    }
+
+    /**
+     * After {@link #markPresent}, keeps the rows of the entries with one mark, which spares finding them again.
+     *
+     * @param start where those entries begin in the list to which they have been copied
+     */
+    void keepMarked(int mark, int start) {
+        int kept = 0;
+        int first = starts[0];
+        int end = starts[size];
+        int copied = start;
+        // One loop over all entries, without branches, since most rows have only one.
+        for (int i = first, row = 0, rowStart = start; i < end; i++) {
+            copied += probe.mark(i - first) ^ mark ^ 1;
+            int endsRow = starts[row + 1] - i - 2 >>> 31;
+            keptRows[kept] = row;
+            starts[kept] = rowStart;
+            kept += endsRow & rowStart - copied >>> 31;
+            rowStart += copied - rowStart & -endsRow;
+            row += endsRow;
+        }
+        for (int row = 0; row < kept; row++) {
+            moveDown(keptRows[row], row);
+        }
+        size = kept;
+        starts[size] = copied;
+    }
+
+    private void moveDown(int from, int to) {
+        shards[to] = shards[from];
+        keys[to] = keys[from];
+        activeSlots[to] = activeSlots[from];
+        frozenSlots[to] = frozenSlots[from];
+        packedRows[to] = packedRows[from];
+        FileRow spare = stored[to];
+        stored[to] = stored[from];
+        stored[from] = spare;
     }
 
     private boolean hasUncachedRow() {

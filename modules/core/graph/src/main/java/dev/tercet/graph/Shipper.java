@@ -33,9 +33,8 @@ final class Shipper {
         this.outbox = outbox;
     }
 
-    /** Tells the other ends of a batch of the edges that this group has found to change. Returns where the batch ends. */
-    int offer(Entries found, int start) {
-        int end = rows.take(group, found, start);
+    /** Tells the other ends of a batch of the edges that this group has found to change. Their rows have been taken. */
+    void offer(Entries found) {
         rows.fetch();
         for (int row = 0; row < rows.size(); row++) {
             long subscriber = sharding.number(rows.key(row));
@@ -45,7 +44,6 @@ final class Shipper {
                 offerRow(found, row, subscriber);
             }
         }
-        return end;
     }
 
     /** @param mayAskBack only the first ask of an edge may be answered by another */
