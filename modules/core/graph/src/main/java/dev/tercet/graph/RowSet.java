@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * One row as a hash set, for other rows to be matched against. A merge would wait for each comparison before the next;
- * here all look-ups are independent. The table is kept sparse, so that they hardly ever branch.
+ * here all look-ups are independent. Numbers with the same cell are chained, so filling it never branches, and the table
+ * is kept sparse, so that most numbers which it lacks meet a free cell.
  */
 final class RowSet {
     /** Marks a number that has been flipped out. */
@@ -20,9 +21,11 @@ final class RowSet {
     /** A number's place plus the base. Raising the base frees all cells at once. */
     private int[] cells = {};
 
+    /** By place: what the number's cell held before. */
+    private int[] earlier = {};
+
     private int base;
     private int shift;
-    private int mask;
 
     RowSet(long multiplier) {
         this.multiplier = multiplier;
@@ -31,7 +34,7 @@ final class RowSet {
     /** @param moreFlips how many numbers may be flipped later */
     void setTo(LongList row, int moreFlips) {
         int most = row.size + moreFlips + 1;
-        int length = Integer.highestOneBit(Math.max(8 * most, Math.min(SPARSE_CELLS, 128 * most)));
+        int length = Integer.highestOneBit(Math.max(16 * most, Math.min(SPARSE_CELLS, 128 * most)));
         base += numbers.size;
         if (length > cells.length) {
             cells = new int[length];
@@ -39,27 +42,25 @@ final class RowSet {
             Arrays.fill(cells, 0);
             base = 0;
         }
-        mask = length - 1;
-        shift = Long.numberOfLeadingZeros(mask);
+        shift = Long.numberOfLeadingZeros(length - 1);
         numbers.size = 1;
         numbers.reserve(most);
         numbers.addAll(row.values, 0, row.size);
-        for (int place = 1; place < numbers.size; place++) {
-            int cell = firstCell(numbers.values[place]);
-            while (cells[cell] > base) {
-                cell = cell + 1 & mask;
-            }
-            cells[cell] = base + place;
+        if (most > earlier.length) {
+            earlier = new int[2 * most];
+        }
+        for (int place = 1, end = numbers.size; place < end; place++) {
+            link(place);
         }
     }
 
     void flip(long number) {
-        int cell = find(number);
-        if (cells[cell] > base) {
-            numbers.values[cells[cell] - base] ^= GONE;
+        int place = find(number);
+        if (place > 0) {
+            numbers.values[place] ^= GONE;
         } else {
-            cells[cell] = base + numbers.size;
             numbers.add(number);
+            link(numbers.size - 1);
         }
     }
 
@@ -68,12 +69,13 @@ final class RowSet {
         long[] asked = list.values;
         long[] held = numbers.values;
         int kept = 0;
-        for (int i = 0; i < list.size; i++) {
+        for (int i = 0, size = keepWithTakenCells(asked, list.size); i < size; i++) {
             long number = asked[i];
-            int place = place(firstCell(number));
+            int place = cells[firstCell(number)] - base;
             long difference = held[place] ^ number;
-            if ((-difference & -(long) place) < 0) {
-                difference = held[place(find(number))] ^ number;
+            // Negative only if it differs and the chain goes on: one rare branch instead of two common ones.
+            if ((-difference & (long) base - earlier[place]) < 0) {
+                difference = held[find(number)] ^ number;
             }
             asked[kept] = number;
             kept += (int) (difference - 1 >>> 63);
@@ -81,17 +83,29 @@ final class RowSet {
         list.size = kept;
     }
 
-    private int find(long number) {
-        int cell = firstCell(number);
-        while (cells[cell] > base && (numbers.values[cells[cell] - base] & ~GONE) != number) {
-            cell = cell + 1 & mask;
+    private int keepWithTakenCells(long[] asked, int size) {
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            long number = asked[i];
+            asked[kept] = number;
+            kept += base - cells[firstCell(number)] >>> 31;
         }
-        return cell;
+        return kept;
     }
 
-    private int place(int cell) {
-        int place = cells[cell] - base;
-        return place & ~(place >> 31);
+    private void link(int place) {
+        int cell = firstCell(numbers.values[place]);
+        earlier[place] = cells[cell];
+        cells[cell] = base + place;
+    }
+
+    /** The number's place, or 0. */
+    private int find(long number) {
+        int place = cells[firstCell(number)] - base;
+        while (place > 0 && (numbers.values[place] & ~GONE) != number) {
+            place = earlier[place] - base;
+        }
+        return Math.max(place, 0);
     }
 
     /** It mixes twice. After one product, a block of numbers lies in a few long runs if the multiplier is unlucky. */
