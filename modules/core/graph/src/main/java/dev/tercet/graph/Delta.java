@@ -51,21 +51,35 @@ final class Delta implements AutoCloseable {
         return rowCount == 0;
     }
 
-    /** A search often runs on into the next cache line. */
-    void prefetchSlot(long key, Prefetch prefetch) {
-        prefetch.add(firstSlot(key));
-        prefetch.add(firstSlot(key + 3));
+    /** Sets the first cells of the array to what {@link #find} gives for a range of the keys. */
+    void findAll(long[] keys, int from, int to, Prefetch prefetch, long[] found) {
+        if (slots == NOTHING) {
+            Arrays.fill(found, 0, to - from, NOTHING);
+            return;
+        }
+        for (int i = from; i < to; i++) {
+            prefetch.touch(firstSlot(keys[i]));
+            // A search often runs on into the next cache line.
+            prefetch.touch(firstSlot(keys[i] + 2));
+        }
+        for (int i = from; i < to; i++) {
+            found[i - from] = find(keys[i]);
+        }
     }
 
     /** The key's slot, or the free one where it belongs. */
     long find(long key) {
-        for (long place = key; ; place++) {
-            long slot = firstSlot(place);
-            // Negative only if the slot is taken and has another key: one branch to mispredict instead of two.
-            if ((-(keyAt(slot) ^ key) & -(long) offset(slot)) >= 0) {
-                return slot;
-            }
+        // The first step has no branch, which leaves half as many to mispredict.
+        long place = key + oneIfOthers(firstSlot(key), key);
+        while (oneIfOthers(firstSlot(place), key) == 1) {
+            place++;
         }
+        return firstSlot(place);
+    }
+
+    /** 1 if the slot is taken by another key, or else 0. */
+    private static long oneIfOthers(long slot, long key) {
+        return (-(keyAt(slot) ^ key) & -(long) offset(slot)) >>> 63;
     }
 
     /** Insertions less removals. */
@@ -73,25 +87,37 @@ final class Delta implements AutoCloseable {
         return Raw.getInt(row(slot));
     }
 
-    void prefetchRow(long slot, Prefetch prefetch) {
-        long end = cell(slot, size(slot));
-        if (size(slot) > MAX_PLAIN_ROW) {
-            prefetch.add(row(slot));
-            prefetch.add(end - (long) cellBytes * tailSize(slot), end);
-        } else {
-            prefetch.add(row(slot), end);
+    void prefetchRows(long[] found, int count, Prefetch prefetch) {
+        for (int i = 0; i < count && !isEmpty(); i++) {
+            long slot = found[i];
+            if (!prefetchIfShort(slot, MAX_PLAIN_ROW, prefetch)) {
+                prefetch.add(row(slot));
+                prefetch.add(cell(slot, size(slot) - tailSize(slot)), cell(slot, size(slot)));
+            }
         }
+        prefetch.run();
+    }
+
+    /** Prepares to {@link #search} some rows. */
+    void prefetchShortRows(long[] found, int count, Prefetch prefetch) {
+        for (int i = 0; i < count && !isEmpty(); i++) {
+            prefetchIfShort(found[i], Probe.SHORT_LIST, prefetch);
+        }
+        prefetch.run();
+    }
+
+    private boolean prefetchIfShort(long slot, int most, Prefetch prefetch) {
+        if (size(slot) > most) {
+            return false;
+        }
+        prefetch.add(row(slot), row(slot) + usedBytes(slot));
+        return true;
     }
 
     void prefetchRows(long[] keys, int from, int to, Prefetch prefetch) {
-        for (int i = from; i < to; i++) {
-            prefetchSlot(keys[i], prefetch);
-        }
-        prefetch.run();
-        for (int i = from; i < to; i++) {
-            prefetchRow(find(keys[i]), prefetch);
-        }
-        prefetch.run();
+        long[] found = new long[to - from];
+        findAll(keys, from, to, prefetch, found);
+        prefetchRows(found, found.length, prefetch);
     }
 
     /** Flips the row's differences in an ascending list. */
@@ -121,7 +147,9 @@ final class Delta implements AutoCloseable {
     void search(long slot, Probe probe, int from, int to) {
         int body = size(slot) - tailSize(slot);
         probe.search(cell(slot, 0), cellBytes, body, from, to);
-        probe.search(cell(slot, body), cellBytes, tailSize(slot), from, to);
+        if (body < size(slot)) {
+            probe.search(cell(slot, body), cellBytes, tailSize(slot), from, to);
+        }
     }
 
     /** Applies the row's edits to the states of a range of ascending neighbours. */
@@ -186,15 +214,8 @@ final class Delta implements AutoCloseable {
             while (4L * (rowCount + count) > 3L * slotCount) {
                 growSlots();
             }
-            for (int i = 0; i < count; i++) {
-                prefetchSlot(entries.key(start + i), prefetch);
-            }
-            prefetch.run();
-            for (int i = 0; i < count; i++) {
-                found[i] = find(entries.key(start + i));
-                prefetchRow(found[i], prefetch);
-            }
-            prefetch.run();
+            findAll(entries.keys.values, start, start + count, prefetch, found);
+            prefetchRows(found, count, prefetch);
             for (int from = start, to; from < end; from = to) {
                 to = entries.rowEnd(from);
                 long key = entries.key(from);
@@ -452,20 +473,20 @@ final class Delta implements AutoCloseable {
     private void compactRows(int words) {
         long larger = memory.allocate((long) words * WORD_BYTES);
         Prefetch prefetch = new Prefetch();
+        long[] batch = new long[BATCH];
         usedWords = 1;
         for (int start = 0; start < slotCount; start += BATCH) {
-            int end = Math.min(slotCount, start + BATCH);
-            for (int place = start; place < end; place++) {
-                prefetchRow(firstSlot(place), prefetch);
+            int count = 0;
+            for (int place = start; place < Math.min(slotCount, start + BATCH); place++) {
+                batch[count] = firstSlot(place);
+                count += -offset(firstSlot(place)) >>> 31;
             }
-            prefetch.run();
-            for (int place = start; place < end; place++) {
-                long slot = firstSlot(place);
-                if (offset(slot) != 0) {
-                    Raw.copy(row(slot), larger + (long) WORD_BYTES * usedWords, usedBytes(slot));
-                    place(slot, usedWords, size(slot));
-                    usedWords += words(size(slot));
-                }
+            prefetchRows(batch, count, prefetch);
+            for (int i = 0; i < count; i++) {
+                long slot = batch[i];
+                Raw.copy(row(slot), larger + (long) WORD_BYTES * usedWords, usedBytes(slot));
+                place(slot, usedWords, size(slot));
+                usedWords += words(size(slot));
             }
         }
         free(rows, (long) rowWords * WORD_BYTES);

@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import java.util.Arrays;
 import dev.tercet.model.offheap.Memory;
 
 /**
@@ -73,15 +74,24 @@ public final class Layer implements AutoCloseable {
         return isEmpty() ? 0 : block.bytes() + memory.inUseBytes();
     }
 
-    void prefetchIndex(long key, Prefetch prefetch) {
-        prefetch.add(index + Integer.BYTES * bucketOf(key));
-    }
-
-    /** The index should have been fetched. */
-    void prefetchBucket(long key, Prefetch prefetch) {
-        long bucket = bucketOf(key);
-        long first = firstRow(bucket);
-        prefetch.add(first, Math.min(first + PREFETCHED_BYTES, firstRow(bucket + 1)));
+    /** Sets the array to what {@link #find} gives for the first few keys. */
+    void findAll(long[] keys, int count, Prefetch prefetch, long[] found) {
+        if (isEmpty()) {
+            Arrays.fill(found, 0, count, PackedRow.EMPTY);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            found[i] = bucketOf(keys[i]);
+            prefetch.touch(index + (Integer.BYTES * found[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            long first = firstRow(found[i]);
+            prefetch.add(first, Math.min(first + PREFETCHED_BYTES, firstRow(found[i] + 1)));
+        }
+        prefetch.run();
+        for (int i = 0; i < count; i++) {
+            found[i] = find(keys[i]);
+        }
     }
 
     /** The key's row, which is {@link PackedRow#EMPTY} if it has none. */

@@ -20,6 +20,11 @@ final class Prefetch {
         addresses.add(address);
     }
 
+    /** Loads at once, which is cheaper in a loop that does little else. */
+    void touch(long address) {
+        loaded += Raw.get(address);
+    }
+
     /** The range may be empty. */
     void add(long start, long end) {
         long line = start & -LINE_BYTES;

@@ -16,6 +16,9 @@ final class Probe {
     /** A search takes its last steps in cells that lie in so few cache lines that they are all fetched at once. */
     private static final int LAST_STEPS = 5;
 
+    /** Such a list is searched at once, so it should have been fetched. */
+    static final int SHORT_LIST = 1 << LAST_STEPS;
+
     private static final int PIECE = 1024;
 
     final LongList numbers = new LongList();
@@ -54,6 +57,25 @@ final class Probe {
 
     /** Flips, by the next {@link #finishSearches}, those in a range of the numbers that some cells of a {@link Delta} flip. */
     void search(long address, int cellBytes, int length, int from, int to) {
+        if (length > SHORT_LIST) {
+            searchLater(address, cellBytes, length, from, to);
+            return;
+        }
+        for (int index = from; index < to && length > 0; index++) {
+            searchShort(address, cellBytes, length, index);
+        }
+    }
+
+    private void searchShort(long cells, int cellBytes, int length, int index) {
+        long asked = numbers.values[index];
+        long cell = cells;
+        for (int step = 0, left = length; step < LAST_STEPS; step++, left -= left >>> 1) {
+            cell = halfOf(cell, cellBytes, left, asked);
+        }
+        marks[index] ^= (byte) ((Delta.neighbourAt(cell) ^ asked) - 1 >>> 63 & Delta.flipAt(cell));
+    }
+
+    private void searchLater(long address, int cellBytes, int length, int from, int to) {
         if (to - from > MAX_SEARCHES) {
             // A piece of one hub's slice meets only a stretch of another's.
             int start = lowerBound(address, cellBytes, length, numbers.values[from]);
@@ -63,13 +85,12 @@ final class Probe {
                 return;
             }
         }
-        for (int index = from; index < to && length > 0; index++) {
+        for (int index = from; index < to; index++) {
             searchStarts[searches] = address;
             searchCellBytes[searches] = cellBytes;
             searchLengths[searches] = length;
             searchIndexes[searches] = index;
-            unfinished[longSearches] = searches;
-            longSearches += oneIfLong(length);
+            unfinished[longSearches++] = searches;
             if (++searches == MAX_SEARCHES) {
                 finishSearches();
             }
@@ -88,13 +109,7 @@ final class Probe {
         }
         prefetch.run();
         for (int search = 0; search < searches; search++) {
-            int index = searchIndexes[search];
-            long asked = numbers.values[index];
-            long cell = searchStarts[search];
-            for (int step = 0, length = searchLengths[search]; step < LAST_STEPS; step++, length -= length >>> 1) {
-                cell = halfOf(cell, searchCellBytes[search], length, asked);
-            }
-            marks[index] ^= (byte) ((Delta.neighbourAt(cell) ^ asked) - 1 >>> 63 & Delta.flipAt(cell));
+            searchShort(searchStarts[search], searchCellBytes[search], searchLengths[search], searchIndexes[search]);
         }
         searches = 0;
     }
@@ -158,7 +173,7 @@ final class Probe {
     }
 
     private static int oneIfLong(int length) {
-        return (1 << LAST_STEPS) - length >>> 31;
+        return SHORT_LIST - length >>> 31;
     }
 
     /** Copies the list a piece at a time, so that the heap never holds a hub's slice. */

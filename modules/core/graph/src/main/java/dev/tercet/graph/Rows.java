@@ -1,11 +1,14 @@
 package dev.tercet.graph;
 
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.util.function.LongConsumer;
 
 /**
- * A batch of rows, as they stand in all their layers. Finding a row is a chain of loads that each wait for the last.
+ * A batch of rows of one shard, as they stand in all their layers. Finding a row is a chain of loads that each wait for the last.
  * Taking one link at a time for the whole batch lets those waits overlap, and lets the disk read its pages together.
- * A batch holds only while its shards do not change.
+ * A batch holds only while its shard does not change.
  */
 final class Rows {
     /** As a neighbour, the end of a row. */
@@ -25,7 +28,6 @@ final class Rows {
     final Probe probe = new Probe();
 
     private final Prefetch prefetch = new Prefetch();
-    private final Shard[] shards = new Shard[BATCH];
     private final long[] keys = new long[BATCH];
     private final long[] activeSlots = new long[BATCH];
     private final long[] frozenSlots = new long[BATCH];
@@ -35,7 +37,12 @@ final class Rows {
     private final int[] starts = new int[BATCH + 1];
 
     private final int[] keptRows = new int[BATCH];
+    private @Nullable Shard shard;
     private int size;
+
+    /** The same, or 0 while the shard's file is empty. */
+    private int rowsInFile;
+
     private boolean hasHalfPages;
 
     int size() {
@@ -65,26 +72,25 @@ final class Rows {
     }
 
     private int take(ShardGroup group, Entries entries, int start, boolean isLookup) {
-        int end = start;
         long[] all = entries.keys.values;
-        size = 0;
+        long nextShard = group.sharding.firstKey(group.sharding.shardOfKey(all[start]) + 1);
+        int end = start;
+        int count = 0;
         // Each entry is written as the start of a row, and kept if it is one. That spares a mispredicted branch a row.
-        for (long previous = -1; end < entries.size() && size < BATCH; previous = all[end++]) {
-            starts[size] = end;
-            size += (int) (previous - all[end] >>> 63);
+        for (long previous = -1; end < entries.size() && count < BATCH && all[end] < nextShard; previous = all[end++]) {
+            starts[count] = end;
+            keys[count] = all[end];
+            count += (int) (previous - all[end] >>> 63);
         }
         end = entries.rowEnd(end - 1);
-        starts[size] = end;
-        hasHalfPages = false;
-        for (int row = 0; row < size; row++) {
-            keys[row] = all[starts[row]];
-            shards[row] = group.shardOf(keys[row]);
-            shards[row].lookups += isLookup ? 1 : 0;
-            FileRows file = fileOf(shards[row], entries, starts[row], isLookup);
-            hasHalfPages |= file != shards[row].stored();
+        starts[count] = end;
+        locate(group.shardOf(all[start]), count);
+        shard().lookups += isLookup ? size : 0;
+        for (int row = 0; row < rowsInFile; row++) {
+            FileRows file = fileOf(shard(), entries, starts[row], isLookup);
+            hasHalfPages |= file != shard().stored();
             aim(row, file);
         }
-        locate();
         if (hasUncachedRow()) {
             readAhead(group, entries, start, isLookup);
         }
@@ -120,22 +126,24 @@ final class Rows {
             moveDown(keptRows[row], row);
         }
         size = kept;
+        rowsInFile = Math.min(rowsInFile, size);
         starts[size] = copied;
     }
 
     private void moveDown(int from, int to) {
-        shards[to] = shards[from];
         keys[to] = keys[from];
         activeSlots[to] = activeSlots[from];
         frozenSlots[to] = frozenSlots[from];
         packedRows[to] = packedRows[from];
-        FileRow spare = stored[to];
-        stored[to] = stored[from];
-        stored[from] = spare;
+        if (hasFile()) {
+            FileRow spare = stored[to];
+            stored[to] = stored[from];
+            stored[from] = spare;
+        }
     }
 
     private boolean hasUncachedRow() {
-        for (int row = 0; row < size; row++) {
+        for (int row = 0; row < rowsInFile; row++) {
             if (!stored[row].isCached()) {
                 return true;
             }
@@ -157,24 +165,19 @@ final class Rows {
     }
 
     /** Becomes one row. */
-    Rows take(Shard shard, long key) {
-        size = 1;
+    Rows take(Shard holder, long key) {
         keys[0] = key;
-        shards[0] = shard;
-        aim(0, shard.stored());
-        locate();
+        locate(holder, 1);
+        aim(0, holder.stored());
         return this;
     }
 
     /** Prepares to read all the rows, or the starts of those that are long. */
     void fetch() {
-        for (int row = 0; row < size; row++) {
-            Shard shard = shards[row];
-            shard.wholeReads++;
-            shard.active().prefetchRow(activeSlots[row], prefetch);
-            if (!shard.frozen().isEmpty()) {
-                shard.frozen().prefetchRow(frozenSlots[row], prefetch);
-            }
+        shard().wholeReads += size;
+        shard().active().prefetchRows(activeSlots, size, prefetch);
+        shard().frozen().prefetchRows(frozenSlots, size, prefetch);
+        for (int row = 0; row < rowsInFile; row++) {
             stored[row].want(SHORT_ROW_PAGES);
         }
         prefetchPages();
@@ -186,10 +189,12 @@ final class Rows {
         probe.numbers.size = 0;
         probe.numbers.addAll(entries.neighbours.values, start, starts[size]);
         probe.clearMarks();
-        for (int row = 0; row < size; row++) {
+        for (int row = 0; row < rowsInFile; row++) {
             stored[row].want(probe.numbers.values, from(row) - start, to(row) - start);
         }
         prefetchPages();
+        shard().active().prefetchShortRows(activeSlots, size, prefetch);
+        shard().frozen().prefetchShortRows(frozenSlots, size, prefetch);
         for (int row = 0; row < size; row++) {
             flipPresent(row, from(row) - start, to(row) - start);
         }
@@ -218,8 +223,9 @@ final class Rows {
         long[] states = new long[entries.size()];
         for (int start = 0, end; start < entries.size(); start = end) {
             end = take(group, entries, start, !withDates);
-            for (int row = 0; row < size; row++) {
-                shards[row].active().prefetchRow(activeSlots[row], prefetch);
+            shard().active().prefetchRows(activeSlots, size, prefetch);
+            shard().frozen().prefetchRows(frozenSlots, size, prefetch);
+            for (int row = 0; row < rowsInFile; row++) {
                 stored[row].want(entries.neighbours.values, from(row), to(row));
             }
             prefetchPages();
@@ -234,10 +240,12 @@ final class Rows {
 
     /** Sets the states of a range of a row's ascending neighbours, in an array that has zeros there. */
     void readStates(int row, long[] neighbours, int from, int to, boolean withDates, long[] states) {
-        stored[row].readStates(neighbours, from, to, withDates, probe, states);
-        shards[row].layer().edit(packedRows[row], neighbours, from, to, states);
-        shards[row].frozen().edit(frozenSlots[row], neighbours, from, to, states);
-        shards[row].active().edit(activeSlots[row], neighbours, from, to, states);
+        if (hasFile()) {
+            stored[row].readStates(neighbours, from, to, withDates, probe, states);
+        }
+        shard().layer().edit(packedRows[row], neighbours, from, to, states);
+        shard().frozen().edit(frozenSlots[row], neighbours, from, to, states);
+        shard().active().edit(activeSlots[row], neighbours, from, to, states);
     }
 
     /**
@@ -247,7 +255,7 @@ final class Rows {
      */
     void markPresent(int row, int[] listStarts, int lists) {
         probe.clearMarks();
-        for (int list = 0; list < lists; list++) {
+        for (int list = 0; list < lists && hasFile(); list++) {
             stored[row].want(probe.numbers.values, listStarts[list], listStarts[list + 1]);
         }
         for (int list = 0; list < lists; list++) {
@@ -257,23 +265,23 @@ final class Rows {
     }
 
     long degree(int row) {
-        Shard shard = shards[row];
-        return stored[row].degree(probe.runs)
-                + PackedRow.netChange(packedRows[row])
-                + shard.frozen().netChange(frozenSlots[row])
-                + shard.active().netChange(activeSlots[row]);
+        return (hasFile() ? stored[row].degree(probe.runs) : 0)
+                + (packedRows[row] == PackedRow.EMPTY ? 0 : PackedRow.netChange(packedRows[row]))
+                + (shard().frozen().isEmpty() ? 0 : shard().frozen().netChange(frozenSlots[row]))
+                + shard().active().netChange(activeSlots[row]);
     }
 
     /** Sets the list to the row's neighbours, ascending. */
     LongList read(int row, LongList list) {
-        Shard shard = shards[row];
         list.size = 0;
-        stored[row].appendTo(list, probe.runs);
-        shard.layer().overlay(packedRows[row], 0, END, list, probe.unpacked);
-        if (!shard.frozen().isEmpty()) {
-            shard.frozen().overlay(frozenSlots[row], list, probe.unpacked);
+        if (hasFile()) {
+            stored[row].appendTo(list, probe.runs);
         }
-        shard.active().overlay(activeSlots[row], list, probe.unpacked);
+        shard().layer().overlay(packedRows[row], 0, END, list, probe.unpacked);
+        if (!shard().frozen().isEmpty()) {
+            shard().frozen().overlay(frozenSlots[row], list, probe.unpacked);
+        }
+        shard().active().overlay(activeSlots[row], list, probe.unpacked);
         return list;
     }
 
@@ -282,16 +290,15 @@ final class Rows {
      * each layer. Returns the greatest neighbour that it could have, which is {@link #END} for the last piece.
      */
     long readPiece(int row, long after, int wanted, LongList list) {
-        Shard shard = shards[row];
         list.size = 0;
-        long through = stored[row].appendRange(after, wanted, list);
-        through = Math.min(through, shard.layer().endOfPiece(packedRows[row], after, wanted));
-        through = Math.min(through, shard.frozen().endOfPiece(frozenSlots[row], after, wanted));
-        through = Math.min(through, shard.active().endOfPiece(activeSlots[row], after, wanted));
+        long through = hasFile() ? stored[row].appendRange(after, wanted, list) : END;
+        through = Math.min(through, shard().layer().endOfPiece(packedRows[row], after, wanted));
+        through = Math.min(through, shard().frozen().endOfPiece(frozenSlots[row], after, wanted));
+        through = Math.min(through, shard().active().endOfPiece(activeSlots[row], after, wanted));
         list.keepBetween(after, through);
-        shard.layer().overlay(packedRows[row], after, through, list, probe.unpacked);
-        shard.frozen().overlay(frozenSlots[row], after, through, list, probe.unpacked);
-        shard.active().overlay(activeSlots[row], after, through, list, probe.unpacked);
+        shard().layer().overlay(packedRows[row], after, through, list, probe.unpacked);
+        shard().frozen().overlay(frozenSlots[row], after, through, list, probe.unpacked);
+        shard().active().overlay(activeSlots[row], after, through, list, probe.unpacked);
         return through;
     }
 
@@ -314,11 +321,11 @@ final class Rows {
     }
 
     /** Visits a row's neighbours after the given one, a piece at a time. */
-    void forEachNeighbour(Shard shard, long key, long after, int wanted, LongConsumer visitor) {
+    void forEachNeighbour(Shard holder, long key, long after, int wanted, LongConsumer visitor) {
         LongList piece = new LongList();
         for (long through = after; through != END; ) {
             // The visitor may have used these rows for other reads.
-            through = take(shard, key).readPiece(0, through, wanted, piece);
+            through = take(holder, key).readPiece(0, through, wanted, piece);
             for (int i = 0; i < piece.size; i++) {
                 visitor.accept(piece.values[i]);
             }
@@ -338,7 +345,7 @@ final class Rows {
                 if (degree(row) > piece) {
                     new Rows()
                             .forEachNeighbour(
-                                    shards[row], key, 0, piece, neighbour -> visitor.entry(key, subscriber, neighbour));
+                                    shard(), key, 0, piece, neighbour -> visitor.entry(key, subscriber, neighbour));
                     continue;
                 }
                 read(row, neighbours);
@@ -350,38 +357,35 @@ final class Rows {
     }
 
     private void flipPresent(int row, int from, int to) {
-        Shard shard = shards[row];
-        stored[row].flip(probe, from, to);
-        shard.layer().search(packedRows[row], probe, from, to);
-        if (!shard.frozen().isEmpty()) {
-            shard.frozen().search(frozenSlots[row], probe, from, to);
+        if (hasFile()) {
+            stored[row].flip(probe, from, to);
         }
-        shard.active().search(activeSlots[row], probe, from, to);
+        if (packedRows[row] != PackedRow.EMPTY) {
+            shard().layer().search(packedRows[row], probe, from, to);
+        }
+        if (!shard().frozen().isEmpty()) {
+            shard().frozen().search(frozenSlots[row], probe, from, to);
+        }
+        shard().active().search(activeSlots[row], probe, from, to);
     }
 
-    private void locate() {
-        for (int row = 0; row < size; row++) {
-            shards[row].active().prefetchSlot(keys[row], prefetch);
-            if (!shards[row].frozen().isEmpty()) {
-                shards[row].frozen().prefetchSlot(keys[row], prefetch);
-            }
-            if (!shards[row].layer().isEmpty()) {
-                shards[row].layer().prefetchIndex(keys[row], prefetch);
-            }
-        }
-        prefetch.run();
-        for (int row = 0; row < size; row++) {
-            if (!shards[row].layer().isEmpty()) {
-                shards[row].layer().prefetchBucket(keys[row], prefetch);
-            }
-        }
-        prefetch.run();
-        for (int row = 0; row < size; row++) {
-            Layer layer = shards[row].layer();
-            packedRows[row] = layer.isEmpty() ? PackedRow.EMPTY : layer.find(keys[row]);
-            activeSlots[row] = shards[row].active().find(keys[row]);
-            frozenSlots[row] = shards[row].frozen().find(keys[row]);
-        }
+    /** Becomes the rows of the first few keys, and finds them in all layers but the file. */
+    private void locate(Shard holder, int count) {
+        shard = holder;
+        size = count;
+        rowsInFile = holder.file().dataPages() == 0 ? 0 : size;
+        hasHalfPages = false;
+        holder.layer().findAll(keys, size, prefetch, packedRows);
+        holder.frozen().findAll(keys, 0, size, prefetch, frozenSlots);
+        holder.active().findAll(keys, 0, size, prefetch, activeSlots);
+    }
+
+    private Shard shard() {
+        return Objects.requireNonNull(shard);
+    }
+
+    private boolean hasFile() {
+        return rowsInFile > 0;
     }
 
     private void aim(int row, FileRows file) {
@@ -393,7 +397,7 @@ final class Rows {
     }
 
     private void prefetchAges(boolean hasTables) {
-        for (int row = 0; row < size; row++) {
+        for (int row = 0; row < rowsInFile; row++) {
             stored[row].prefetchAges(prefetch, hasTables);
         }
         prefetch.run();
@@ -401,11 +405,11 @@ final class Rows {
 
     /** First the directories of the pages that are in the cache, and then the rows to which they point. */
     private void prefetchPages() {
-        for (int row = 0; row < size; row++) {
+        for (int row = 0; row < rowsInFile; row++) {
             stored[row].prefetchDirectory(prefetch);
         }
         prefetch.run();
-        for (int row = 0; row < size; row++) {
+        for (int row = 0; row < rowsInFile; row++) {
             stored[row].prefetchRuns(prefetch);
         }
         prefetch.run();
