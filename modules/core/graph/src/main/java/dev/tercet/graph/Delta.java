@@ -220,8 +220,10 @@ final class Delta implements AutoCloseable {
                 to = entries.rowEnd(from);
                 long key = entries.key(from);
                 // A new row of this batch may have taken the slot that was free.
-                long slot = keyAt(found[from - start]) == key ? found[from - start] : find(key);
-                apply(slot, key, entries.neighbours.values, edits, from, to);
+                long slot = oneIfOthers(found[from - start], key) == 0 ? found[from - start] : find(key);
+                if (to - from > 1 || !insert(slot, key, entries.neighbour(from), edits[from])) {
+                    apply(slot, key, entries.neighbours.values, edits, from, to);
+                }
                 Raw.setInt(row(slot), (int) netChange(slot) + sign * (to - from));
             }
         }
@@ -297,13 +299,37 @@ final class Delta implements AutoCloseable {
         }
     }
 
+    /** The usual change, which is one more narrow cell in a row without a tail. Returns false for any other. */
+    private boolean insert(long slot, long key, long neighbour, long edit) {
+        int size = size(slot);
+        if (isWide() || size > MAX_PLAIN_ROW || tailSize(slot) > 0 || palette.room() == 0 || edit == 0) {
+            return false;
+        }
+        if (size == (room(size) & -offset(slot) >> 31)) {
+            move(slot, size + 1);
+            Raw.set(slot, key);
+        }
+        long first = cell(slot, 0);
+        long end = first + (long) Long.BYTES * size;
+        long gap = end;
+        for (long before; gap > first && ((before = Raw.get(gap - Long.BYTES)) & Sharding.KEY_MASK) >= neighbour; gap -= Long.BYTES) {
+            if ((before & Sharding.KEY_MASK) == neighbour) {
+                Raw.copy(gap + Long.BYTES, gap, end - gap);
+                return false;
+            }
+            Raw.set(gap, before);
+        }
+        Raw.set(gap, neighbour | palette.tagOf(edit) << Sharding.KEY_BITS);
+        place(slot, offset(slot), size + 1);
+        return true;
+    }
+
     private void apply(long slot, long key, long[] neighbours, long[] edits, int from, int to) {
         if (!isWide() && !hasTagsFor(slot, edits, from, to)) {
             widen();
         }
         int size = size(slot);
         if (offset(slot) == 0 || size + to - from > room(size)) {
-            rowCount += offset(slot) == 0 ? 1 : 0;
             move(slot, size + to - from);
         }
         int tail = tailSize(slot);
@@ -431,8 +457,11 @@ final class Delta implements AutoCloseable {
             offset = usedWords;
             usedWords += words;
         }
-        Raw.copy(row(slot), address(offset), usedBytes(slot));
-        if (offset(slot) != 0) {
+        if (offset(slot) == 0) {
+            rowCount++;
+            Raw.setInt(address(offset), 0);
+        } else {
+            Raw.copy(row(slot), address(offset), usedBytes(slot));
             int sizeClass = sizeClass(size(slot));
             Raw.setInt(row(slot), vacated[sizeClass]);
             vacated[sizeClass] = offset(slot);

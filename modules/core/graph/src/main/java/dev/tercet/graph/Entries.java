@@ -122,7 +122,7 @@ final class Entries {
 
     /** Where the row that has this entry ends. */
     int rowEnd(int index) {
-        return rowStart(index + 1, key(index) + 1);
+        return index + 1 == size() || key(index + 1) != key(index) ? index + 1 : rowStart(index + 2, key(index) + 1);
     }
 
     /** The key's neighbours. */

@@ -12,8 +12,8 @@ final class Palette {
 
     private final LongList edits = new LongList(0);
 
-    /** By hash, with linear probing: 1 more than an edit's place in the list, or 0. */
-    private char[] places = new char[4];
+    /** By hash, with linear probing: 1 more than an edit's place in the list, or 0. Common edits must seldom collide. */
+    private char[] places = new char[256];
 
     /** How many more edits it can take. */
     int room() {
@@ -37,12 +37,13 @@ final class Palette {
 
     private int placeOf(long edit) {
         int slot = slotOf(edit);
-        if (places[slot] != 0) {
-            return places[slot] - 1;
-        }
+        return places[slot] != 0 ? places[slot] - 1 : add(edit, slot);
+    }
+
+    private int add(long edit, int slot) {
         edits.add(edit);
         places[slot] = (char) edits.size;
-        if (2 * edits.size > places.length) {
+        if (4 * edits.size > places.length) {
             places = new char[2 * places.length];
             for (int place = 0; place < edits.size; place++) {
                 places[slotOf(edits.values[place])] = (char) (place + 1);
