@@ -187,15 +187,20 @@ final class Delta implements AutoCloseable {
         return (int) (Raw.get(cell) >>> Sharding.KEY_BITS + Ages.BITS) & 1;
     }
 
-    /** Sets the list to the neighbours that some cells add or remove. */
-    static void readFlipped(long cells, int cellBytes, int count, LongList list) {
-        list.size = 0;
+    /** Appends the neighbours that the row adds or removes. One that is in both its body and its tail comes twice. */
+    void appendFlipped(long slot, LongList list) {
+        appendFlipped(cell(slot, 0), cellBytes, size(slot), list);
+    }
+
+    /** Appends the neighbours that some cells add or remove. */
+    static void appendFlipped(long cells, int cellBytes, int count, LongList list) {
         list.reserve(count);
-        int size = 0;
-        for (int i = 0; i < count; i++) {
-            long cell = cells + (long) cellBytes * i;
-            list.values[size] = neighbourAt(cell);
-            size += flipAt(cell);
+        long[] neighbours = list.values;
+        int size = list.size;
+        for (long cell = cells, end = cells + (long) cellBytes * count; cell < end; cell += cellBytes) {
+            int flips = flipAt(cell);
+            neighbours[size] = neighbourAt(cell);
+            size += flips;
         }
         list.size = size;
     }
@@ -437,7 +442,8 @@ final class Delta implements AutoCloseable {
     private void overlay(long cells, int count, LongList list, LongList scratch) {
         if (count > 0) {
             LongList target = list.size == 0 ? list : scratch;
-            readFlipped(cells, cellBytes, count, target);
+            target.size = 0;
+            appendFlipped(cells, cellBytes, count, target);
             if (target == scratch) {
                 list.flip(scratch.values, 0, scratch.size);
             }

@@ -77,13 +77,20 @@ final class Inbox {
 
     /** Sets the lists to the steady and the changing neighbours of an offer's far end. */
     void readRow(int offer, LongList steady, LongList changing) {
+        steady.size = 0;
+        appendRow(offer, steady, changing);
+    }
+
+    /** The same, but it appends the steady ones. */
+    void appendRow(int offer, LongList steady, LongList changing) {
         Wire.Reader in = row(offer);
         long steadySize = in.field(Integer.BYTES);
         long changingSize = in.field(Integer.BYTES);
-        steady.size = 0;
         changing.size = 0;
         in.list(steadySize, steady);
-        in.list(changingSize, changing);
+        if (changingSize > 0) {
+            in.list(changingSize, changing);
+        }
     }
 
     private Wire.Reader row(int offer) {

@@ -14,6 +14,9 @@ final class Intersector {
     /** A longer row is always searched where it lies, which bounds the heap. */
     private static final int MAX_SET = 1 << 18;
 
+    /** Making a set of one row costs about as much as reading this many of its numbers again for another offer. */
+    private static final int NUMBERS_PER_SET = 32;
+
     private static final int OFFERS_AT_ONCE = 64;
     private static final int NUMBERS_AT_ONCE = 1024;
 
@@ -26,6 +29,9 @@ final class Intersector {
     private final ClueFinder clues;
     private final RowSet nearRow;
     private final Sieve sieve;
+    private final RowPairs pairs;
+    private final int[] rowOfPair = new int[RowPairs.MOST_PAIRS];
+    private final long[] farEndOfPair = new long[RowPairs.MOST_PAIRS];
     private final LongList scratch = new LongList();
     private final LongList nearNumbers = new LongList();
     private final LongList farRow = new LongList();
@@ -50,6 +56,7 @@ final class Intersector {
         this.sums = sums;
         this.clues = clues;
         nearRow = new RowSet(group.sharding.multiplier());
+        pairs = new RowPairs(nearRow);
         sieve = new Sieve(group.sharding.multiplier());
     }
 
@@ -63,28 +70,67 @@ final class Intersector {
                 changesTo = changing.rowStart(changesFrom, rows.key(row) + 1);
                 intersect(inbox, row);
             }
+            creditPairs();
         }
     }
 
     private void intersect(Inbox inbox, int row) {
         long nearEnd = group.sharding.number(rows.key(row));
-        long weight = rows.degree(row) + changesTo - changesFrom;
+        long degree = rows.degree(row);
+        long weight = degree + changesTo - changesFrom;
         hubs.note(nearEnd, weight);
         long searches = 0;
         // Each far row's size costs a cache miss, so it counts only as far as the choice needs.
         for (int offer = rows.from(row); offer < rows.to(row) && searches < weight && weight <= MAX_SET; offer++) {
             searches += inbox.steadySize(offer) + NUMBERS_PER_SEARCH;
         }
-        if (weight <= Math.min(MAX_SET, NUMBERS_PER_SEARCH * searches)) {
+        if (weight > Math.min(MAX_SET, NUMBERS_PER_SEARCH * searches)) {
+            searchInPlace(inbox, row, nearEnd);
+        } else if (weight * (rows.to(row) - rows.from(row) - 1) <= NUMBERS_PER_SET && areShort(inbox, row)) {
+            for (int offer = rows.from(row); offer < rows.to(row); offer++) {
+                addPair(inbox, offer, row, nearEnd, degree);
+            }
+        } else {
             rows.read(row, nearNumbers);
             // The set of a shorter row stays in the processor's first cache, so sifting would not pay.
             if (nearNumbers.size > Math.max(searches, group.grouping.longRow() / 4)) {
                 siftNearRow(inbox, row, (int) searches);
             }
             matchInSet(inbox, row, nearEnd);
-        } else {
-            searchInPlace(inbox, row, nearEnd);
         }
+    }
+
+    private boolean areShort(Inbox inbox, int row) {
+        for (int offer = rows.from(row); offer < rows.to(row); offer++) {
+            if (inbox.steadySize(offer) > group.grouping.longRow() / 2) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void addPair(Inbox inbox, int offer, int row, long nearEnd, long degree) {
+        long farEnd = inbox.offers.neighbour(offer);
+        appendFarRow(inbox, offer, nearEnd, pairs.firsts);
+        long endWithoutRepeats = pairs.seconds.size + degree;
+        rows.appendLayers(row, pairs.seconds);
+        for (int change = changesTo - 1; change >= changesFrom && changing.neighbour(change) > farEnd; change--) {
+            pairs.seconds.add(changing.neighbour(change));
+            endWithoutRepeats += half.sign();
+        }
+        rowOfPair[pairs.size()] = row;
+        farEndOfPair[pairs.size()] = farEnd;
+        pairs.endPair(pairs.seconds.size != endWithoutRepeats);
+        if (pairs.isFull()) {
+            creditPairs();
+        }
+    }
+
+    private void creditPairs() {
+        pairs.intersect((pair, shared) -> {
+            int row = rowOfPair[pair];
+            credit(row, group.sharding.number(rows.key(row)), farEndOfPair[pair], shared);
+        });
     }
 
     /** Drops most neighbours that no far row has. That takes a fifth as long as putting them into the set. */
@@ -110,9 +156,10 @@ final class Intersector {
             while (unchanged > changesFrom && changing.neighbour(unchanged - 1) > farEnd) {
                 nearRow.flip(changing.neighbour(--unchanged));
             }
-            readFarRow(inbox, offer, nearEnd, false);
+            farRow.size = 0;
+            appendFarRow(inbox, offer, nearEnd, farRow);
             nearRow.keepPresent(farRow);
-            credit(row, nearEnd, farEnd);
+            credit(row, nearEnd, farEnd, farRow);
         }
     }
 
@@ -124,14 +171,14 @@ final class Intersector {
             probe.numbers.size = 0;
             end = first;
             do {
-                readFarRow(inbox, end++, nearEnd, true);
+                readFarRow(inbox, end++, nearEnd);
                 probe.numbers.addAll(farRow.values, 0, farRow.size);
                 farRowStarts[end - first] = probe.numbers.size;
             } while (end < rows.to(row) && end - first < OFFERS_AT_ONCE && probe.numbers.size < NUMBERS_AT_ONCE);
             rows.markPresent(row, farRowStarts, end - first);
             for (int offer = first; offer < end; offer++) {
                 takeMarked(inbox.offers.neighbour(offer), farRowStarts[offer - first], farRowStarts[offer - first + 1]);
-                credit(row, nearEnd, inbox.offers.neighbour(offer));
+                credit(row, nearEnd, inbox.offers.neighbour(offer), farRow);
             }
         }
     }
@@ -144,24 +191,31 @@ final class Intersector {
         rows.probe.copyMarked(from, to, farRow);
     }
 
-    /** Once the far row has only the neighbours that the two ends share. */
-    private void credit(int row, long nearEnd, long farEnd) {
-        clues.look(rows, row, nearEnd, farEnd, farRow);
-        group.duty.creditTriangles(farEnd, nearEnd, farRow, sums);
+    private void credit(int row, long nearEnd, long farEnd, LongList shared) {
+        clues.look(rows, row, nearEnd, farEnd, shared);
+        group.duty.creditTriangles(farEnd, nearEnd, shared, sums);
     }
 
-    /** As the edge sees it: with the neighbours that have arrived already, or that have not departed yet. */
-    private void readFarRow(Inbox inbox, int offer, long nearEnd, boolean mustAscend) {
+    /** As the edge sees it, in any order. */
+    private void appendFarRow(Inbox inbox, int offer, long nearEnd, LongList list) {
+        inbox.appendRow(offer, list, scratch);
+        if (scratch.size > 0) {
+            keepSeen(scratch, nearEnd);
+            list.addAll(scratch.values, 0, scratch.size);
+        }
+    }
+
+    /** As the edge sees it, ascending. */
+    private void readFarRow(Inbox inbox, int offer, long nearEnd) {
         inbox.readRow(offer, farRow, scratch);
         if (scratch.size > 0) {
-            int above = LongList.lowerBound(scratch.values, 0, scratch.size, nearEnd + 1);
-            if (half.departures()) {
-                farRow.flip(scratch.values, 0, above);
-            } else if (mustAscend) {
-                farRow.flip(scratch.values, above, scratch.size);
-            } else {
-                farRow.addAll(scratch.values, above, scratch.size);
-            }
+            keepSeen(scratch, nearEnd);
+            farRow.flip(scratch.values, 0, scratch.size);
         }
+    }
+
+    /** Of a far row's changing neighbours, the edge sees those that have arrived already, or have not departed yet. */
+    private void keepSeen(LongList farChanges, long nearEnd) {
+        farChanges.keepBetween(half.departures() ? 0 : nearEnd, half.departures() ? nearEnd : Rows.END);
     }
 }

@@ -104,7 +104,8 @@ public final class Layer implements AutoCloseable {
     void overlay(long row, long after, long through, LongList list, LongList scratch) {
         if (row != PackedRow.EMPTY) {
             int from = firstAfter(row, after);
-            PackedRow.readFlipped(row, from, firstAfter(row, through), scratch);
+            scratch.size = 0;
+            PackedRow.appendFlipped(row, from, firstAfter(row, through), scratch);
             list.flip(scratch.values, 0, scratch.size);
         }
     }

@@ -106,18 +106,24 @@ final class PackedRow {
         neighbours.size = edits.size = size;
     }
 
-    /** Sets the list to the neighbours that a range of the cells add or remove. */
-    static void readFlipped(long row, int from, int to, LongList list) {
+    /** Appends the neighbours that a range of the cells add or remove. */
+    static void appendFlipped(long row, int from, int to, LongList list) {
         long head = Raw.get(row);
         long cells = cells(row);
-        list.size = 0;
-        list.reserve(to - from);
-        for (int i = from; i < to; i++) {
-            long at = (long) i * cellBits(head);
-            list.values[list.size] = bits(cells, at, neighbourBits(head));
-            long code = bits(cells, at + neighbourBits(head), codeBits(head)) << skippedBits(head);
-            list.size += (int) (code >>> Ages.BITS) & 1;
+        int cellBits = cellBits(head);
+        int neighbourBits = neighbourBits(head);
+        int flipAt = neighbourBits + Ages.BITS - skippedBits(head);
+        if (flipAt >= cellBits) {
+            return;
         }
+        list.reserve(to - from);
+        long[] neighbours = list.values;
+        int size = list.size;
+        for (long at = (long) from * cellBits, end = (long) to * cellBits; at < end; at += cellBits) {
+            neighbours[size] = bits(cells, at, neighbourBits);
+            size += (int) bits(cells, at + flipAt, 1);
+        }
+        list.size = size;
     }
 
     static long mostBytes(int size) {

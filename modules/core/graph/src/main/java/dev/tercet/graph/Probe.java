@@ -181,7 +181,8 @@ final class Probe {
         for (int start = 0, first = from, end; start < length; start += PIECE, first = end) {
             int count = Math.min(PIECE, length - start);
             long cells = address + (long) cellBytes * start;
-            Delta.readFlipped(cells, cellBytes, count, unpacked);
+            unpacked.size = 0;
+            Delta.appendFlipped(cells, cellBytes, count, unpacked);
             long last = Delta.neighbourAt(cells + cellBytes * (count - 1L));
             end = LongList.lowerBound(numbers.values, first, to, last + 1);
             flipListed(first, end, unpacked.values, 0, unpacked.size);

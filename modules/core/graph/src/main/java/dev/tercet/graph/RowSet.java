@@ -11,6 +11,9 @@ final class RowSet {
     /** Marks a number that has been flipped out. */
     private static final long GONE = 1L << Sharding.KEY_BITS;
 
+    /** A number may have a tag in the bits from this one on, short of the sign. */
+    static final int FREE_BITS_FROM = Sharding.KEY_BITS + 1;
+
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
     private static final int SPARSE_CELLS = 1 << 13;
     private static final int MAX_BASE = 1 << 30;

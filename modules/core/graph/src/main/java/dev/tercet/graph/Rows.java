@@ -285,6 +285,22 @@ final class Rows {
         return list;
     }
 
+    /** Appends what each layer lists, without merging them. The row has those that come an odd number of times. */
+    void appendLayers(int row, LongList list) {
+        if (hasFile()) {
+            probe.unpacked.size = 0;
+            stored[row].appendTo(probe.unpacked, probe.runs);
+            list.addAll(probe.unpacked.values, 0, probe.unpacked.size);
+        }
+        if (packedRows[row] != PackedRow.EMPTY) {
+            PackedRow.appendFlipped(packedRows[row], 0, PackedRow.size(packedRows[row]), list);
+        }
+        if (!shard().frozen().isEmpty()) {
+            shard().frozen().appendFlipped(frozenSlots[row], list);
+        }
+        shard().active().appendFlipped(activeSlots[row], list);
+    }
+
     /**
      * Sets the list to the next piece of a row that may be too long for the heap. It has about so many neighbours from
      * each layer. Returns the greatest neighbour that it could have, which is {@link #END} for the last piece.
