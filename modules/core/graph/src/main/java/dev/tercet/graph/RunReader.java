@@ -2,29 +2,25 @@ package dev.tercet.graph;
 
 import dev.tercet.model.Numbers;
 
-/** A cursor over the runs of {@link RunWriter}. It fails with CORRUPT rather than read past their end. */
+/**
+ * A cursor over the runs of {@link RunWriter}, where they lie in a page. It fails with CORRUPT rather than read past their
+ * end. A field is read as the word that <em>ends</em> with it, since at least a word of the page comes before any run.
+ */
 final class RunReader {
     private static final int MAX_WIDTH = 30;
 
-    /** Longer than the runs by a word, so that every field can be read as a whole word. */
-    private byte[] bytes = {};
-
-    private int end;
-    private int nextAt;
+    private long end;
+    private long nextAt;
     private long first;
     private int followers;
     private int width;
-    private int lowerAt;
-    private int upperAt;
+    private long lowerAt;
+    private long upperAt;
 
-    /** Takes a copy of the runs, and stands before the first. */
+    /** Stands before the first run. The page must stay where it is while the runs are read. */
     void load(long address, int length) {
-        if (length + Long.BYTES > bytes.length) {
-            bytes = new byte[2 * length + Long.BYTES];
-        }
-        Raw.read(address, bytes, length);
-        end = length;
-        nextAt = 0;
+        nextAt = address;
+        end = address + length;
     }
 
     /** Moves to the next run, if there is one. */
@@ -32,21 +28,18 @@ final class RunReader {
         if (nextAt == end) {
             return false;
         }
-        int at = nextAt;
-        long head = word(at);
+        long head = head();
         first = head & Sharding.KEY_MASK;
-        width = (int) (head >>> Sharding.KEY_BITS) & RunWriter.ALONE;
-        if (width == RunWriter.ALONE) {
-            followers = 0;
-            nextAt = at + RunWriter.HEAD_BYTES;
-            upperAt = nextAt;
-        } else {
-            followers = bytes[at + RunWriter.HEAD_BYTES] & 0xff;
-            lowerAt = at + RunWriter.COLUMNS_AT;
-            upperAt = lowerAt + RunWriter.columnBytes(followers * width);
-            nextAt = upperAt + (bytes[at + RunWriter.HEAD_BYTES + 1] & 0xff);
-            Corrupt.unless(width <= MAX_WIDTH, "a run's numbers are too wide");
-        }
+        // All ones unless the run ends with its head. A branch would often be mispredicted.
+        int hasColumns = (int) (head >>> Sharding.KEY_BITS) - RunWriter.ALONE >> 31;
+        width = (int) (head >>> Sharding.KEY_BITS) & hasColumns;
+        lowerAt = nextAt + RunWriter.HEAD_BYTES + (RunWriter.COLUMNS_AT - RunWriter.HEAD_BYTES & hasColumns);
+        Corrupt.unless(lowerAt <= end, "a run is cut short");
+        int sizes = (int) bytesBefore(lowerAt, 2) & hasColumns;
+        followers = sizes & 0xff;
+        upperAt = lowerAt + RunWriter.columnBytes(followers * width);
+        nextAt = upperAt + (sizes >>> Byte.SIZE);
+        Corrupt.unless(width <= MAX_WIDTH, "a run's numbers are too wide");
         Corrupt.unless(nextAt <= end, "a run is cut short");
         return true;
     }
@@ -57,7 +50,7 @@ final class RunReader {
 
     /** A number above all of this run's, and not above any of the later runs'. */
     long limit() {
-        return nextAt == end ? Long.MAX_VALUE : word(nextAt) & Sharding.KEY_MASK;
+        return nextAt == end ? Long.MAX_VALUE : head() & Sharding.KEY_MASK;
     }
 
     /** The number's place in the run, or -1. It searches the run without unpacking it. */
@@ -111,21 +104,28 @@ final class RunReader {
         list.size += count();
     }
 
+    private long head() {
+        Corrupt.unless(nextAt + RunWriter.HEAD_BYTES <= end, "a run is cut short");
+        return bytesBefore(nextAt + RunWriter.HEAD_BYTES, RunWriter.HEAD_BYTES);
+    }
+
     private long follower(int index, int upperPosition) {
-        int bit = index * width;
-        long lower = word(lowerAt + (bit >>> 3)) >>> (bit & 7) & (1L << width) - 1;
+        int start = index * width;
+        int word = RunWriter.columnBytes(start + width) - Long.BYTES;
+        long lower = Raw.get(lowerAt + word) >>> start - Byte.SIZE * word & (1L << width) - 1;
         return first + ((long) (upperPosition - index) << width | lower);
     }
 
     private int upperBits() {
-        return Byte.SIZE * (nextAt - upperAt);
+        return Byte.SIZE * (int) (nextAt - upperAt);
     }
 
     private long upperWord(int bit) {
-        return word(upperAt + (bit >>> 3)) & -1L >>> Math.max(0, bit + Long.SIZE - upperBits());
+        int bytes = Math.min(Long.SIZE, upperBits() - bit) >>> 3;
+        return bytesBefore(upperAt + (bit >>> 3) + bytes, bytes);
     }
 
-    private long word(int at) {
-        return (long) RunWriter.WORD.get(bytes, at);
+    private static long bytesBefore(long address, int bytes) {
+        return Raw.get(address - Long.BYTES) >>> Long.SIZE - Byte.SIZE * bytes;
     }
 }
