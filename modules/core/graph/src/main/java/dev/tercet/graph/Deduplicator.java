@@ -1,8 +1,5 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Edges;
-import dev.tercet.model.Numbers;
-
 /** Finds the records that change the graph, and tells each such edge's other end. */
 final class Deduplicator {
     private final ShardGroup group;
@@ -26,26 +23,18 @@ final class Deduplicator {
      * An edge is looked up in the row of its smaller end, unless that is a hub. Then it is looked up in the larger end's
      * row, to whose group it is forwarded; or, if that end is a hub too, in this group's slice of it.
      */
-    void take(Edges records) {
-        asked.reserve(records.size());
-        long classes = group.duty.classesIn(half);
-        for (int i = 0; i < records.size(); i++) {
-            long smaller = records.first(i);
-            long larger = records.second(i);
-            long key = group.sharding.key(smaller);
-            if (smaller < 1 || smaller >= larger || larger > Numbers.MAX || !group.owns(key)) {
-                throw new IllegalArgumentException(
-                        "a record must be two valid numbers, first the smaller, of this group");
-            }
-            int held = group.duty.oneIfAmong(classes, smaller, larger);
-            if (!hubs.contains(smaller)) {
-                asked.addIf(held, key, larger);
-            } else if (hubs.contains(larger)) {
-                asked.addIf(held, group.sharding.key(larger), smaller);
-            } else if (held == 1) {
-                outbox.add(group.sharding.key(larger), smaller, Message.ENTRY);
-            }
+    void take(long smallerKey, long smaller, long larger) {
+        if (!hubs.contains(smaller)) {
+            asked.add(smallerKey, larger);
+        } else if (hubs.contains(larger)) {
+            asked.add(group.sharding.key(larger), smaller);
+        } else {
+            outbox.add(group.sharding.key(larger), smaller, Message.ENTRY);
         }
+    }
+
+    void expect(int records) {
+        asked.reserve(records);
     }
 
     void takeForwarded(Entries forwarded) {
@@ -56,16 +45,13 @@ final class Deduplicator {
     Entries run() {
         asked.sort();
         Entries found = new Entries(asked.size());
-        int absent = half.departures() ? 0 : 1;
         for (int start = 0, end, offered = 0; start < asked.size(); start = end) {
             end = rows.takeForLookup(group, asked, start);
             rows.markPresent(asked);
             boolean canOfferAtOnce = rows.areWhole() && offered == found.size();
-            for (int i = start; i < end; i++) {
-                found.addIf(rows.probe.mark(i - start) ^ absent, asked.key(i), asked.neighbour(i));
-            }
+            addChanging(start, end, found);
             if (canOfferAtOnce) {
-                rows.keepMarked(1 - absent, offered);
+                rows.keep(found, offered);
                 shipper.offer(found);
                 offered = found.size();
             }
@@ -76,6 +62,22 @@ final class Deduplicator {
         }
         asked = new Entries();
         return found;
+    }
+
+    /** Of a range that has been looked up. Only these have their class checked, since the others are ignored anyway. */
+    private void addChanging(int start, int end, Entries found) {
+        int absent = half.departures() ? 0 : 1;
+        int first = found.size();
+        for (int i = start; i < end; i++) {
+            found.addIf(rows.probe.mark(i - start) ^ absent, asked.key(i), asked.neighbour(i));
+        }
+        long classes = group.duty.classesIn(half);
+        int last = found.size();
+        found.keys.size = found.neighbours.size = first;
+        for (int i = first; i < last; i++) {
+            int held = group.duty.oneIfAmong(classes, group.sharding.number(found.key(i)), found.neighbour(i));
+            found.addIf(held, found.key(i), found.neighbour(i));
+        }
     }
 
     /**

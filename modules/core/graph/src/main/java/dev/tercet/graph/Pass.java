@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Numbers;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import java.util.List;
@@ -73,7 +74,6 @@ public final class Pass {
                         valuation.usualDate(),
                         looks / strands.all().size()));
         deal(records);
-        strands.run(Strand::takeRecords);
         return hubs.isEmpty() ? offer() : send(Due.FORWARDED);
     }
 
@@ -145,16 +145,15 @@ public final class Pass {
     /** Each record goes to the strand in whose rows the {@link Deduplicator} looks it up. */
     private void deal(Edges records) {
         int count = strands.all().size();
-        if (count == 1) {
-            strands.all().getFirst().records = records;
-            return;
-        }
-        strands.all().forEach(strand -> strand.records = new Edges(records.size() / count * 9 / 8));
+        strands.all().forEach(strand -> strand.deduplicator.expect(records.size() / count * 9 / 8));
         for (int i = 0; i < records.size(); i++) {
             long smaller = records.first(i);
             long larger = records.second(i);
-            long key = group.sharding.key(hubs.contains(smaller) ? larger : smaller);
-            strands.of(key).records.add(smaller, larger);
+            long key = group.sharding.key(smaller);
+            if (smaller < 1 || smaller >= larger || larger > Numbers.MAX || !group.owns(key)) {
+                throw new IllegalArgumentException("a record must be two valid numbers, first the smaller, of this group");
+            }
+            strands.of(hubs.contains(smaller) ? group.sharding.key(larger) : key).deduplicator.take(key, smaller, larger);
         }
     }
 

@@ -102,32 +102,27 @@ final class Rows {
         return !hasHalfPages;
     }
 
-    /**
-     * After {@link #markPresent}, keeps the rows of the entries with one mark, which spares finding them again.
-     *
-     * @param start where those entries begin in the list to which they have been copied
-     */
-    void keepMarked(int mark, int start) {
+    /** Becomes the rows of the entries from this one on, which are among those that were taken, without finding them again. */
+    void keep(Entries entries, int start) {
+        long[] all = entries.keys.values;
         int kept = 0;
-        int first = starts[0];
-        int end = starts[size];
-        int copied = start;
-        // One loop over all entries, without branches, since most rows have only one.
-        for (int i = first, row = 0, rowStart = start; i < end; i++) {
-            copied += probe.mark(i - first) ^ mark ^ 1;
-            int endsRow = starts[row + 1] - i - 2 >>> 31;
+        // A merge without branches. Each step passes an entry of the row, or else the row.
+        for (int row = 0, next = start, rowStart = start; row < size; ) {
+            long key = next < entries.size() ? all[next] : END;
+            int endsRow = (int) (keys[row] - key >>> 63);
             keptRows[kept] = row;
             starts[kept] = rowStart;
-            kept += endsRow & rowStart - copied >>> 31;
-            rowStart += copied - rowStart & -endsRow;
+            kept += endsRow & rowStart - next >>> 31;
+            rowStart += next - rowStart & -endsRow;
             row += endsRow;
+            next += 1 - endsRow;
         }
         for (int row = 0; row < kept; row++) {
             moveDown(keptRows[row], row);
         }
         size = kept;
         rowsInFile = Math.min(rowsInFile, size);
-        starts[size] = copied;
+        starts[size] = entries.size();
     }
 
     private void moveDown(int from, int to) {

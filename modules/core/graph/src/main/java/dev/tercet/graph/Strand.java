@@ -1,7 +1,5 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Edges;
-
 /**
  * One thread's share of a {@link Pass}: the rows in a range of the group's shards. Every step of a pass reads only the
  * row under an entry's key, so strands need nothing from each other. What they send goes into the same messages.
@@ -9,12 +7,10 @@ import dev.tercet.model.Edges;
 final class Strand {
     final Outbox outbox;
     final Shipper shipper;
+    final Deduplicator deduplicator;
     final CreditSums sums;
     final ChangeList log;
     final ClueFinder clues = new ClueFinder();
-
-    /** Those that it looks up, until it has. */
-    Edges records = new Edges(0);
 
     Inbox inbox = new Inbox();
     /** Those that it has found; after the offers, all of its entries that change. Sorted. */
@@ -24,7 +20,6 @@ final class Strand {
     private final HalfEpoch half;
     private final Hubs hubs;
     private final Rows rows = new Rows();
-    private final Deduplicator deduplicator;
 
     /** @param strands how many share the pass's limits */
     Strand(ShardGroup group, HalfEpoch half, Hubs hubs, int strands) {
@@ -36,11 +31,6 @@ final class Strand {
         deduplicator = new Deduplicator(group, half, hubs, rows, outbox, shipper);
         sums = new CreditSums(group.sharding.multiplier(), group.grouping.looseCredits() / strands);
         log = new ChangeList(group, half);
-    }
-
-    void takeRecords() {
-        deduplicator.take(records);
-        records = new Edges(0);
     }
 
     void offer() {
