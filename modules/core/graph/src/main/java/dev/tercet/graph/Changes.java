@@ -72,16 +72,7 @@ public final class Changes {
         this.duty = duty;
         this.checksumBefore = checksumBefore;
         this.entries = entries;
-        long hashes = 0;
-        for (int i = 0; i < entries.size(); i++) {
-            long key = entries.key(i);
-            long neighbour = entries.neighbour(i);
-            hashes += cause != Cause.AGES
-                    ? Digest.hash(key, neighbour) + Digest.hashOfAge(key, neighbour, Value.age(values.get(i)))
-                    : Digest.hashOfAge(key, neighbour, ages[2 * i + 1] & Ages.MASK)
-                            - Digest.hashOfAge(key, neighbour, ages[2 * i] & Ages.MASK);
-        }
-        sum = hashes;
+        sum = (isOfAges() ? 0 : sumOfEntries()) + (isOfAges() || values.hasAges() ? sumOfAges() : 0);
         size = entries.size();
         packed = null;
     }
@@ -98,6 +89,30 @@ public final class Changes {
         entries = new Entries();
         ages = new byte[0];
         values = ValueList.EMPTY;
+    }
+
+    /** In a loop so plain that the compiler takes several entries at once. */
+    private long sumOfEntries() {
+        long[] keys = entries.keys.values;
+        long[] neighbours = entries.neighbours.values;
+        long hashes = 0;
+        for (int i = 0, end = entries.size(); i < end; i++) {
+            hashes += Digest.hash(keys[i], neighbours[i]);
+        }
+        return hashes;
+    }
+
+    private long sumOfAges() {
+        long hashes = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            long key = entries.key(i);
+            long neighbour = entries.neighbour(i);
+            hashes += isOfAges()
+                    ? Digest.hashOfAge(key, neighbour, ages[2 * i + 1] & Ages.MASK)
+                            - Digest.hashOfAge(key, neighbour, ages[2 * i] & Ages.MASK)
+                    : Digest.hashOfAge(key, neighbour, Value.age(values.get(i)));
+        }
+        return hashes;
     }
 
     /** The same changes in less heap. They are decoded again at each use. */

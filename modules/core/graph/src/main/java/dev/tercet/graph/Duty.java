@@ -73,18 +73,20 @@ public final class Duty {
 
     /** Credits each entry as a contact, and the one at an edge's smaller end as the edge, as far as the duty counts them. */
     void creditEdges(Entries entries, Sharding sharding, CreditSums sums) {
-        for (int from = 0, to; from < entries.size(); from = to) {
-            to = entries.rowEnd(from);
-            long subscriber = sharding.number(entries.key(from));
-            int pairs = homes.of(subscriber) * Regions.MAX;
-            int contacts = 0;
-            for (int i = from; i < to; i++) {
-                int pair = pairs + homes.of(entries.neighbour(i));
-                sums.addEdges(countsEdge[pair] & (int) (subscriber - entries.neighbour(i) >>> 63));
-                contacts += countsContact[pair];
-            }
-            sums.addContacts(subscriber, contacts);
+        long[] keys = entries.keys.values;
+        long[] neighbours = entries.neighbours.values;
+        int edges = 0;
+        // One loop without branches, since most rows have only one entry.
+        for (int i = 0, contacts = 0, last = entries.size() - 1; i <= last; i++) {
+            long subscriber = sharding.number(keys[i]);
+            int pair = homes.of(subscriber) * Regions.MAX + homes.of(neighbours[i]);
+            edges += countsEdge[pair] & (int) (subscriber - neighbours[i] >>> 63);
+            contacts += countsContact[pair];
+            int endsRow = i == last ? -1 : (int) (keys[i] - keys[i + 1] >> 63);
+            sums.addContacts(subscriber, contacts & endsRow);
+            contacts &= ~endsRow;
         }
+        sums.addEdges(edges);
     }
 
     /** Credits those triangles of an edge whose triple this site owns, and leaves only their apexes in the list. */

@@ -46,13 +46,20 @@ public final class Valuation {
 
     /** Of sorted entries whose edges arrive in this epoch. */
     long[] ofArriving(Sharding sharding, Entries entries) {
-        long[] values = otherDates.valuesOf(entries, Value.of(Ages.NONE, usualDate));
-        for (int i = 0; i < values.length; i++) {
-            long isSmaller = sharding.number(entries.key(i)) - entries.neighbour(i) >> 63;
-            values[i] = faded(values[i]) & isSmaller;
-            if (calendar != null && calendar.isOn() && isSmaller != 0) {
-                values[i] |= calendar.ageOf(entries.key(i), entries.neighbour(i), epoch);
+        long[] values = otherDates.valuesOf(entries, faded(Value.of(Ages.NONE, usualDate)));
+        if (otherDates.entries.size() > 0) {
+            Arrays.setAll(values, i -> faded(values[i]));
+        }
+        long[] keys = entries.keys.values;
+        long[] neighbours = entries.neighbours.values;
+        if (calendar != null && calendar.isOn()) {
+            for (int i = 0; i < values.length; i++) {
+                values[i] |= calendar.ageOf(keys[i], neighbours[i], epoch);
             }
+        }
+        // Only the entry at the smaller end keeps its value. Without a branch, the compiler takes several at once.
+        for (int i = 0; i < values.length; i++) {
+            values[i] &= sharding.number(keys[i]) - neighbours[i] >> 63;
         }
         return values;
     }

@@ -31,19 +31,21 @@ final class ValueList {
     }
 
     static ValueList of(long[] values, int from, int to) {
-        int leastAge = Ages.MASK;
+        int belowAges = Ages.MASK - 1;
         int greatestAge = Ages.NONE;
-        int leastDate = Integer.MAX_VALUE;
+        int belowDates = Integer.MAX_VALUE - 1;
         int greatestDate = Dates.NONE;
         for (int i = from; i < to; i++) {
             int age = Value.age(values[i]);
             int date = Value.date(values[i]);
             // Taking 1 off turns "none" into the greatest number, without a branch.
-            leastAge = Math.min(leastAge - 1, age - 1 & Integer.MAX_VALUE) + 1;
-            leastDate = Math.min(leastDate - 1, date - 1 & Integer.MAX_VALUE) + 1;
+            belowAges = Math.min(belowAges, age - 1 & Integer.MAX_VALUE);
+            belowDates = Math.min(belowDates, date - 1 & Integer.MAX_VALUE);
             greatestAge = Math.max(greatestAge, age);
             greatestDate = Math.max(greatestDate, date);
         }
+        int leastAge = belowAges + 1;
+        int leastDate = belowDates + 1;
         int ageBits = Wire.bitsOf(code(greatestAge, leastAge));
         int dateBits = Wire.bitsOf(code(greatestDate, leastDate));
         int width = ageBits + dateBits;
@@ -51,9 +53,14 @@ final class ValueList {
             return EMPTY;
         }
         byte[] bits = new byte[bytesFor(to - from, width) + Wire.PADDING];
-        for (int i = from; i < to; i++) {
-            long both = (long) code(Value.date(values[i]), leastDate) << ageBits | code(Value.age(values[i]), leastAge);
-            Wire.addBits(bits, (long) (i - from) * width, both);
+        // Several values are joined in a register, since reading back what was just written would stall.
+        for (int start = from, atOnce = Wire.MAX_BITS / width; start < to; start += atOnce) {
+            long joined = 0;
+            for (int i = Math.min(to, start + atOnce) - 1; i >= start; i--) {
+                joined = (joined << dateBits | code(Value.date(values[i]), leastDate)) << ageBits
+                        | code(Value.age(values[i]), leastAge);
+            }
+            Wire.addBits(bits, (long) (start - from) * width, joined);
         }
         return new ValueList(leastAge, ageBits, leastDate, dateBits, bits);
     }
@@ -75,6 +82,10 @@ final class ValueList {
 
     boolean isEmpty() {
         return ageBits + dateBits == 0;
+    }
+
+    boolean hasAges() {
+        return ageBits > 0;
     }
 
     int bytes() {

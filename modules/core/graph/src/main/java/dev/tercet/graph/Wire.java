@@ -19,6 +19,7 @@ import java.util.Arrays;
 final class Wire {
     static final int VERSION = 2;
     static final int PADDING = Long.BYTES;
+    static final int MAX_BITS = 56;
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -37,7 +38,7 @@ final class Wire {
         return Integer.SIZE - Integer.numberOfLeadingZeros(number);
     }
 
-    /** A field of up to 56 bits that begins at any bit. */
+    /** A field of up to {@link #MAX_BITS} that begins at any bit. */
     static long bits(byte[] bytes, long at, int width) {
         return (long) WORD.get(bytes, (int) (at >>> 3)) >>> (at & 7) & (1L << width) - 1;
     }
