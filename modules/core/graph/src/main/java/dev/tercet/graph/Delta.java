@@ -40,6 +40,9 @@ final class Delta implements AutoCloseable {
     private int rowWords = 1;
     /** Word 0 is an empty row, to which all free slots point. */
     private int usedWords = 1;
+
+    /** Those of them that no row needs. */
+    private int vacantWords;
     /** By {@link #sizeClass}: the offset of a place that a row has left, whose first word has the next such offset. */
     private final int[] vacated = new int[2 * Integer.SIZE];
 
@@ -60,7 +63,7 @@ final class Delta implements AutoCloseable {
         for (int i = from; i < to; i++) {
             prefetch.touch(firstSlot(keys[i]));
             // A search often runs on into the next cache line.
-            prefetch.touch(firstSlot(keys[i] + 2));
+            prefetch.touch(firstSlot(keys[i] + 3));
         }
         for (int i = from; i < to; i++) {
             found[i - from] = find(keys[i]);
@@ -69,8 +72,7 @@ final class Delta implements AutoCloseable {
 
     /** The key's slot, or the free one where it belongs. */
     long find(long key) {
-        // The first step has no branch, which leaves half as many to mispredict.
-        long place = key + oneIfOthers(firstSlot(key), key);
+        long place = key;
         while (oneIfOthers(firstSlot(place), key) == 1) {
             place++;
         }
@@ -272,7 +274,7 @@ final class Delta implements AutoCloseable {
         slots = rows = NOTHING;
         slotCount = rowWords = usedWords = 1;
         rowCount = 0;
-        Arrays.fill(vacated, 0);
+        forgetVacancies();
     }
 
     private int firstAfter(long slot, int from, int to, long neighbour) {
@@ -310,7 +312,8 @@ final class Delta implements AutoCloseable {
         if (isWide() || size > MAX_PLAIN_ROW || tailSize(slot) > 0 || palette.room() == 0 || edit == 0) {
             return false;
         }
-        if (size == (room(size) & -offset(slot) >> 31)) {
+        boolean isFull = size == (room(size) & -offset(slot) >> 31);
+        if (isFull) {
             move(slot, size + 1);
             Raw.set(slot, key);
         }
@@ -320,6 +323,7 @@ final class Delta implements AutoCloseable {
         for (long before; gap > first && ((before = Raw.get(gap - Long.BYTES)) & Sharding.KEY_MASK) >= neighbour; gap -= Long.BYTES) {
             if ((before & Sharding.KEY_MASK) == neighbour) {
                 Raw.copy(gap + Long.BYTES, gap, end - gap);
+                vacantWords += words(size + 1) - words(size);
                 return false;
             }
             Raw.set(gap, before);
@@ -337,6 +341,7 @@ final class Delta implements AutoCloseable {
         if (offset(slot) == 0 || size + to - from > room(size)) {
             move(slot, size + to - from);
         }
+        int taken = words(size + to - from);
         int tail = tailSize(slot);
         int body = size - tail;
         if (size <= MAX_PLAIN_ROW && tail == 0) {
@@ -357,6 +362,7 @@ final class Delta implements AutoCloseable {
         }
         Raw.set(slot, key | (long) tail << Sharding.KEY_BITS);
         place(slot, offset(slot), body + tail);
+        vacantWords += taken - words(body + tail);
     }
 
     /** Each edit may need a new tag, and so may each pair that meets, in the row's body or in its tail. */
@@ -394,7 +400,7 @@ final class Delta implements AutoCloseable {
         }
         free(narrow, narrowBytes);
         palette = new Palette();
-        Arrays.fill(vacated, 0);
+        forgetVacancies();
     }
 
     private long liveWords() {
@@ -456,6 +462,7 @@ final class Delta implements AutoCloseable {
         int offset = vacated[sizeClass(size)];
         if (offset != 0) {
             vacated[sizeClass(size)] = Raw.getInt(address(offset));
+            vacantWords -= words;
         } else {
             if (words > rowWords - usedWords) {
                 growRows(words);
@@ -467,12 +474,27 @@ final class Delta implements AutoCloseable {
             rowCount++;
             Raw.setInt(address(offset), 0);
         } else {
-            Raw.copy(row(slot), address(offset), usedBytes(slot));
+            copyRow(slot, address(offset));
             int sizeClass = sizeClass(size(slot));
             Raw.setInt(row(slot), vacated[sizeClass]);
             vacated[sizeClass] = offset(slot);
+            vacantWords += words(size(slot));
         }
         place(slot, offset, size(slot));
+    }
+
+    /** A general copy branches several times on the length, which costs more than a few cells do. */
+    private void copyRow(long slot, long target) {
+        long row = row(slot);
+        long bytes = usedBytes(slot);
+        if (size(slot) > Probe.SHORT_LIST) {
+            Raw.copy(row, target, bytes);
+            return;
+        }
+        Raw.setInt(target, Raw.getInt(row));
+        for (long at = bytes - Long.BYTES; at >= 0; at -= Long.BYTES) {
+            Raw.set(target + at, Raw.get(row + at));
+        }
     }
 
     private void growSlots() {
@@ -493,7 +515,7 @@ final class Delta implements AutoCloseable {
 
     /** Adds room at the end, unless the block would be copied anyway, or over a third of it is vacant. */
     private void growRows(int moreWords) {
-        long live = 1L + moreWords + liveWords();
+        long live = (long) usedWords - vacantWords + moreWords;
         long needed = (long) usedWords + moreWords;
         if (!Memory.isMapped((long) rowWords * WORD_BYTES) || 2 * needed > 3 * live) {
             compactRows(Math.toIntExact(live + live / 2));
@@ -519,7 +541,7 @@ final class Delta implements AutoCloseable {
             prefetchRows(batch, count, prefetch);
             for (int i = 0; i < count; i++) {
                 long slot = batch[i];
-                Raw.copy(row(slot), larger + (long) WORD_BYTES * usedWords, usedBytes(slot));
+                copyRow(slot, larger + (long) WORD_BYTES * usedWords);
                 place(slot, usedWords, size(slot));
                 usedWords += words(size(slot));
             }
@@ -527,7 +549,12 @@ final class Delta implements AutoCloseable {
         free(rows, (long) rowWords * WORD_BYTES);
         rows = larger;
         rowWords = words;
+        forgetVacancies();
+    }
+
+    private void forgetVacancies() {
         Arrays.fill(vacated, 0);
+        vacantWords = 0;
     }
 
     private void free(long block, long bytes) {
