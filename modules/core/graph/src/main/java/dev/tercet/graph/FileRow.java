@@ -35,14 +35,14 @@ final class FileRow {
     }
 
     void prefetchDirectory(Prefetch prefetch) {
-        long page = file.peek(before);
+        long page = place == UNKNOWN ? file.peek(before) : 0;
         if (page != 0) {
             prefetch.add(page, page + file.usualDirectoryBytes);
         }
     }
 
     void prefetchRuns(Prefetch prefetch) {
-        long page = file.peek(before);
+        long page = place == UNKNOWN ? file.peek(before) : 0;
         if (page != 0) {
             file.usualDirectoryBytes = Page.runsAt(page, 0);
             place = Page.find(page, key);
