@@ -229,17 +229,26 @@ public final class CreditRows {
                 subscriber = END;
                 return false;
             }
-            long head = in.fixed(1);
-            long gap = in.fixed((int) head & 7);
+            long word = in.peek();
+            long head = word & 0xff;
+            int gapBytes = (int) head & 7;
+            long gap = word >>> Byte.SIZE & (1L << Byte.SIZE * gapBytes) - 1;
+            in.skip(1 + gapBytes);
             subscriber += gap;
             triangles = (head >>> 3) & MANY_TRIANGLES;
             contacts = head >>> 6;
-            triangles += triangles == MANY_TRIANGLES ? in.varint() : 0;
-            contacts += contacts == MANY_CONTACTS ? in.varint() : 0;
+            if (triangles == MANY_TRIANGLES || contacts == MANY_CONTACTS) {
+                addLargeAmounts();
+            }
             if (gap == 0 || !Numbers.isValid(subscriber) || triangles < 0 || contacts < 0) {
                 throw new TercetException(ErrorCode.CORRUPT, "a credit is out of range");
             }
             return true;
+        }
+
+        private void addLargeAmounts() {
+            triangles += triangles == MANY_TRIANGLES ? in.varint() : 0;
+            contacts += contacts == MANY_CONTACTS ? in.varint() : 0;
         }
     }
 }

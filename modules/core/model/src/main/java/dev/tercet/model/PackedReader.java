@@ -44,15 +44,22 @@ public final class PackedReader {
 
     /** @param width from 0 to 7 */
     public long fixed(int width) {
-        int start = skip(width);
-        if (start + Long.BYTES <= bytes.length) {
-            return (long) LONGS.get(bytes, start) & ((1L << 8 * width) - 1);
+        long word = peek();
+        skip(width);
+        return word & (1L << Byte.SIZE * width) - 1;
+    }
+
+    /** The next eight bytes, of which those past the end may be anything. */
+    long peek() {
+        return position <= bytes.length - Long.BYTES ? (long) LONGS.get(bytes, position) : lastBytes();
+    }
+
+    private long lastBytes() {
+        long word = 0;
+        for (int at = bytes.length - 1; at >= position; at--) {
+            word = word << Byte.SIZE | bytes[at] & 0xff;
         }
-        long value = 0;
-        for (int i = 0; i < width; i++) {
-            value |= (bytes[start + i] & 0xffL) << 8 * i;
-        }
-        return value;
+        return word;
     }
 
     /** Steps over the next bytes, and returns a reader of only those. */
@@ -65,7 +72,7 @@ public final class PackedReader {
         return new PackedReader(bytes, position, end - position);
     }
 
-    private int skip(long length) {
+    int skip(long length) {
         if (length > end - position) {
             throw damaged();
         }
