@@ -9,23 +9,26 @@ import java.util.Arrays;
  * that cancel each other leave nothing. Once it no longer changes, any number of threads may read it.
  *
  * <pre>
- * slot = key (bits 0-49), the tail's size (50-63) | the row's offset in words (0-31), its size (32-63)   by linear probing
+ * slot = key (bits 0-49), the tail's size (50-62), 1 | the row's offset in words (0-31), its size (32-63)
  * row  = insertions less removals (a word of 4 bytes) | body: ascending cells | tail: ascending cells
  * cell = neighbour (bits 0-49) | its edit's tag in the {@link Palette} (50-63); or, once that is full, the edit (50-95)
  * </pre>
  *
  * Only a long row has a tail. It is one more layer, which takes the row's changes until a merge is worth its cost.
  *
- * <p>A slot is given by its address, which holds until the delta next changes. A free slot reads as an empty row.
+ * <p>Slots are probed linearly from the start of a cache line, so most searches need only that line.
+ * A slot is given by its address, which holds until the delta next changes. A free slot reads as an empty row.
  */
 final class Delta implements AutoCloseable {
     private static final int WIDE_CELL_BYTES = 12;
 
     private static final int WORD_BYTES = Integer.BYTES;
     private static final int SLOT_BYTES = 16;
+    private static final int LINE_SLOTS = 4;
     private static final int MIN_SLOTS = 8;
     private static final int MAX_PLAIN_ROW = 512;
-    private static final int MAX_TAIL = (1 << Long.SIZE - Sharding.KEY_BITS) - 1;
+    private static final int MAX_TAIL = (int) (Long.MAX_VALUE >>> Sharding.KEY_BITS);
+    private static final long TAKEN = Long.MIN_VALUE;
     private static final int BATCH = 64;
     /** One free slot, or one empty row, for all deltas that have nothing yet. */
     private static final long NOTHING = new Memory().allocate(SLOT_BYTES);
@@ -61,27 +64,48 @@ final class Delta implements AutoCloseable {
             return;
         }
         for (int i = from; i < to; i++) {
-            prefetch.touch(firstSlot(keys[i]));
-            // A search often runs on into the next cache line.
-            prefetch.touch(firstSlot(keys[i] + 3));
+            prefetch.touch(slotAt(firstPlace(keys[i])));
         }
         for (int i = from; i < to; i++) {
-            found[i - from] = find(keys[i]);
+            found[i - from] = firstPlace(keys[i]) + othersInLine(slotAt(firstPlace(keys[i])), keys[i]);
+        }
+        for (int i = from; i < to; i++) {
+            long place = found[i - from];
+            // Both lie in the same line as before, unless others have filled that.
+            prefetch.touch(slotAt(place));
+            prefetch.touch(slotAt(place + (place - firstPlace(keys[i]) & LINE_SLOTS)));
+        }
+        for (int i = from; i < to; i++) {
+            found[i - from] = find(keys[i], found[i - from]);
         }
     }
 
     /** The key's slot, or the free one where it belongs. */
     long find(long key) {
-        long place = key;
-        while (oneIfOthers(firstSlot(place), key) == 1) {
+        return find(key, firstPlace(key));
+    }
+
+    private long find(long key, long from) {
+        long place = from;
+        while (oneIfOthers(slotAt(place), key) == 1) {
             place++;
         }
-        return firstSlot(place);
+        return slotAt(place);
+    }
+
+    /** How many of a line's slots a search has to pass. A loop would mispredict its end. */
+    private static long othersInLine(long line, long key) {
+        long others = 0;
+        for (int slot = 0; slot < LINE_SLOTS; slot++) {
+            others |= oneIfOthers(line + (long) SLOT_BYTES * slot, key) << slot;
+        }
+        return Long.numberOfTrailingZeros(~others);
     }
 
     /** 1 if the slot is taken by another key, or else 0. */
     private static long oneIfOthers(long slot, long key) {
-        return (-(keyAt(slot) ^ key) & -(long) offset(slot)) >>> 63;
+        long word = Raw.get(slot);
+        return (-(word & Sharding.KEY_MASK ^ key) & word) >>> 63;
     }
 
     /** Insertions less removals. */
@@ -241,8 +265,8 @@ final class Delta implements AutoCloseable {
         LongList found = new LongList();
         long end = last;
         for (int place = 0; place < slotCount; place++) {
-            long key = keyAt(firstSlot(place));
-            if (size(firstSlot(place)) > 0 && key >= first && key <= end) {
+            long key = keyAt(slotAt(place));
+            if (size(slotAt(place)) > 0 && key >= first && key <= end) {
                 found.add(key);
                 if (found.size > 2L * wanted) {
                     Arrays.sort(found.values, 0, found.size);
@@ -258,8 +282,8 @@ final class Delta implements AutoCloseable {
     long[] sortedKeys() {
         LongList keys = new LongList();
         for (int place = 0; place < slotCount; place++) {
-            if (size(firstSlot(place)) > 0) {
-                keys.add(keyAt(firstSlot(place)));
+            if (size(slotAt(place)) > 0) {
+                keys.add(keyAt(slotAt(place)));
             }
         }
         long[] sorted = keys.toArray();
@@ -315,7 +339,7 @@ final class Delta implements AutoCloseable {
         boolean isFull = size == (room(size) & -offset(slot) >> 31);
         if (isFull) {
             move(slot, size + 1);
-            Raw.set(slot, key);
+            setKey(slot, key, 0);
         }
         long first = cell(slot, 0);
         long end = first + (long) Long.BYTES * size;
@@ -360,7 +384,7 @@ final class Delta implements AutoCloseable {
                 tail = 0;
             }
         }
-        Raw.set(slot, key | (long) tail << Sharding.KEY_BITS);
+        setKey(slot, key, tail);
         place(slot, offset(slot), body + tail);
         vacantWords += taken - words(body + tail);
     }
@@ -386,7 +410,7 @@ final class Delta implements AutoCloseable {
         rows = memory.allocate((long) rowWords * WORD_BYTES);
         usedWords = 1;
         for (int place = 0; place < slotCount; place++) {
-            long slot = firstSlot(place);
+            long slot = slotAt(place);
             if (offset(slot) != 0) {
                 long row = narrow + (long) WORD_BYTES * offset(slot);
                 place(slot, usedWords, size(slot));
@@ -406,7 +430,7 @@ final class Delta implements AutoCloseable {
     private long liveWords() {
         long live = 0;
         for (int place = 0; place < slotCount; place++) {
-            live += (long) Integer.signum(offset(firstSlot(place))) * words(size(firstSlot(place)));
+            live += (long) Integer.signum(offset(slotAt(place))) * words(size(slotAt(place)));
         }
         return live;
     }
@@ -535,8 +559,8 @@ final class Delta implements AutoCloseable {
         for (int start = 0; start < slotCount; start += BATCH) {
             int count = 0;
             for (int place = start; place < Math.min(slotCount, start + BATCH); place++) {
-                batch[count] = firstSlot(place);
-                count += -offset(firstSlot(place)) >>> 31;
+                batch[count] = slotAt(place);
+                count += -offset(slotAt(place)) >>> 31;
             }
             prefetchRows(batch, count, prefetch);
             for (int i = 0; i < count; i++) {
@@ -582,8 +606,12 @@ final class Delta implements AutoCloseable {
     }
 
     /** Where a search for the key begins. By its top bits, a sorted batch would pile up at one end of a small table. */
-    private long firstSlot(long key) {
-        return slots + (key & slotCount - 1) * SLOT_BYTES;
+    private static long firstPlace(long key) {
+        return key * LINE_SLOTS;
+    }
+
+    private long slotAt(long place) {
+        return slots + (place & slotCount - 1) * SLOT_BYTES;
     }
 
     private long address(int offset) {
@@ -618,7 +646,11 @@ final class Delta implements AutoCloseable {
     }
 
     private static int tailSize(long slot) {
-        return (int) (Raw.get(slot) >>> Sharding.KEY_BITS);
+        return (int) (Raw.get(slot) >>> Sharding.KEY_BITS) & MAX_TAIL;
+    }
+
+    private static void setKey(long slot, long key, int tailSize) {
+        Raw.set(slot, TAKEN | (long) tailSize << Sharding.KEY_BITS | key);
     }
 
     private static int offset(long slot) {
