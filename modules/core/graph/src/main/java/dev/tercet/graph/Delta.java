@@ -336,8 +336,8 @@ final class Delta implements AutoCloseable {
         if (isWide() || size > MAX_PLAIN_ROW || tailSize(slot) > 0 || palette.room() == 0 || edit == 0) {
             return false;
         }
-        boolean isFull = size == (room(size) & -offset(slot) >> 31);
-        if (isFull) {
+        // A free slot has no room.
+        if (size == (room(size) & -offset(slot) >> 31)) {
             move(slot, size + 1);
             setKey(slot, key, 0);
         }
@@ -542,7 +542,7 @@ final class Delta implements AutoCloseable {
         long live = (long) usedWords - vacantWords + moreWords;
         long needed = (long) usedWords + moreWords;
         if (!Memory.isMapped((long) rowWords * WORD_BYTES) || 2 * needed > 3 * live) {
-            compactRows(Math.toIntExact(live + live / 2));
+            compactRows(Math.toIntExact((1 + liveWords() + moreWords) * 3 / 2));
         } else {
             int words = Math.toIntExact(needed + needed / 4);
             rows = memory.grow(rows, (long) rowWords * WORD_BYTES, (long) words * WORD_BYTES);
