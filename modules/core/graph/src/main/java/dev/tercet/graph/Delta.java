@@ -344,7 +344,9 @@ final class Delta implements AutoCloseable {
         long first = cell(slot, 0);
         long end = first + (long) Long.BYTES * size;
         long gap = end;
-        for (long before; gap > first && ((before = Raw.get(gap - Long.BYTES)) & Sharding.KEY_MASK) >= neighbour; gap -= Long.BYTES) {
+        for (long before;
+                gap > first && ((before = Raw.get(gap - Long.BYTES)) & Sharding.KEY_MASK) >= neighbour;
+                gap -= Long.BYTES) {
             if ((before & Sharding.KEY_MASK) == neighbour) {
                 Raw.copy(gap + Long.BYTES, gap, end - gap);
                 vacantWords += words(size + 1) - words(size);

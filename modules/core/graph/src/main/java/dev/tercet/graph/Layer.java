@@ -1,7 +1,7 @@
 package dev.tercet.graph;
 
-import java.util.Arrays;
 import dev.tercet.model.offheap.Memory;
+import java.util.Arrays;
 
 /**
  * What a shard's changes from its file's epoch to another have done to it: the same edits as in a {@link Delta}, but

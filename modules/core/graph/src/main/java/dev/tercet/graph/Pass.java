@@ -1,8 +1,8 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Numbers;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
+import dev.tercet.model.Numbers;
 import java.util.List;
 
 /**
@@ -151,9 +151,12 @@ public final class Pass {
             long larger = records.second(i);
             long key = group.sharding.key(smaller);
             if (smaller < 1 || smaller >= larger || larger > Numbers.MAX || !group.owns(key)) {
-                throw new IllegalArgumentException("a record must be two valid numbers, first the smaller, of this group");
+                throw new IllegalArgumentException(
+                        "a record must be two valid numbers, first the smaller, of this group");
             }
-            strands.of(hubs.contains(smaller) ? group.sharding.key(larger) : key).deduplicator.take(key, smaller, larger);
+            strands.of(hubs.contains(smaller) ? group.sharding.key(larger) : key)
+                    .deduplicator
+                    .take(key, smaller, larger);
         }
     }
 

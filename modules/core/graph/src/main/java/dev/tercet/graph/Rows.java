@@ -1,9 +1,8 @@
 package dev.tercet.graph;
 
-import java.util.Arrays;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch of rows of one shard, as they stand in all their layers. Finding a row is a chain of loads that each wait for the last.

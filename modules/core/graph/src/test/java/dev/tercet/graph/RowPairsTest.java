@@ -22,7 +22,11 @@ class RowPairsTest {
                 long[] first = numbers(random, longest).distinct().toArray();
                 long[] second = numbers(random, longest).toArray();
                 List<Long> shared = Arrays.stream(first)
-                        .filter(number -> Arrays.stream(second).filter(other -> other == number).count() % 2 == 1)
+                        .filter(number -> Arrays.stream(second)
+                                                .filter(other -> other == number)
+                                                .count()
+                                        % 2
+                                == 1)
                         .sorted()
                         .boxed()
                         .toList();
@@ -35,7 +39,8 @@ class RowPairsTest {
             }
 
             Map<Integer, List<Long>> found = new HashMap<>();
-            pairs.intersect((pair, shared) -> found.put(pair, Arrays.stream(shared.toArray()).sorted().boxed().toList()));
+            pairs.intersect((pair, shared) -> found.put(
+                    pair, Arrays.stream(shared.toArray()).sorted().boxed().toList()));
 
             assertThat(found).isEqualTo(expected).isNotEmpty();
         }

@@ -1,11 +1,9 @@
 package dev.tercet.model;
 
-import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Gives each number its home region: by its leading digits, or by hash if no prefix matches. A prefix stands for one range
@@ -66,7 +64,8 @@ public final class Homes {
     }
 
     public int of(long number) {
-        // The compiler moves this into the rare branch. Written there it would stay a call, and slow the callers' loops.
+        // The compiler moves this into the rare branch. Written there it would stay a call, and slow the callers'
+        // loops.
         int byHash = (int) (((Numbers.hash(number, seed + 2) >>> 32) * regions) >>> 32);
         int region = byBucket(number);
         if (region >= NO_PREFIX) {
