@@ -33,8 +33,9 @@ public final class FirstFiles {
     private final Map<Part, Map<Long, Chunk.Item>> logs = new ConcurrentHashMap<>();
 
     /**
-     * @param mostRenewed each shard starts with a random share of its entries in its delta, from none up to this, as if the
-     *     cluster had long been running. It is 0 except in benchmarks, and needs retention, since those changes are ages.
+     * @param mostRenewed each shard starts with a random share of its entries in its delta, as if the cluster had long
+     *     been running. That goes up to this, or to twice this if the shard has the highest threshold for a rewrite.
+     *     It is 0 except in benchmarks, and needs retention, since those changes are ages.
      */
     public FirstFiles(ClusterRecord record, double mostRenewed) {
         this.record = record;
@@ -93,7 +94,8 @@ public final class FirstFiles {
             calendar = new Calendar(record.newestRules().retention(), record.settings(), shape.grouping());
             classes = record.layout().plan().counted(part.duty());
             kept = shape.datesKeptAt(epoch);
-            renewedShare = 2 * mostRenewed * fraction(shard, shape.hash());
+            renewedShare =
+                    2 * mostRenewed * RewriteRule.thresholdFactor(shard, shape.hash()) * fraction(shard, shape.hash());
             period = Sweep.of(record.settings().retentionS(), record.settings()).period();
         }
 

@@ -30,8 +30,12 @@ final class RewriteRule {
     boolean hasChangedEnough(int shard, long fileEntries, long changedEntries) {
         long small = Math.clamp(fileEntries / tuning.rewriteDivisor, tuning.leastRewriteEntries, tuning.replayEntries);
         long large = fileEntries / tuning.largeRewriteDivisor;
-        long hash = Numbers.hash(shard, ~salt);
-        return changedEntries >= small + Math.floorMod(hash, small / 2)
-                && changedEntries >= large + Math.unsignedMultiplyHigh(hash, large);
+        return changedEntries >= small + Math.floorMod(Numbers.hash(shard, ~salt), small / 2)
+                && changedEntries >= (long) (large * thresholdFactor(shard, salt));
+    }
+
+    /** A large shard's threshold over the least, from 1 to 2. */
+    static double thresholdFactor(int shard, long salt) {
+        return 1 + (Numbers.hash(shard, ~salt) >>> 11) * 0x1p-53;
     }
 }

@@ -76,6 +76,17 @@ public final class Founder {
         return files.grouping();
     }
 
+    /** Those of which any of these nodes holds a replica. The graph may leave out whom none of their tallies keeps. */
+    public List<Part> parts() {
+        return record.layout().allParts().stream()
+                .filter(part -> !disksOf(part).isEmpty())
+                .toList();
+    }
+
+    public Part tallyOf(long number) {
+        return record.layout().tallyOf(number, homes, record.seed());
+    }
+
     /** Those of which any of these nodes holds a replica. */
     public List<Integer> shards() {
         return IntStream.range(0, sharding().shards())
@@ -98,9 +109,7 @@ public final class Founder {
 
     /** Uses all cores. Only once it has returned can the nodes found the cluster. */
     public void fill(FirstGraph graph, Progress progress) {
-        List<Part> parts = record.layout().allParts().stream()
-                .filter(part -> !disksOf(part).isEmpty())
-                .toList();
+        List<Part> parts = parts();
         progress.begin("writing the data folders", (long) shards().size() + parts.size());
         shards().parallelStream().forEach(shard -> {
             writeShard(graph, shard);
@@ -136,8 +145,7 @@ public final class Founder {
     private void writeTally(FirstGraph graph, Part part) {
         FirstTally tally = new FirstTally(record, part);
         graph.subscribers((number, triangles, contacts) -> {
-            if (homes.of(number) == part.duty()
-                    && record.layout().tallyOf(number, homes, record.seed()).equals(part)) {
+            if (homes.of(number) == part.duty() && tallyOf(number).equals(part)) {
                 tally.add(number, triangles, contacts);
             }
         });

@@ -93,9 +93,10 @@ final class PreloadCommand implements Callable<Void> {
             names = "--deltas",
             paramLabel = "SHARE",
             description =
-                    "Under retention, each shard starts with changes to a random share of its entries, up to this, so"
-                            + " that rewrites begin at once and are spread out. Default: 0.05. A large shard is rewritten at 0.04 to 0.08.")
-    private double deltas = 0.05;
+                    "Under retention, each shard starts with changes to a random share of its entries, so that rewrites are"
+                            + " spread out. Each has a bound of its own for that share, from this to twice this."
+                            + " Default: 0.04, which makes that bound the share at which a large shard is rewritten.")
+    private double deltas = 0.04;
 
     @ArgGroup(exclusive = false)
     private @Nullable OneNode node;

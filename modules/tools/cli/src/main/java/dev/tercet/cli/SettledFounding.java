@@ -6,21 +6,24 @@ import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Dates;
-import dev.tercet.model.Homes;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.PairSort;
-import dev.tercet.model.Regions;
+import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
+import dev.tercet.workload.FirstRows;
 import dev.tercet.workload.Lift;
 import dev.tercet.workload.Settled;
 import dev.tercet.workload.Workload.Totals;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** The graph of {@code settled}, as some nodes need it. It takes 4 bytes of heap for each subscriber in their shards. */
+/** The graph of {@code settled}, as some nodes need it. It keeps 4 bytes for each subscriber in their shards, and 4 for each in their tallies. */
 final class SettledFounding implements FirstGraph {
     /** A number has 50 bits, which leaves 13 for its edge's age. */
     private static final int AGE_BITS = 13;
@@ -33,13 +36,16 @@ final class SettledFounding implements FirstGraph {
     private final Lift.Counts counts;
     private final Founder founder;
     private final Grouping grouping;
-    private final Homes homes;
     private final long stamp;
     private final double millisPerAge;
     /** The places of the hubs whose rows are sliced over the parts. */
     private final int[] sliced;
     /** By shard: the places of the others. */
     private final int[][] places;
+    /** The places of those whom these nodes' tallies keep. */
+    private final int[] tallied;
+
+    private final Map<Long, FirstRows> rowsByClasses = new ConcurrentHashMap<>();
 
     SettledFounding(Settled workload, Founder founder, Topology topology, long stamp) {
         this.workload = workload;
@@ -50,23 +56,15 @@ final class SettledFounding implements FirstGraph {
         Sharding sharding = founder.sharding();
         grouping = Grouping.ofParts(
                 sharding, sharding.shards() / topology.settings().shardsPerPart());
-        homes = new Homes(topology, sharding.seed());
         millisPerAge = 1_000.0 * topology.settings().retentionS() / Settled.PERIODS_PER_WINDOW / AGES_PER_PERIOD;
         sliced = graph.hubs().filter(this::isSliced).toArray();
-        IntStream.@Nullable Builder[] found = new IntStream.Builder[sharding.shards()];
-        founder.shards().forEach(shard -> found[shard] = IntStream.builder());
-        graph.subscribers().forEach(place -> {
-            IntStream.Builder ofShard = found[sharding.shardOfNumber(graph.number(place))];
-            if (ofShard != null && !isSliced(place)) {
-                ofShard.add(place);
-            }
+        places = placesByShard(sharding);
+        boolean[][] isHeld = new boolean[topology.regions()][grouping.groups()];
+        founder.parts().forEach(part -> isHeld[part.duty()][part.index()] = true);
+        tallied = placesOf(number -> {
+            Part part = founder.tallyOf(number);
+            return isHeld[part.duty()][part.index()];
         });
-        places = new int[found.length][];
-        for (int shard = 0; shard < found.length; shard++) {
-            IntStream.Builder ofShard = found[shard];
-            places[shard] = ofShard == null ? new int[0] : ofShard.build().toArray();
-            found[shard] = null;
-        }
     }
 
     @Override
@@ -81,7 +79,7 @@ final class SettledFounding implements FirstGraph {
 
     @Override
     public void subscribers(SubscriberSink sink) {
-        graph.subscribers().forEach(place -> {
+        IntStream.of(tallied).forEach(place -> {
             Totals totals = counts.of(place);
             sink.add(graph.number(place), totals.triangles(), totals.edges());
         });
@@ -97,7 +95,7 @@ final class SettledFounding implements FirstGraph {
                 .flatMap(place -> LongStream.of(sharding.key(numberAt((int) place)), place))
                 .toArray();
         PairSort.sort(keysAndPlaces, keysAndPlaces.length / 2);
-        long classes = founder.classesOf(shard);
+        FirstRows rows = rowsByClasses.computeIfAbsent(founder.classesOf(shard), workload::firstRows);
         for (int i = 0; i < keysAndPlaces.length; i += 2) {
             long key = keysAndPlaces[i];
             int place = (int) keysAndPlaces[i + 1];
@@ -105,21 +103,46 @@ final class SettledFounding implements FirstGraph {
                 IntStream.of(sliced).mapToLong(graph::number).sorted().forEach(hub -> sink.add(key, hub, stamp));
             } else {
                 boolean isWhole = !isSliced(place);
-                for (long contact : row(place, classes, number -> isWhole || grouping.groupOf(number) == group)) {
+                long own = sharding.number(key);
+                for (long contact : row(rows, place, own, number -> isWhole || grouping.groupOf(number) == group)) {
                     long age = contact & (1 << AGE_BITS) - 1;
                     long number = contact >>> AGE_BITS;
-                    sink.add(key, number, stamp - Math.round(age * millisPerAge), firstCall(key, number));
+                    if (number < own) {
+                        sink.add(key, number, stamp);
+                    } else {
+                        sink.add(key, number, stamp - Math.round(age * millisPerAge), firstCall(key, number));
+                    }
                 }
             }
         }
     }
 
-    /** Ascending numbers, each followed by the bits of its age. */
-    private long[] row(int place, long classes, LongPredicate isHere) {
-        int home = homes.of(graph.number(place));
+    private int[][] placesByShard(Sharding sharding) {
+        boolean[] isHeld = new boolean[sharding.shards()];
+        founder.shards().forEach(shard -> isHeld[shard] = true);
+        List<IntStream.Builder> found =
+                Stream.generate(IntStream::builder).limit(isHeld.length).toList();
+        for (int place : placesOf(number -> isHeld[sharding.shardOfNumber(number)])) {
+            if (!isSliced(place)) {
+                found.get(sharding.shardOfNumber(graph.number(place))).add(place);
+            }
+        }
+        return found.stream().map(ofShard -> ofShard.build().toArray()).toArray(int[][]::new);
+    }
+
+    /** Ascending. */
+    private int[] placesOf(LongPredicate numbers) {
+        return graph.subscribers()
+                .parallel()
+                .filter(place -> numbers.test(graph.number(place)))
+                .toArray();
+    }
+
+    /** Ascending numbers, each followed by the bits of its age. Those below the subscriber's own need none. */
+    private long[] row(FirstRows rows, int place, long own, LongPredicate isHere) {
         long[] row = new long[graph.contacts(place)];
         int[] size = {0};
-        workload.contacts(place, other -> (classes >>> Regions.edgeClass(home, other) & 1) != 0, (number, periods) -> {
+        rows.contacts(place, own, (number, periods) -> {
             if (isHere.test(number)) {
                 row[size[0]++] = number << AGE_BITS | (long) (periods * AGES_PER_PERIOD);
             }

@@ -67,8 +67,11 @@ public final class Lift {
     }
 
     public long number(int place) {
-        int vertex = vertex(place);
-        long copy = copy(place);
+        return number(vertex(place), copy(place));
+    }
+
+    /** Every copy of a hub has the same number. */
+    long number(int vertex, long copy) {
         if (vertex < base.people) {
             return numbering.at(vertex / base.perHome, copy * base.perHome + vertex % base.perHome);
         }
@@ -137,8 +140,11 @@ public final class Lift {
 
     /** The place to which the arc leads from this copy of its vertex. From a hub, it leads to that very copy. */
     int across(int arc, int copy) {
-        int shifted = copy + base.shift(arc);
-        return place(base.to(arc), shifted < base.copies ? shifted : shifted - base.copies);
+        return place(base.to(arc), shifted(copy, base.shift(arc)));
+    }
+
+    int shifted(int copy, int shift) {
+        return copy + shift < base.copies ? copy + shift : copy + shift - base.copies;
     }
 
     /** @param arc from the place to the other */

@@ -4,7 +4,6 @@ import dev.tercet.model.RetentionPolicy;
 import dev.tercet.workload.BaseGraph.Fate;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,11 +33,6 @@ public final class Settled implements Workload {
     private static final int EDGES_PER_CALLER = 8;
 
     private static final int WATCHED_PEOPLE = 28;
-
-    public interface ContactSink {
-        /** @param periods how long before the start the edge was last seen; over the window if it is overdue */
-        void add(long number, double periods);
-    }
 
     /** The site's record that brings a coming edge. */
     record Arrival(int site, long record) {}
@@ -98,24 +92,9 @@ public final class Settled implements Workload {
                 RetentionPolicy.MAX_SECONDS);
     }
 
-    /**
-     * A subscriber's contacts at the start, in no order, with the ages that this traffic would have left.
-     *
-     * @param homes those that are wanted. Outsiders come in any case.
-     */
-    public void contacts(int place, IntPredicate homes, ContactSink sink) {
-        int vertex = graph.vertex(place);
-        int first = graph.copy(place);
-        int end = first + graph.copiesPerArc(place);
-        for (int arc = base.firstArc(vertex); arc < base.firstArc(vertex + 1); arc++) {
-            int home = base.home(base.to(arc));
-            if (base.fate(arc) != Fate.COMING && (home < 0 || homes.test(home))) {
-                for (int copy = first; copy < end; copy++) {
-                    int other = graph.across(arc, copy);
-                    sink.add(graph.number(other), periodsSilent(arc, graph.edge(arc, place, other)));
-                }
-            }
-        }
+    /** @param classes a bit for each class of edges that is wanted. Those with outsiders come in any case. */
+    public FirstRows firstRows(long classes) {
+        return new FirstRows(graph, ~key, callsPerPeriod, classes);
     }
 
     /** Each table is read in a loop of its own, so that the records' cache misses overlap. */
@@ -197,14 +176,6 @@ public final class Settled implements Workload {
         int rank = (int) Math.pow(arcs + 1, Dice.fraction(Dice.roll(roll, 3)));
         ends[at] = graph.place(caller, (int) Dice.below(Dice.roll(roll, 4), base.copies));
         ends[at + 1] = ~(base.firstArc(caller) + Math.min(rank, arcs) - 1);
-    }
-
-    private double periodsSilent(int arc, long edge) {
-        return base.fate(arc) == Fate.SILENT
-                ? PERIODS_PER_WINDOW + 1
-                : Math.min(
-                        OLDEST_ACTIVE_PERIODS,
-                        -StrictMath.log(1 - Dice.fraction(Dice.roll(~key, edge))) / callsPerPeriod[arc]);
     }
 
     private double recordsPerPeriod() {

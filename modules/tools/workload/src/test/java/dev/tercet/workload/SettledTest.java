@@ -37,8 +37,9 @@ class SettledTest {
         Departures departures = new Departures(forgetting(isPaced), LongStream.empty());
         NaiveGraph naive = new NaiveGraph();
         Map<Long, List<long[]>> leaving = new TreeMap<>();
+        FirstRows rows = workload.firstRows(-1);
         graph.subscribers()
-                .forEach(place -> workload.contacts(place, _ -> true, (contact, periods) -> {
+                .forEach(place -> rows.contacts(place, 0, (contact, periods) -> {
                     long[] edge = {graph.number(place), contact};
                     naive.add(edge);
                     if (periods > Settled.OLDEST_ACTIVE_PERIODS) {
