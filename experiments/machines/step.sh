@@ -8,7 +8,8 @@ mkdir -p "$results"
 exec 9>"$results/$site.lock"
 flock 9
 step=$(find "$results" -name "$site-*.jsonl.gz" | wc -l)
-options=("${@:5}")
+# The driver needs a few seconds to draw its graph, and would otherwise begin with a burst.
+options=(--start-at $(($(date +%s) + 7))000 "${@:5}")
 if ((step > 0)); then options+=(--continue "$results/$site-$((step - 1)).jsonl.gz"); fi
 "$release/bin/tercet" load -c "$config" --site "$site" "${options[@]}" --history "$results/$site-$step.jsonl.gz" \
   >"$results/$site-$step.out" 2>&1
