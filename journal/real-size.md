@@ -1,8 +1,6 @@
 # Nine hundred million subscribers
 
-**This run is prepared, and has not been made.** It waits until one machine takes 2.5 times the baseline's rate on `settled`. [At `5d066eac`](../docs/performance.md#on-one-machine) that was 1.25 times.
-
-**This has not been run,** because [one machine](layers.md#why-it-is-no-faster) still shows what to mend first.
+**These runs are prepared, and have not been made.**
 
 ## The question
 
@@ -15,3 +13,9 @@ At the customer's size each lookup has a page to itself, on a real disk, and a d
 
 The disks decide. Each machine has 32 GiB, system included. One node's preload [showed](layers.md#limits-at-size) that all replicas take 2.0 TiB with their logs and tallies.
 That is 25 GiB on each of 80 machines, which leaves too little for the logs of a run, and 20 GiB on each of 100. So each site gets 20 machines of four cores, 20 parts, and one more machine for its driver.
+
+## First, a tenth of it
+
+**With one node's share of the files, the cache and the rate, does its disk or its processors stop it, and at what rate?**
+One machine cannot say, since its ten nodes share a disk. Two nodes at each site are the fewest with four replicas, so this takes ten machines of four cores, 90 million subscribers, two parts, and 200,000 to 600,000 records/s.
+What the whole size then loses against ten times that rate is the price of having 20 parts.
