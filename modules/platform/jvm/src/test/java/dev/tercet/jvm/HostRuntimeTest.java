@@ -2,28 +2,31 @@ package dev.tercet.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.jvm.calls.HostNetwork;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Disk;
+import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Wire;
-import io.grpc.CallOptions;
-import io.grpc.ClientCall;
-import io.grpc.Grpc;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.ManagedChannel;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -114,33 +117,124 @@ class HostRuntimeTest extends RuntimeContract {
     }
 
     @Test
-    void aCallerOfAnotherFormatIsToldWhyItIsRefused() {
+    void aCallerOfAnotherFormatIsToldThisOneAndIsNotServed() throws IOException {
         far.network().serve(RPC, blob -> blob);
-        MethodDescriptor<byte[], byte[]> method = Protocol.method(RPC.name()).toBuilder()
-                .setFullMethodName("tercet.v" + (Build.FORMAT + 1) + "/" + RPC.name())
-                .build();
-        ManagedChannel channel = Grpc.newChannelBuilderForAddress(
-                        "localhost", topology.node("b-1").orElseThrow().port(), InsecureChannelCredentials.create())
-                .build();
-        try {
-            CompletableFuture<Status> end = new CompletableFuture<>();
-            ClientCall<byte[], byte[]> call = channel.newCall(method, CallOptions.DEFAULT);
-            call.start(
-                    new ClientCall.Listener<>() {
-                        @Override
-                        public void onClose(Status status, Metadata trailers) {
-                            end.complete(status);
-                        }
-                    },
-                    new Metadata());
-            call.request(1);
-            call.sendMessage(Wire.encode(SMALL));
-            call.halfClose();
-            assertThat(finish(end).getDescription())
-                    .startsWith("b-1 runs release " + Build.VERSION + " of format " + Build.FORMAT);
-        } finally {
-            channel.shutdownNow();
+        try (Socket caller =
+                new Socket("localhost", topology.node("b-1").orElseThrow().port())) {
+            caller.getOutputStream().write(greetingOfNextFormat());
+            DataInputStream in = new DataInputStream(caller.getInputStream());
+            in.skipNBytes(5);
+            assertThat(Wire.decode(in.readNBytes(in.readInt()), Object.class))
+                    .isEqualTo(Map.of(
+                            "protocol",
+                            Build.PROTOCOL,
+                            "format",
+                            Build.FORMAT,
+                            "release",
+                            Build.VERSION,
+                            "node",
+                            "b-1",
+                            "site",
+                            "b"));
+            caller.getOutputStream().write(new byte[] {'O', 0, 0, 0, 1, 0, 0, 0, 17});
+            assertThat(in.read()).isEqualTo(-1);
         }
+    }
+
+    @Test
+    void aCalleeOfAnotherFormatIsNamed() throws IOException {
+        stopFar();
+        assertThat(outcomeIfGreetedWith(greetingOfNextFormat()))
+                .endsWith("release 7.7.7 of format " + (Build.FORMAT + 1) + ", and " + Network.OTHER_FORMAT);
+        byte[] settingsOfHttp2 = {0, 0, 0, 4, 0, 0, 0, 0, 0};
+        assertThat(outcomeIfGreetedWith(settingsOfHttp2)).endsWith(Network.OTHER_FORMAT);
+    }
+
+    private static byte[] greetingOfNextFormat() {
+        byte[] body = Wire.encode(Map.of(
+                "protocol",
+                Build.PROTOCOL + 1,
+                "format",
+                Build.FORMAT + 1,
+                "release",
+                "7.7.7",
+                "node",
+                "b-1",
+                "site",
+                "b"));
+        return ByteBuffer.allocate(9 + body.length)
+                .put((byte) 'T')
+                .putInt(0)
+                .putInt(body.length)
+                .put(body)
+                .array();
+    }
+
+    private String outcomeIfGreetedWith(byte[] greeting) throws IOException {
+        try (ServerSocket callee = new ServerSocket(RealNode.freePort(), 1, InetAddress.getByName("localhost"));
+                HostNetwork direct = HostNetwork.listen(
+                        near.scheduler(),
+                        RealNode.pair(RealNode.freePort(), callee.getLocalPort()),
+                        "a-1",
+                        Optional.empty(),
+                        null)) {
+            CompletableFuture<Blob> reply = direct.call("b-1", RPC, SMALL, LONG_MILLIS);
+            try (Socket accepted = callee.accept()) {
+                accepted.getOutputStream().write(greeting);
+                inTask(() -> assertFails(ErrorCode.NOT_READY, () -> scheduler().await(reply)));
+                return String.valueOf(reply.exceptionNow().getMessage());
+            }
+        }
+    }
+
+    @Test
+    void callsOfAllSizesShareAConnectionWithAStalledStreamAndAbandonedCalls() throws Exception {
+        Path certificates = TestCertificates.write(folder.resolve("ours"), "a-1", "b-1");
+        for (Path tls : Arrays.asList(null, certificates)) {
+            restartFar(tls);
+            near.close();
+            near = start("a-1", tls);
+            assertThat(answersWithin(30)).isTrue();
+            exchangeMany(far, "b-1");
+            exchangeMany(near, "a-1");
+        }
+    }
+
+    private void exchangeMany(RealNode callee, String name) {
+        Rpc<Blob, Blob> endless = new Rpc<>("test.endless", Blob.class, Blob.class);
+        callee.network().serve(RPC, blob -> blob);
+        callee.network()
+                .serveStream(
+                        endless,
+                        (_, out) ->
+                                IntStream.iterate(0, number -> number + 1).forEach(number -> out.accept(blob(number))));
+        inTask(() -> {
+            try (Network.Inbound<Blob> stalled = near.network().open(name, endless, SMALL)) {
+                List<CompletableFuture<Blob>> replies = new ArrayList<>();
+                for (int number = 0; number < 300; number++) {
+                    CompletableFuture<Blob> unwanted = near.network().call(name, RPC, blob(number + 1), LONG_MILLIS);
+                    replies.add(near.network().call(name, RPC, blob(number), LONG_MILLIS));
+                    Caller.abandon(unwanted);
+                }
+                for (int number = 0; number < 1_000; number++) {
+                    byte[] expected = blob(number).bytes();
+                    if (number < replies.size()) {
+                        assertThat(Arrays.mismatch(
+                                        scheduler().await(replies.get(number)).bytes(), expected))
+                                .isEqualTo(-1);
+                    }
+                    assertThat(Arrays.mismatch(stalled.next(LONG_MILLIS).bytes(), expected))
+                            .isEqualTo(-1);
+                }
+            }
+        });
+    }
+
+    /** Its size is within one of a power of two, up to 1 MiB. */
+    private static Blob blob(int number) {
+        byte[] bytes = new byte[(1 << number % 21) - 1 + number / 21 % 3];
+        new SplittableRandom(number).nextBytes(bytes);
+        return new Blob(number, bytes);
     }
 
     /** Nodes on one host have the same names in their certificates, so TLS would not tell them apart. */
@@ -223,5 +317,16 @@ class HostRuntimeTest extends RuntimeContract {
         near.close();
         near = start("a-1", ours);
         assertThat(answersWithin(10)).isTrue();
+
+        Topology.Node unnamed = new Topology.Node(
+                "b-1", "127.0.0.1", topology.node("b-1").orElseThrow().port(), 0);
+        near.network()
+                .learn(new Topology(
+                        List.of(topology.sites().getFirst(), new Topology.Site("b", "1", 1, 1, List.of(unnamed))),
+                        List.of(),
+                        null));
+        assertThat(answersWithin(3))
+                .as("at a host that its certificate does not name")
+                .isFalse();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import dev.tercet.jvm.calls.HostNetwork;
 import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counters;
@@ -16,7 +17,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The real runtime of one node, in the test's own process. */
-record RealNode(HostScheduler scheduler, Tunnels tunnels, GrpcNetwork network, Platform platform)
+record RealNode(HostScheduler scheduler, Tunnels tunnels, HostNetwork network, Platform platform)
         implements AutoCloseable {
     /** Below the storage tests' ports, and those that the kernel may hand out while a node is stopped. */
     private static final AtomicInteger NEXT_PORT = new AtomicInteger(1_100 + new Random().nextInt(2_300));
@@ -25,7 +26,7 @@ record RealNode(HostScheduler scheduler, Tunnels tunnels, GrpcNetwork network, P
         try {
             HostScheduler scheduler = new HostScheduler(() -> 0, () -> {});
             Tunnels tunnels = Tunnels.listen(topology, name, new Counters());
-            GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, name, tls, tunnels);
+            HostNetwork network = HostNetwork.listen(scheduler, topology, name, tls, tunnels);
             Disk disk = new FileDisk(data.resolve(name));
             return new RealNode(
                     scheduler,
@@ -46,11 +47,12 @@ record RealNode(HostScheduler scheduler, Tunnels tunnels, GrpcNetwork network, P
         return new Topology.Site(name, "1", 1, 1, List.of(new Topology.Node(name + "-1", "localhost", port, 0)));
     }
 
-    /** A node's port whose tunnel port is free too, and never the same one twice. */
+    /** A node's port whose ports for ledgers and tunnels are free too, and never the same one twice. */
     static int freePort() {
         while (true) {
             Topology.Node node = new Topology.Node("any", "localhost", NEXT_PORT.getAndAdd(6), 0);
             try (ServerSocket _ = new ServerSocket(node.port());
+                    ServerSocket _ = new ServerSocket(node.bookiePort());
                     ServerSocket _ = new ServerSocket(node.tunnelPort())) {
                 return node.port();
             } catch (BindException taken) {

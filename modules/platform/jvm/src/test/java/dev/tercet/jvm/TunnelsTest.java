@@ -39,7 +39,7 @@ class TunnelsTest {
     void start() throws IOException {
         near = Tunnels.listen(topology, "a-1", new Counters());
         far = Tunnels.listen(topology, "b-1", new Counters());
-        program = new ServerSocket(target.port(), 8, InetAddress.getByName(target.host()));
+        program = new ServerSocket(target.bookiePort(), 8, InetAddress.getByName(target.host()));
     }
 
     @AfterEach
@@ -54,7 +54,7 @@ class TunnelsTest {
         byte[] sent = new byte[40 << 20];
         new Random(1).nextBytes(sent);
         try (var threads = Executors.newVirtualThreadPerTaskExecutor();
-                Socket caller = enter(target.port())) {
+                Socket caller = enter(target.bookiePort())) {
             try (Socket callee = program.accept()) {
                 threads.submit(() -> {
                     caller.getOutputStream().write(sent);
@@ -177,7 +177,7 @@ class TunnelsTest {
         out.writeLong(0);
         out.writeLong(tunnel);
         out.writeByte(stripe);
-        out.writeShort(target.port());
+        out.writeShort(target.bookiePort());
         out.writeByte('a');
         return socket;
     }

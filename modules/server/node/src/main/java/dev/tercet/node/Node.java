@@ -8,9 +8,9 @@ import dev.tercet.http.ApiServer;
 import dev.tercet.http.Backend;
 import dev.tercet.http.Limits;
 import dev.tercet.jvm.DirectMemoryWatch;
-import dev.tercet.jvm.GrpcNetwork;
 import dev.tercet.jvm.HostScheduler;
 import dev.tercet.jvm.PageCache;
+import dev.tercet.jvm.calls.HostNetwork;
 import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
@@ -50,8 +50,6 @@ public final class Node {
     private static final long MIB = 1 << 20;
     /** Ingest is then refused for lack of memory before a tally runs out of ids, which takes over 1.6 TB. */
     private static final long MAX_MEMORY_BYTES = 1L << 40;
-    /** Held because the JDK forgets the level of a logger that nobody refers to. */
-    private static final java.util.logging.Logger GRPC_LOG = java.util.logging.Logger.getLogger("io.grpc");
 
     private final NodeOptions options;
     private final Topology topology;
@@ -86,7 +84,7 @@ public final class Node {
      */
     public static void run(NodeOptions options) throws IOException {
         HostScheduler.useOneCarrier();
-        GRPC_LOG.setLevel(java.util.logging.Level.SEVERE);
+
         Node node = new Node(options);
         Thread running = Thread.currentThread();
         CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -148,7 +146,7 @@ public final class Node {
                 HostScheduler scheduler = new HostScheduler(offset);
                 DirectMemoryWatch _ = DirectMemoryWatch.start(scheduler::halt);
                 Tunnels tunnels = Tunnels.listen(topology, self.name(), counters);
-                GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
+                HostNetwork network = HostNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
                 Storage storage = Storage.start(
                         topology,
                         self.name(),

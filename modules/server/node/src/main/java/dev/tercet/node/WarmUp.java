@@ -8,9 +8,8 @@ import dev.tercet.http.Limits;
 import dev.tercet.http.TokenIssuer;
 import dev.tercet.http.Tokens;
 import dev.tercet.jvm.FileDisk;
-import dev.tercet.jvm.GrpcNetwork;
 import dev.tercet.jvm.HostScheduler;
-import dev.tercet.model.Addresses;
+import dev.tercet.jvm.calls.HostNetwork;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
@@ -135,8 +134,8 @@ final class WarmUp implements AutoCloseable {
 
     private Backend startEngine(String name) throws IOException {
         HostScheduler scheduler = new HostScheduler(() -> 0);
-        GrpcNetwork network = GrpcNetwork.listen(
-                scheduler, topology, name, Optional.of(folder).filter(_ -> usesTls), Addresses.DIRECT);
+        HostNetwork network = HostNetwork.listen(
+                scheduler, topology, name, Optional.of(folder).filter(_ -> usesTls), null);
         opened.addLast(network);
         opened.push(scheduler);
         Platform platform = new Platform(

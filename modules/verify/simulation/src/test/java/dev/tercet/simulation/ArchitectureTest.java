@@ -51,7 +51,7 @@ class ArchitectureTest {
     @Test
     void protocolCodeOpensNoFileOrSocket() {
         forbidTypes(
-                "java.net\\..*|java.nio.(file|channels)\\..*|java.io.(File.*|RandomAccessFile)|io.grpc\\..*|org.apache.(zookeeper|bookkeeper|curator)\\..*");
+                "java.net\\..*|java.nio.(file|channels)\\..*|java.io.(File.*|RandomAccessFile)|io.netty\\..*|org.apache.(zookeeper|bookkeeper|curator)\\..*");
     }
 
     @Test

@@ -106,6 +106,11 @@ final class Sender {
         return !waiting.isEmpty();
     }
 
+    /** Whether everything has arrived, so that a {@link #tick} has nothing to do. */
+    boolean isIdle() {
+        return unacknowledged.isEmpty() && waiting.isEmpty();
+    }
+
     int stripesWanted() {
         return count.wanted();
     }

@@ -94,6 +94,9 @@ final class Tunnel {
         if (closed || stripes.isEmpty()) {
             return;
         }
+        if (!ackDue && sender.isIdle()) {
+            return;
+        }
         sender.tick(nowMillis());
         if (ackDue || stripesAskedFor < sender.stripesWanted()) {
             // Acknowledgements take turns on the stripes, so that one loss does not hold them all up.
@@ -188,8 +191,11 @@ final class Tunnel {
     }
 
     private void applyBackpressure() {
-        program.config()
-                .setAutoRead(!sender.isFull() && stripes.values().stream().anyMatch(Channel::isWritable));
+        boolean hasRoom = false;
+        for (Channel stripe : stripes.values()) {
+            hasRoom |= stripe.isWritable();
+        }
+        program.config().setAutoRead(hasRoom && !sender.isFull());
     }
 
     private void closeWith(Channel channel) {

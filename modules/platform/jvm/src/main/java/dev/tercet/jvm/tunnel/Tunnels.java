@@ -6,17 +6,12 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Listening;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -26,7 +21,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -39,12 +33,12 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's tunnels to and from other sites. Thread-safe.
  *
- * <p>With ordinary TCP, one connection over a long link with a little loss carries well under 1 MB/s. So gRPC and
- * BookKeeper dial a local <i>entrance</i> in place of a distant node. What they write there is striped over several
- * connections to that node's tunnel port, put back in order, and handed to the port that they wanted.
+ * <p>With ordinary TCP, one connection over a long link with a little loss carries well under 1 MB/s. So what a
+ * program writes to a distant node is striped over several connections to that node's tunnel port, and put back in
+ * order there. BookKeeper dials a local <i>entrance</i> for that, and the node's own calls use a {@link Pipe}.
  *
  * <pre>
- * gRPC ── entrance ═══ stripes ═══ tunnel port ── port for calls
+ * BookKeeper ── entrance ═══ stripes ═══ tunnel port ── port for ledgers
  * </pre>
  *
  * <p>A tunnel is trusted no more than the network is. TLS runs inside it, from end to end.
@@ -69,8 +63,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
 
     private record Target(String host, int tunnelPort, int port) {}
 
-    private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(
-            1, Thread.ofPlatform().daemon().name("tunnels").factory(), NioIoHandler.newFactory());
+    private final EventLoopGroup loop = Tcp.threads(1, Thread.ofPlatform().name("tunnels"));
     private final ConnectionLimit limit = new ConnectionLimit(ConnectionLimit.shareOfDescriptors());
     private final Topology.Node self;
     private final Counters counters;
@@ -80,6 +73,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
     private final Map<String, LongAdder> resentBytes = new ConcurrentHashMap<>();
     private final Map<Tunnel, Dialler> outgoing = new HashMap<>();
     private final Map<UUID, Tunnel> incoming = new HashMap<>();
+    private volatile Consumer<Channel> calls = Channel::close;
     private long arrivedFrames;
     private int closedForRoom;
 
@@ -103,8 +97,8 @@ public final class Tunnels implements Addresses, AutoCloseable {
     }
 
     private void start() throws IOException {
-        bind(
-                server(this::acceptStripe)
+        Tcp.bind(
+                Tcp.server(loop, this::acceptStripe)
                         .handler(limit)
                         .childOption(ChannelOption.SO_KEEPALIVE, true)
                         .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_SECONDS),
@@ -119,8 +113,8 @@ public final class Tunnels implements Addresses, AutoCloseable {
         }
         return entrances.computeIfAbsent(new Target(peer.host(), peer.tunnelPort(), port), target -> {
             try {
-                return bind(
-                        server(program -> enter(program, site, target))
+                return Tcp.bind(
+                        Tcp.server(loop, program -> enter(program, site, target))
                                 .childOption(ChannelOption.AUTO_READ, false)
                                 .option(ChannelOption.SO_RCVBUF, PROGRAM_BUFFER_BYTES),
                         new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
@@ -130,6 +124,21 @@ public final class Tunnels implements Addresses, AutoCloseable {
         });
     }
 
+    /** The one thread of all tunnels. */
+    public EventLoop thread() {
+        return loop.next();
+    }
+
+    /** Opens a tunnel for calls to the peer, and has the program set its end up. Only {@link #thread} may call this. */
+    public void call(String site, Topology.Node peer, Consumer<Channel> program) {
+        enter(Pipe.to(program, thread()), site, new Target(peer.host(), peer.tunnelPort(), peer.port()));
+    }
+
+    /** From now on, the program sets up this end of each tunnel that another node opens for calls. */
+    public void handCallsTo(Consumer<Channel> program) {
+        calls = program;
+    }
+
     /** The bytes that were late and sent a second time, by the name of the receiving site. */
     public Map<String, Long> resentBytes() {
         Map<String, Long> totals = new TreeMap<>();
@@ -137,13 +146,10 @@ public final class Tunnels implements Addresses, AutoCloseable {
         return totals;
     }
 
-    /** The name is resolved afresh for each tunnel, and on another thread, since that may block. */
+    /** The name is resolved afresh for each tunnel. */
     private void enter(Channel program, String site, Target target) {
         Tunnel tunnel = newTunnel(site, program);
-        CompletableFuture.supplyAsync(
-                        () -> new InetSocketAddress(target.host, target.tunnelPort),
-                        Thread.ofPlatform().daemon().name("resolver")::start)
-                .thenAcceptAsync(peer -> open(tunnel, peer, target.port), loop);
+        Tcp.resolve(target.host, target.tunnelPort, loop, peer -> open(tunnel, peer, target.port));
     }
 
     private void open(Tunnel tunnel, InetSocketAddress peer, int port) {
@@ -151,7 +157,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
             tunnel.close();
             return;
         }
-        Bootstrap stripes = client(channel -> channel.pipeline().addLast(new FrameCodec()))
+        Bootstrap stripes = Tcp.client(loop, channel -> channel.pipeline().addLast(new FrameCodec()))
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5_000);
         Dialler dialler = new Dialler(tunnel, stripes, peer, port, ownSite);
         outgoing.put(tunnel, dialler);
@@ -178,10 +184,13 @@ public final class Tunnels implements Addresses, AutoCloseable {
     }
 
     private Tunnel exitTo(int port, String site) {
-        if (port != self.port() && port != self.bookiePort()) {
+        if (port == self.port()) {
+            return newTunnel(site, Pipe.to(calls, thread()));
+        }
+        if (port != self.bookiePort()) {
             throw new IllegalStateException("no tunnel may lead to port " + port);
         }
-        ChannelFuture connecting = client(_ -> {})
+        ChannelFuture connecting = Tcp.client(loop, _ -> {})
                 .option(ChannelOption.SO_RCVBUF, PROGRAM_BUFFER_BYTES)
                 .connect(ownAddress, port);
         Tunnel tunnel = newTunnel(site, connecting.channel());
@@ -222,34 +231,6 @@ public final class Tunnels implements Addresses, AutoCloseable {
             resent.add(bytes);
             counters.increment(Counter.TUNNEL_RESENDS);
         });
-    }
-
-    private ServerBootstrap server(Consumer<Channel> accepted) {
-        return new ServerBootstrap()
-                .group(loop)
-                .channel(NioServerSocketChannel.class)
-                .childHandler(initializer(accepted));
-    }
-
-    private Bootstrap client(Consumer<Channel> created) {
-        return new Bootstrap().group(loop).channel(NioSocketChannel.class).handler(initializer(created));
-    }
-
-    private static ChannelInitializer<Channel> initializer(Consumer<Channel> action) {
-        return new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel channel) {
-                action.accept(channel);
-            }
-        };
-    }
-
-    private static InetSocketAddress bind(ServerBootstrap server, InetSocketAddress address) throws IOException {
-        ChannelFuture binding = server.bind(address).awaitUninterruptibly();
-        if (!binding.isSuccess()) {
-            throw new IOException("cannot listen at " + address + ": " + binding.cause(), binding.cause());
-        }
-        return (InetSocketAddress) binding.channel().localAddress();
     }
 
     @Override

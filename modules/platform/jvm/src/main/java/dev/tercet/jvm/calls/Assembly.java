@@ -1,0 +1,48 @@
+package dev.tercet.jvm.calls;
+
+import dev.tercet.platform.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Joins what arrives for one call into pieces, and those into messages. A payload is copied only once. */
+final class Assembly {
+    static final int MAX_MESSAGE_BYTES = 256 << 20;
+
+    private final List<byte[]> payloads = new ArrayList<>(0);
+    private long messageBytes;
+    private byte @Nullable [] piece;
+    private int filled;
+
+    /**
+     * Returns the piece if these bytes complete it.
+     *
+     * @param left of the piece, these bytes included
+     */
+    byte @Nullable [] add(int left, ByteBuf bytes) {
+        if (piece == null ? messageBytes + left > MAX_MESSAGE_BYTES : left != piece.length - filled) {
+            throw new CorruptedFrameException("a piece has the wrong size");
+        }
+        byte[] target = piece == null ? new byte[left] : piece;
+        int count = bytes.readableBytes();
+        bytes.readBytes(target, filled, count);
+        boolean isWhole = count == left;
+        piece = isWhole ? null : target;
+        filled = isWhole ? 0 : filled + count;
+        return isWhole ? target : null;
+    }
+
+    void keep(byte[] payload) {
+        payloads.add(payload);
+        messageBytes += payload.length;
+    }
+
+    Wire.Parts finish(byte[] body) {
+        Wire.Parts parts = new Wire.Parts(List.copyOf(payloads), body);
+        payloads.clear();
+        messageBytes = 0;
+        return parts;
+    }
+}

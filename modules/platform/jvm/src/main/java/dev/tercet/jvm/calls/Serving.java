@@ -1,0 +1,105 @@
+package dev.tercet.jvm.calls;
+
+import dev.tercet.model.Build;
+import dev.tercet.platform.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The end of a connection that has accepted it. It tells a stranger nothing, and gives it ten seconds to greet. */
+final class Serving extends Endpoint {
+    private static final int MAX_CALLS = 4096;
+    private static final long KEEPALIVE_MILLIS = 10_000;
+
+    final HostNetwork network;
+
+    private final Map<Integer, Served> calls = new HashMap<>();
+    private LongAdder sentBytes = new LongAdder();
+    private int windowBytes;
+
+    Serving(Loop loop, HostNetwork network) {
+        super(loop);
+        this.network = network;
+    }
+
+    boolean isOverfull() {
+        return calls.size() > MAX_CALLS;
+    }
+
+    boolean isOpen(int number, Served call) {
+        return calls.get(number) == call;
+    }
+
+    void forget(int number) {
+        calls.remove(number);
+    }
+
+    /** A caller of another protocol is greeted too, so that it can say what is wrong. */
+    @Override
+    void onGreeting(Greeting theirs) {
+        if (windowBytes > 0) {
+            throw new CorruptedFrameException("a second greeting");
+        }
+        sentBytes = network.sentTo(theirs.site());
+        windowBytes = Window.between(theirs.site(), network.greeting.site());
+        outgoing().add(Kind.NO_CALL, Kind.GREETING, Wire.encode(network.greeting));
+        if (theirs.protocol() == Build.PROTOCOL) {
+            acceptGreeting();
+        }
+    }
+
+    @Override
+    void onNoGreeting() {
+        close("it has not greeted");
+    }
+
+    @Override
+    void onBytes(Kind kind, int number, int left, ByteBuf bytes) {
+        Served call = kind == Kind.OPEN
+                ? calls.computeIfAbsent(number, _ -> new Served(this, number, windowBytes))
+                : calls.get(number);
+        if (call != null) {
+            call.onBytes(kind, left, bytes);
+        }
+    }
+
+    @Override
+    void onValue(Kind kind, int number, int value) {
+        Served call = calls.get(number);
+        if (call != null && kind == Kind.CREDIT) {
+            call.credit(value);
+        } else if (kind == Kind.CANCEL) {
+            outgoing().forget(number);
+            forget(number);
+            if (call != null) {
+                call.cancel();
+            }
+        }
+    }
+
+    @Override
+    void onClose(String why) {
+        List<Served> cancelled = List.copyOf(calls.values());
+        calls.clear();
+        cancelled.forEach(Served::cancel);
+    }
+
+    @Override
+    void countSent(int bytes) {
+        sentBytes.add(bytes);
+    }
+
+    @Override
+    void tick() {
+        long now = nowMillis();
+        for (Served call : calls.values()) {
+            call.checkTime(now);
+        }
+        if (probe(KEEPALIVE_MILLIS) > KEEPALIVE_MILLIS) {
+            close("it has fallen silent");
+        }
+    }
+}
