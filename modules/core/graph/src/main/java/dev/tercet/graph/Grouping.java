@@ -24,6 +24,9 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
     /** A strand is worth its cost once it has a record for this many of a round's bytes: usually 4,096 records. */
     private static final int ROUND_BYTES_A_STRAND_RECORD = 2 << 10;
 
+    /** An edge that comes or goes costs a pass as much as this many records that are only looked up. */
+    private static final int RECORDS_A_CHANGE = 16;
+
     public Grouping {
         if (groups < 1 || sharding.shards() % groups != 0) {
             throw new IllegalArgumentException(
@@ -82,9 +85,14 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
     }
 
     /** Into how many {@link Strand}s a pass is split. That shapes its messages, so it must not depend on the machine. */
-    int strandsFor(int records) {
-        int worthIt = records / Math.max(2, roundBytes / ROUND_BYTES_A_STRAND_RECORD);
+    int strandsFor(long records) {
+        long worthIt = records / Math.max(2, roundBytes / ROUND_BYTES_A_STRAND_RECORD);
         return Integer.highestOneBit(Math.clamp(worthIt, 1, mostStrands()));
+    }
+
+    /** The same for a pass whose records are already known to change the graph. */
+    int strandsForChanges(int edges) {
+        return strandsFor(RECORDS_A_CHANGE * (long) edges);
     }
 
     /** Which of so many equal ranges of its group's shards has this one. A range is two of those of twice as many. */

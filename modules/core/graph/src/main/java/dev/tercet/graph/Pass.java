@@ -67,7 +67,13 @@ public final class Pass {
      */
     public List<Message> deduplicate(Edges records) {
         start(due == Due.RECORDS);
-        strands.begin(half, hubs, group.grouping.strandsFor(records.size()));
+        boolean allChange = half.departures() || valuation.hasAges();
+        strands.begin(
+                half,
+                hubs,
+                allChange
+                        ? group.grouping.strandsForChanges(records.size())
+                        : group.grouping.strandsFor(records.size()));
         strands.all()
                 .forEach(strand -> strand.clues.begin(
                         half.epoch(),

@@ -40,6 +40,11 @@ public final class Valuation {
         return usualDate;
     }
 
+    /** If so, {@link Ages} has taken the repeats out before a pass begins. */
+    boolean hasAges() {
+        return calendar != null && calendar.isOn();
+    }
+
     long faded(long state) {
         return Value.faded(state, kept);
     }
