@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Edges;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.Sweep;
 import java.util.Arrays;
 import java.util.List;
@@ -20,9 +21,6 @@ final class Ages {
 
     /** A sweep lists the keys of at most this many pages at a time. */
     private static final int KEY_PAGES = 64;
-
-    /** A sweep judges about this many entries at a time, which bounds the heap. */
-    private static final int SWEEP_ENTRIES = 1 << 14;
 
     interface Visitor {
         void edge(long key, long larger, int age);
@@ -113,29 +111,39 @@ final class Ages {
         return group.grouping.strandOf(sharding.shardOfKey(key), strands);
     }
 
-    /** Visits the edges of this group that are due at this epoch's step of the sweep. */
+    /** Visits the edges of this group that are due at this epoch's step of the sweep. {@link HalfPages} do for that. */
     void forEachDue(Visitor visitor) {
+        Entries keys = keysOf(calendar.sweep().stepAt(half.epoch()));
+        Arrays.fill(keys.neighbours.values, Numbers.MAX);
+        LongList larger = new LongList();
+        for (int start = 0, end; start < keys.size(); start = end) {
+            end = rows.takeForLookup(group, keys, start);
+            for (int row = 0; row < rows.size(); row++) {
+                for (long after = sharding.number(rows.key(row)); after != Rows.END; ) {
+                    after = rows.readPiece(row, after, group.grouping.piece(), larger);
+                    judge(row, larger, visitor);
+                }
+            }
+        }
+    }
+
+    /** Takes some of a row's larger neighbours, of which it keeps those of this lap. */
+    private void judge(int row, LongList larger, Visitor visitor) {
         Sweep sweep = calendar.sweep();
         int lap = sweep.lapAt(half.epoch());
-        Entries visited = new Entries();
-        Runnable judge = () -> {
-            long[] states = rows.states(group, visited, false);
-            for (int i = 0; i < visited.size(); i++) {
-                if (calendar.isDue(visited.key(i), visited.neighbour(i), Value.age(states[i]), half.epoch())) {
-                    visitor.edge(visited.key(i), visited.neighbour(i), Value.age(states[i]));
-                }
+        long[] visited = larger.values;
+        int count = 0;
+        for (int i = 0; i < larger.size; i++) {
+            visited[count] = visited[i];
+            count += (calendar.lapOf(sweep, visited[i]) ^ lap) - 1 >>> 31;
+        }
+        long[] states = new long[count];
+        rows.readStates(row, visited, 0, count, false, states);
+        for (int i = 0; i < count; i++) {
+            if (calendar.isDue(rows.key(row), visited[i], Value.age(states[i]), half.epoch())) {
+                visitor.edge(rows.key(row), visited[i], Value.age(states[i]));
             }
-            visited.keys.size = visited.neighbours.size = 0;
-        };
-        new Rows().forEachEntry(group, keysOf(sweep.stepAt(half.epoch())), (key, subscriber, neighbour) -> {
-            if (subscriber < neighbour && calendar.lapOf(sweep, neighbour) == lap) {
-                visited.add(key, neighbour);
-                if (visited.size() == SWEEP_ENTRIES) {
-                    judge.run();
-                }
-            }
-        });
-        judge.run();
+        }
     }
 
     /** Including every hub of which this group has a slice. Some rows may be empty. */
@@ -155,7 +163,7 @@ final class Ages {
     }
 
     static void appendKeys(Shard shard, long first, long last, LongList keys) {
-        FileRows stored = shard.stored();
+        FileRows stored = shard.storedLarger();
         for (long next = first; next <= last; ) {
             int pages = Math.clamp(stored.pageBefore(last + 1) - stored.pageBefore(next) + 1, 2, KEY_PAGES);
             int had = keys.size;

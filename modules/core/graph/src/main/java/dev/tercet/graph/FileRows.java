@@ -96,10 +96,10 @@ final class FileRows {
         int start = Math.max(0, fences.pageBefore(first));
         int end = Math.min(table.file.dataPages(), start + pages);
         for (int page = start; page < end; page++) {
-            cache.want(table, page);
+            want(page);
         }
         for (int page = start; page < end; page++) {
-            long bytes = cache.page(table, page);
+            long bytes = page(page);
             for (int row = 0; row < Page.rows(bytes); row++) {
                 if (Page.key(bytes, row) >= first) {
                     keys.add(Page.key(bytes, row));

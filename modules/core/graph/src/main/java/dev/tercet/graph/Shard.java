@@ -207,6 +207,11 @@ public final class Shard implements AutoCloseable {
         return halves.isOn() && neighbour > file().identity().sharding().number(key) ? halved : stored;
     }
 
+    /** All of the file's rows, though perhaps only with their larger neighbours. */
+    FileRows storedLarger() {
+        return halves.isOn() ? halved : stored;
+    }
+
     boolean hasHalfPages() {
         return halves.isOn();
     }
