@@ -170,6 +170,9 @@ final class DateColumn {
 
     /** Reads a page's column, row after row. It fails with CORRUPT rather than read past the page. */
     static final class Reader {
+        /** It fades what it reads to this. */
+        Dates kept = Dates.UNFADED;
+
         private byte[] bytes = {};
         private long end;
         private int leastMinute;
@@ -236,6 +239,11 @@ final class DateColumn {
             }
             Corrupt.unless(bit <= end, "a page's dates are cut short");
             at = bit;
+            if (leastMinute < kept.minutesFrom() || (long) leastDay * Dates.DAY < kept.daysFrom()) {
+                for (int i = from; i < to; i++) {
+                    values[i] = Value.faded(values[i], kept);
+                }
+            }
         }
 
         private int count(int row) {

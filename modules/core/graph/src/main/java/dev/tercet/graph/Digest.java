@@ -20,4 +20,26 @@ public record Digest(long entries, long checksum) {
     static long hashOfAge(long key, long neighbour, int age) {
         return age == Ages.NONE ? 0 : hash(key, neighbour | (long) age << Sharding.KEY_BITS);
     }
+
+    /** The sum of {@link #hash} over a range of a row. */
+    static long sum(long key, long[] neighbours, int from, int to) {
+        long seed = Numbers.hash(key, SALT);
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += Numbers.hash(neighbours[i], seed);
+        }
+        return sum;
+    }
+
+    /** The same for {@link #hashOfAge}. */
+    static long sumOfAges(long key, long[] neighbours, long[] values, int from, int to) {
+        long seed = Numbers.hash(key, SALT);
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            long age = values[i] & Ages.MASK;
+            // A mask instead of a branch, so that the compiler can take several entries at once.
+            sum += Numbers.hash(neighbours[i] | age << Sharding.KEY_BITS, seed) & -age >> 63;
+        }
+        return sum;
+    }
 }

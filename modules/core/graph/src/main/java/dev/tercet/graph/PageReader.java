@@ -18,4 +18,9 @@ public interface PageReader {
      * with zeros, so that it is reported as damaged like any other.
      */
     void read(List<Read> batch);
+
+    /** The same for the next pages of a file that is read from end to end. */
+    default void readInOrder(List<Read> batch) {
+        read(batch);
+    }
 }

@@ -24,7 +24,7 @@ public final class Rewrite {
     private final Digest expected;
     private final ShardWriter writer;
     private final LongList merged = new LongList();
-    private final LongList mergedStates = new LongList();
+    private final LongList mergedValues = new LongList();
     private @Nullable EditedRows edited;
     private LongList deltaRow = NOTHING;
     private LongList deltaEdits = NOTHING;
@@ -58,7 +58,7 @@ public final class Rewrite {
             loadDeltaRow();
         }
         int end = Math.min(source.dataPages(), nextPage + ShardFile.BATCH_PAGES);
-        source.scan(reader, nextPage, end, this::merge);
+        source.scan(reader, nextPage, end, kept, this::merge);
         nextPage = end;
         if (end < source.dataPages()) {
             return true;
@@ -79,7 +79,7 @@ public final class Rewrite {
                 ? LongList.lowerBound(deltaRow.values, nextInDeltaRow, deltaRow.size, last + 1)
                 : nextInDeltaRow;
         if (end == nextInDeltaRow) {
-            emit(key, neighbours, values);
+            writer.add(key, neighbours.values, values.values, 0, neighbours.size);
         } else {
             emitEdited(key, neighbours, values, neighbours.size, end);
         }
@@ -102,30 +102,29 @@ public final class Rewrite {
 
     /** Merges the first so many of the stored entries with the delta's row, up to a place in that. */
     private void emitEdited(long key, LongList neighbours, LongList values, int stored, int deltaEnd) {
-        merged.size = mergedStates.size = 0;
+        merged.reserve(stored + deltaEnd - nextInDeltaRow);
+        mergedValues.reserve(stored + deltaEnd - nextInDeltaRow);
+        long[] oldNeighbours = neighbours.values;
+        long[] oldValues = values.values;
+        long[] newNeighbours = merged.values;
+        long[] newValues = mergedValues.values;
         int from = 0;
-        for (; nextInDeltaRow < deltaEnd; nextInDeltaRow++) {
-            long neighbour = deltaRow.values[nextInDeltaRow];
-            int to = LongList.lowerBound(neighbours.values, from, stored, neighbour);
-            merged.addAll(neighbours.values, from, to);
-            mergedStates.addAll(values.values, from, to);
-            boolean isStored = to < stored && neighbours.values[to] == neighbour;
-            long state = Value.then(isStored ? Value.gain(values.values[to]) : 0, deltaEdits.values[nextInDeltaRow]);
-            if (Value.isPresent(state)) {
-                merged.add(neighbour);
-                mergedStates.add(state);
+        int size = 0;
+        for (int edit = nextInDeltaRow; edit < deltaEnd; edit++) {
+            long neighbour = deltaRow.values[edit];
+            while (from < stored && oldNeighbours[from] < neighbour) {
+                newNeighbours[size] = oldNeighbours[from];
+                newValues[size++] = oldValues[from++];
             }
-            from = isStored ? to + 1 : to;
+            boolean isStored = from < stored && oldNeighbours[from] == neighbour;
+            long state = Value.then(isStored ? Value.gain(oldValues[from++]) : 0, deltaEdits.values[edit]);
+            newNeighbours[size] = neighbour;
+            newValues[size] = Value.faded(state, kept);
+            size += Value.isPresent(state) ? 1 : 0;
         }
-        merged.addAll(neighbours.values, from, stored);
-        mergedStates.addAll(values.values, from, stored);
-        emit(key, merged, mergedStates);
-    }
-
-    private void emit(long key, LongList neighbours, LongList values) {
-        for (int i = 0; i < values.size; i++) {
-            values.values[i] = Value.faded(values.values[i], kept);
-        }
-        writer.add(key, neighbours.values, values.values, 0, neighbours.size);
+        nextInDeltaRow = deltaEnd;
+        System.arraycopy(oldNeighbours, from, newNeighbours, size, stored - from);
+        System.arraycopy(oldValues, from, newValues, size, stored - from);
+        writer.add(key, newNeighbours, newValues, 0, size + stored - from);
     }
 }

@@ -35,6 +35,16 @@ final class RunWriter {
         return numbersInRun < MAX_NUMBERS && number - previous < BREAKING_GAP;
     }
 
+    /** Where a run ends that has so many numbers before it takes the first of this range. */
+    static int endOfRun(long[] numbers, int from, int to, int numbersInRun) {
+        int most = Math.min(to, from + MAX_NUMBERS - numbersInRun);
+        int end = numbers[most - 1] - numbers[from] < BREAKING_GAP ? most : from + 1;
+        while (end < most && numbers[end] - numbers[end - 1] < BREAKING_GAP) {
+            end++;
+        }
+        return end;
+    }
+
     /** The size of a range of numbers as one run. */
     static int bytesOf(long[] numbers, int from, int to) {
         int followers = to - from - 1;

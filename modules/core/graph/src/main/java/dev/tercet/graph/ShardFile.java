@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Dates;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -111,9 +112,10 @@ public final class ShardFile {
         }
     }
 
-    /** Visits, in order, the rows in a range of data pages. A row that spans pages comes in pieces. */
-    void scan(PageReader reader, int fromPage, int toPage, RowVisitor visitor) {
+    /** Visits, in order, the rows in a range of data pages, with their dates faded. A row that spans pages comes in pieces. */
+    void scan(PageReader reader, int fromPage, int toPage, Dates kept, RowVisitor visitor) {
         Probe scratch = new Probe();
+        scratch.dates.kept = kept;
         read(reader, fromPage, toPage, (page, bytes) -> {
             requireIntact(page, bytes);
             visitRows(bytes, scratch, visitor);
@@ -155,7 +157,7 @@ public final class ShardFile {
                 for (int page = start; page < Math.min(toPage, start + BATCH_PAGES); page++) {
                     batch.add(new PageReader.Read(handle, page, buffer.page(page - start)));
                 }
-                reader.read(batch);
+                reader.readInOrder(batch);
                 batch.forEach(read -> visitor.visit(read.page(), read.into()));
             }
         }

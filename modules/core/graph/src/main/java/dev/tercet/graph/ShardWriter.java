@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import dev.tercet.model.Numbers;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Streams a shard's entries into a new file. It holds one page and the fences in memory. */
@@ -55,11 +56,8 @@ public final class ShardWriter {
         }
         long previous = nextKey == key ? run[runSize - 1] : 0;
         long descents = nextKey - Math.max(0, key) | Sharding.KEY_MASK - nextKey | Numbers.MAX - neighbours[to - 1];
-        long sum = 0;
         for (int i = from; i < to; previous = neighbours[i++]) {
             descents |= neighbours[i] - previous - 1 | neighbours[i];
-            sum += Digest.hash(nextKey, neighbours[i]);
-            sum += values == null ? 0 : Digest.hashOfAge(nextKey, neighbours[i], Value.age(values[i]));
         }
         if (descents < 0) {
             throw new IllegalArgumentException("an entry of shard " + identity.shard() + " is invalid or out of order");
@@ -68,15 +66,22 @@ public final class ShardWriter {
             flushRun();
         }
         key = nextKey;
-        for (int i = from; i < to; i++) {
-            if (runSize > 0 && !RunWriter.canFollow(run[runSize - 1], neighbours[i], runSize)) {
+        for (int start = from, end; start < to; start = end) {
+            if (runSize > 0 && !RunWriter.canFollow(run[runSize - 1], neighbours[start], runSize)) {
                 flushRun();
             }
-            runValues[runSize] = values == null ? Value.NONE : values[i];
-            run[runSize++] = neighbours[i];
+            end = RunWriter.endOfRun(neighbours, start, to, runSize);
+            System.arraycopy(neighbours, start, run, runSize, end - start);
+            if (values == null) {
+                Arrays.fill(runValues, runSize, runSize + end - start, Value.NONE);
+            } else {
+                System.arraycopy(values, start, runValues, runSize, end - start);
+            }
+            runSize += end - start;
         }
         entries += to - from;
-        checksum += sum;
+        checksum += Digest.sum(key, neighbours, from, to);
+        checksum += values == null ? 0 : Digest.sumOfAges(key, neighbours, values, from, to);
     }
 
     /** Of the entries so far. */

@@ -3,8 +3,8 @@ package dev.tercet.graph;
 import dev.tercet.model.Dates;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -24,12 +24,16 @@ final class FileCost {
         ShardWriter writer = new ShardWriter(new FileIdentity(sharding, 0, 0, 1), pages::add);
         Dates kept = Dates.keptAt(Dates.stampOf(NOW));
         Entries asked = new Entries();
+        FirstRenewals renewals = new FirstRenewals();
         for (long key : numbers(random, ROWS).map(sharding::key).sorted().toArray()) {
             for (long neighbour :
                     numbers(random, random.nextInt(20, 380)).sorted().toArray()) {
                 long value = Value.of(random.nextInt(1, 37), kept.fade(NOW - random.nextInt(30 * Dates.DAY)));
                 boolean isAtSmallerEnd = sharding.number(key) < neighbour;
                 writer.add(key, neighbour, isAtSmallerEnd ? value : Value.NONE);
+                if (isAtSmallerEnd && random.nextInt(8) == 0) {
+                    renewals.add(key, neighbour, value, Value.of(37, Dates.NONE));
+                }
                 if (isAtSmallerEnd && random.nextInt(200) == 0) {
                     asked.add(key, neighbour);
                 }
@@ -46,11 +50,14 @@ final class FileCost {
                     0,
                     new Duty(Samples.HOMES, Samples.plan(new Random(0), 1), 0),
                     List.of(shard));
+            shard.apply(renewals.after(file.identity(), file.digest(), 2).orElseThrow());
             shard.freeze(2);
+            shard.install(shard.pack(NOW).get());
+            shard.freeze(3);
             for (int turn = 0; turn < 6; turn++) {
                 long[] hash = {0};
-                double rewriting = nanos(() ->
-                        MemoryDisk.complete(shard.rewrite(reader, page -> hash[0] += Arrays.hashCode(page), kept)));
+                double rewriting = nanos(() -> MemoryDisk.complete(shard.rewrite(
+                        reader, page -> hash[0] += ByteBuffer.wrap(page).getInt(), kept)));
                 double looking = LongStream.range(0, 10)
                                 .map(_ -> nanos(() -> new Rows().states(group, asked, false)))
                                 .sum()

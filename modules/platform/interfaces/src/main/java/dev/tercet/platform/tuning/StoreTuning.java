@@ -69,7 +69,7 @@ public final class StoreTuning extends DerivedSection {
     public final double spareDeltaShare = 0.15;
 
     /** They grow while rewrites for lack of memory go on for more than this much of the time, and otherwise shrink. */
-    public final double rewritingShare = 0.3;
+    public final double rewritingShare = 0.1;
 
     /** At their fastest, they would grow by all of the memory in about this long. */
     public final long extraDeltaMillis = 30_000;
