@@ -50,6 +50,7 @@ public final class FileDisk implements Disk {
     private static final long NEARLY_FULL_BYTES = 1 << 20;
 
     private final Path root;
+    private final boolean hasDevice;
 
     /** So that each can be told its new name, by which it is dropped from the cache. */
     private final Set<OpenFile> openFiles = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
@@ -66,6 +67,16 @@ public final class FileDisk implements Disk {
             Files.createDirectories(root);
             sync(parent(root));
         });
+        hasDevice = !isInMemory(root);
+    }
+
+    /** It decides only how blocks are best read, so a file system that cannot be named counts as a device. */
+    private static boolean isInMemory(Path folder) {
+        try {
+            return Files.getFileStore(folder).type().equals("tmpfs");
+        } catch (IOException unknown) {
+            return false;
+        }
     }
 
     @Override
@@ -179,7 +190,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public BitSet tryRead(List<Block> blocks) {
-        return Rings.read(blocks, file -> file instanceof OpenFile open ? open.direct : Rings.NO_DESCRIPTOR);
+        return Rings.read(blocks, file -> file instanceof OpenFile open ? open.direct : Rings.NO_DESCRIPTOR, hasDevice);
     }
 
     private Path resolve(String name) {

@@ -19,6 +19,7 @@ final class Linux {
 
     private static final int OPENAT = ARM ? 56 : 257;
     private static final int CLOSE = ARM ? 57 : 3;
+    private static final int PREADV = ARM ? 69 : 295;
     private static final int MMAP = ARM ? 222 : 9;
     private static final int IO_URING_SETUP = 425;
     private static final int IO_URING_ENTER = 426;
@@ -41,6 +42,11 @@ final class Linux {
 
     static void close(int descriptor) {
         call(CLOSE, descriptor, 0, 0, 0, 0, 0);
+    }
+
+    /** @param pieces the address of so many of {@code iovec} */
+    static int read(int descriptor, long offset, long pieces, int count) {
+        return (int) call(PREADV, descriptor, pieces, count, offset, 0, 0);
     }
 
     static long map(int descriptor, long offset, long bytes) {

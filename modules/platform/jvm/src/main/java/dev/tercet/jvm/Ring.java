@@ -19,11 +19,11 @@ final class Ring {
 
     private static final int PARAMETER_BYTES = 120;
     private static final int FEATURES_AT = 20;
-    /** IORING_FEAT_SINGLE_MMAP, and IORING_FEAT_RW_CUR_POS, which came with the plain read in Linux 5.6. */
+    /** IORING_FEAT_SINGLE_MMAP, and IORING_FEAT_RW_CUR_POS, which came with Linux 5.6. */
     private static final int NEEDED_FEATURES = 1 | 8;
 
     private static final long IORING_OFF_SQES = 0x1000_0000L;
-    private static final byte IORING_OP_READ = 22;
+    private static final byte IORING_OP_READV = 1;
     private static final long REQUEST_BYTES = 64;
     private static final long COMPLETION_BYTES = 16;
     private static final int COMPLETIONS = 2 * DEPTH;
@@ -74,15 +74,15 @@ final class Ring {
         }
     }
 
-    /** At most {@link #DEPTH} before each {@link #finish}. */
-    void add(int file, long offset, MemorySegment into) {
+    /** Takes the same as {@link Linux#read}, at most {@link #DEPTH} times before each {@link #finish}. */
+    void add(int file, long offset, long pieces, int count) {
         // From io_uring_sqe: opcode, fd, off, addr, len and user_data.
         long request = REQUEST_BYTES * added;
-        requests.set(JAVA_BYTE, request, IORING_OP_READ);
+        requests.set(JAVA_BYTE, request, IORING_OP_READV);
         requests.set(JAVA_INT, request + 4, file);
         requests.set(JAVA_LONG, request + 8, offset);
-        requests.set(JAVA_LONG, request + 16, into.address());
-        requests.set(JAVA_INT, request + 24, (int) into.byteSize());
+        requests.set(JAVA_LONG, request + 16, pieces);
+        requests.set(JAVA_INT, request + 24, count);
         requests.set(JAVA_LONG, request + 32, added);
         queues.set(JAVA_INT, indexesAt + (long) Integer.BYTES * (earlier + added & DEPTH - 1), added);
         added++;

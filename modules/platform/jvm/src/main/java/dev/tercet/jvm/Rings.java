@@ -21,7 +21,7 @@ final class Rings {
     private Rings() {}
 
     /** See {@link Disk#tryRead}. */
-    static BitSet read(List<Disk.Block> blocks, ToIntFunction<Disk.File> descriptors) {
+    static BitSet read(List<Disk.Block> blocks, ToIntFunction<Disk.File> descriptors, boolean hasDevice) {
         Spans spans = IDLE.poll();
         if (spans == null) {
             Ring ring = ARE_ALLOWED ? Ring.open() : null;
@@ -30,7 +30,7 @@ final class Rings {
             }
             spans = new Spans(ring);
         }
-        BitSet done = spans.read(blocks, descriptors);
+        BitSet done = spans.read(blocks, descriptors, hasDevice);
         IDLE.push(spans);
         return done;
     }

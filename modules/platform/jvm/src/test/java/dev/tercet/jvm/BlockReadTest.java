@@ -4,20 +4,42 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tercet.platform.Disk;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 class BlockReadTest {
     private static final int BLOCK = Disk.BLOCK_BYTES;
     private static final int BLOCKS = 50;
+
+    /** Falls back on the usual place where there is no such folder. */
+    static final class InMemory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+                throws IOException {
+            Path shared = Path.of("/dev/shm");
+            return Files.isWritable(shared)
+                    ? Files.createTempDirectory(shared, "blocks")
+                    : Files.createTempDirectory("blocks");
+        }
+    }
+
+    @Test
+    void aFileSystemWithoutADeviceGivesTheSame(@TempDir(factory = InMemory.class) Path folder) {
+        aBatchReadsWhatWasAppendedAndLeavesOutWhatItCannotRead(folder);
+    }
 
     @Test
     void aBatchReadsWhatWasAppendedAndLeavesOutWhatItCannotRead(@TempDir Path folder) {

@@ -62,29 +62,18 @@ final class DiskPages implements PageReader, AutoCloseable {
     /** Scattered pages are read all at once where the disk can do that. The rest take the path that handles errors. */
     @Override
     public void read(List<Read> batch) {
-        if (batch.isEmpty() || isOneRun(batch)) {
-            readRuns(batch);
-            return;
-        }
         BitSet done = disk.tryRead(batch.stream()
                 .map(read -> new Disk.Block(file(read.file()), (long) read.page() * PAGE_BYTES, read.into()))
                 .toList());
-        readRuns(IntStream.range(0, batch.size())
+        readInOrder(IntStream.range(0, batch.size())
                 .filter(i -> !done.get(i))
                 .mapToObj(batch::get)
                 .toList());
     }
 
-    private static boolean isOneRun(List<Read> batch) {
-        Read first = batch.getFirst();
-        return batch.size() > 1
-                && IntStream.range(0, batch.size())
-                        .allMatch(i -> batch.get(i).file() == first.file()
-                                && batch.get(i).page() == first.page() + i);
-    }
-
-    /** Reads each run of consecutive pages with one call. */
-    private void readRuns(List<Read> batch) {
+    /** Reads each run of consecutive pages with one call, through the operating system's cache, which reads ahead. */
+    @Override
+    public void readInOrder(List<Read> batch) {
         for (int from = 0, to; from < batch.size(); from = to) {
             Read first = batch.get(from);
             to = from + 1;
