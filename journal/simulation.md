@@ -40,7 +40,7 @@ an internal error, or be told that a moment within the history is gone, and a wh
 | Forgetting | 4,000,000 | Faults with retention and erasures | Drawn for two in three | 192 | 2 |
 | Plans | 5,000,000 | Faults during a change of plan | Drawn for odd seeds | 96 | 2 |
 | Sites | 6,000,000 | A site is added, and then one of the first table | Drawn for odd seeds | 64 | 1 |
-| Upkeep | 9,000,000 | Every setting but `routing` is changed or refused, and nodes restart; bits flip in what tallies have spilled; after a power cut no replica has an intact file of a shard. Every other seed has retention and erasures | Cramped | 64 | 1 |
+| Upkeep | 9,000,000 | Every setting but `routing` is changed or refused, and nodes restart; bits flip in what tallies have spilled; after a power cut no replica has an intact file of a shard. Every other seed has retention and erasures | Cramped | 88 | 1 |
 | Regions | 11,000,000 | Regions move, under storms, splits, handovers, retirements and second changes. A fifth add a site first, and two fifths have retention and erasures | Drawn for odd seeds | 64 | 2 |
 | Slow moves | 12,000,000 | A duty of 8 or 12 parts takes up to minutes to move. T must stay fresh through a second change and a node's fault, and be fresh 30 s after the old home is retired | Shipped | 16 | 1 |
 | Reviews | 13,000,000 | The scans run, and notes, verdicts, contacts and exports are judged, under the acts of the three tables. A quarter have retention and erasures | Shipped | 64 | 1 |
@@ -125,6 +125,9 @@ Seeds that pass say nothing about code that they never reach, so `SimulationTest
 20 seeds or more. Of the 3,680 seeds at `37b6d88d`, which all passed, 1,996 rewound a graph, 1,351 moved a replica, 741 repaired a change log, 551 copied a tally, 373 repaired
 pages, 368 copied a shard, 260 gave up a dead node, and 127 gave triples to another duty. All of them rewrote a shard, but that says little, since every shard
 gets an empty first file in that way.
+
+A salvage is the rarest. It was reached by 24 seeds when there were 40 of upkeep, and then by only 16. The likely cause is that storing replicas take their files from the hot ones, and equal files mend each other without it.
+With 64 it was 24 again. But every change to the protocol draws the seeds anew, and at that share about one draw in eight would fall short of 20. With 88 it is one in a thousand.
 
 ## Can it fail?
 

@@ -21,7 +21,7 @@ enum Family {
     /** A site is added, and then meets the basic faults. Every other seed draws its tuning. */
     SITES(6_000_000, 64, 1),
     /** Settings change, and scratch files and shard files are damaged, with a cramped tuning. In every other seed edges leave. */
-    UPKEEP(9_000_000, 64, 1),
+    UPKEEP(9_000_000, 88, 1),
     /** Regions move, among other faults and changes. Some seeds add a site, and some let edges leave. */
     REGIONS(11_000_000, 64, 2),
     /** A duty of eight parts or more takes minutes to move, and T must stay fresh through a fault meanwhile. */
