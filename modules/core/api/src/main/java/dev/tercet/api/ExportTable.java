@@ -12,6 +12,9 @@ public enum ExportTable {
     /** For backups: the same edges, each with a stamp by which it was last seen, and that of its first call or 0. */
     AGES("a", "b", "last_seen", "first_seen");
 
+    /** Among the changes of {@link #AGES}: the last_seen of an edge that has left, or the first_seen of one that was only seen again. */
+    public static final long NONE = -1;
+
     private final List<String> columns;
 
     ExportTable(String... columns) {

@@ -133,6 +133,16 @@ public final class Calendar {
         return Math.min(latest, phase + visit * era.sweep.period() - era.sweep.window() - 1);
     }
 
+    /** The same for the age that a logged change gave the edge, in the epoch {@code at}. */
+    public long lastSeenAfter(long key, long larger, long change, long at, long now) {
+        if (Value.flips(change) || !isOn()) {
+            return lastSeen(key, larger, Value.age(change), now);
+        }
+        // A renewal has only the bits in which the ages differ. Any record in a later era would have renewed it again.
+        long presentFrom = policy.eras().getLast().from();
+        return at < presentFrom ? Math.min(now, presentFrom - 1) : lastSeen(key, larger, ageOf(key, larger, at), now);
+    }
+
     private long phase(Sweep sweep, long key, long larger) {
         return sweep.phase(stepOf(sweep, key), lapOf(sweep, larger));
     }

@@ -168,6 +168,11 @@ public final class Changes {
         return cause != Cause.EDGES;
     }
 
+    /** Whether those of its entries that come or go leave the shard. */
+    public boolean removes() {
+        return cause == Cause.MOVE_OUT || (cause == Cause.EDGES && half().departures());
+    }
+
     public byte[] encode() {
         if (packed != null) {
             return packed.get();

@@ -64,9 +64,6 @@ final class EdgeReads {
 
     /** Visits those of the changed entries that the pages before this one list, or would list now. */
     void forEachEarlier(Changes changes, Changes.Visitor visitor) {
-        if (changes.isOfAges()) {
-            return;
-        }
         Excerpt.Place start = new Excerpt.Place(ask.key(), ask.neighbour());
         boolean wasReadWhole = changes.shard() < firstShard() + ask.shard();
         changes.forEachChange((key, neighbour, change) -> {

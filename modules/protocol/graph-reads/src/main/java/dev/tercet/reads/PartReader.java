@@ -1,5 +1,6 @@
 package dev.tercet.reads;
 
+import dev.tercet.api.ExportTable;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.graph.Calendar;
 import dev.tercet.graph.Changes;
@@ -128,8 +129,9 @@ final class PartReader {
             EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask.upTo(), epoch);
             LongStream.Builder rows = LongStream.builder();
             int[] listed = {0};
-            long stamp = state.record().settings().stampOf(epoch);
-            Dates shown = Dates.shownAt(stamp);
+            Settings settings = state.record().settings();
+            Calendar calendar = new Calendar(state.pastRules(epoch).retention(), settings, store.grouping());
+            Dates shown = Dates.shownAt(settings.stampOf(epoch));
             long stretch = Math.ceilDiv(epoch - ask.since(), STRETCHES);
             long through = ask.since();
             while (through < epoch && listed[0] < ask.upTo().limit()) {
@@ -141,10 +143,17 @@ final class PartReader {
                         reads::hasReached,
                         read,
                         changes -> reads.forEachEarlier(changes, (key, neighbour, change) -> {
+                            boolean flips = Value.flips(change) && !changes.isOfAges();
+                            if (!flips && !ask.withValues()) {
+                                return;
+                            }
                             listed[0]++;
                             rows.add(store.sharding().number(key)).add(neighbour);
                             if (ask.withValues()) {
-                                rows.add(stamp).add(Dates.stampOf(shown.fade(Value.date(change))));
+                                long seen = calendar.lastSeenAfter(
+                                        key, neighbour, change, changes.half().epoch(), epoch);
+                                rows.add(flips && changes.removes() ? ExportTable.NONE : settings.stampOf(seen))
+                                        .add(flips ? Dates.stampOf(shown.fade(Value.date(change))) : ExportTable.NONE);
                             }
                         }));
             }

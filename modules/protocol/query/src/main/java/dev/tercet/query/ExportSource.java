@@ -27,6 +27,9 @@ interface ExportSource {
      */
     Optional<long[]> moved(long[] position, long fromEpoch);
 
+    /** The position from which only the changes of all edges of a share are listed. The share must be one part. */
+    long[] changesOf(int share, int shares, long fromEpoch);
+
     /** Rows of number, triangles and contacts, for those who have a contact. */
     Page subscribers(long epoch, long[] after, int limit);
 

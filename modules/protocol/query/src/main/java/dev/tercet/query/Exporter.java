@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The cursor {@code 2/8} begins the third of eight shares, which can be read side by side. An export of edges that is
  * asked for a page at a later stamp moves there, by first listing again those of its edges that have changed.
+ * The cursor {@code 2/8/STAMP} lists only such changes, of a whole part.
  */
 final class Exporter {
-    private static final Pattern SHARE = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
+    private static final Pattern SHARE = Pattern.compile("(\\d{1,4})/(\\d{1,4})(?:/(\\d{1,18}))?");
 
     private record Cursor(long cluster, ExportTable table, long stamp, long[] position) {
         private static final int TABLES = ExportTable.values().length;
@@ -103,6 +104,16 @@ final class Exporter {
             }
             mark = watermarks.resolve(moment);
             after = source.start(table, index, shares);
+            if (share.group(3) != null) {
+                long since = Long.parseLong(share.group(3));
+                if (table == ExportTable.SUBSCRIBERS || since > mark.stamp()) {
+                    throw badCursor();
+                }
+                after = source.changesOf(
+                        index,
+                        shares,
+                        resolve(new Cursor(table, since, after), moment).epoch());
+            }
         } else {
             Cursor cursor = movedTo(moment, Cursor.parse(table, Objects.requireNonNull(cursorText)));
             mark = resolve(cursor, moment);

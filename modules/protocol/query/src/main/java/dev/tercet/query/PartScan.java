@@ -2,7 +2,9 @@ package dev.tercet.query;
 
 import dev.tercet.api.ExportTable;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
 import dev.tercet.tally.TallyCalls;
@@ -53,6 +55,17 @@ final class PartScan implements ExportSource {
     }
 
     @Override
+    public long[] changesOf(int share, int shares, long fromEpoch) {
+        if (shares != parts().size()) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "changes are listed by part, and the cluster has " + parts().size());
+        }
+        long[] end = startOf(share, shares, EDGE_FIELDS);
+        end[HEAD] = state.record().settings().shardsPerPart();
+        return withMove(end, fromEpoch, share, fromEpoch);
+    }
+
+    @Override
     public Page subscribers(long epoch, long[] after, int limit) {
         return page(after, SUBSCRIBER_FIELDS, (part, from) -> {
             TallyCalls.Scanned found = tallies.scan(new TallyCalls.AskScan(part, epoch, from[0], from[1], limit));
@@ -100,7 +113,8 @@ final class PartScan implements ExportSource {
             throw Exporter.badCursor();
         }
         Part part = parts().get((int) index);
-        GraphCalls.ScanEdges upTo = index == position[0]
+        boolean isAtEnd = position[HEAD] == state.record().settings().shardsPerPart();
+        GraphCalls.ScanEdges upTo = index == position[0] && !isAtEnd
                 ? scanFrom(part, epoch, Arrays.copyOfRange(position, HEAD, MOVE_AT), limit)
                 : new GraphCalls.ScanEdges(
                         part, epoch, state.record().settings().shardsPerPart(), 0, 0, limit);
@@ -112,7 +126,7 @@ final class PartScan implements ExportSource {
                 found.ends(),
                 index < position[0]
                         ? withMove(position, fromEpoch, index + position[1], fromEpoch)
-                        : Arrays.copyOf(position, MOVE_AT));
+                        : isAtEnd ? null : Arrays.copyOf(position, MOVE_AT));
     }
 
     private GraphCalls.ScanEdges scanFrom(Part part, long epoch, long[] from, int limit) {

@@ -66,7 +66,8 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
                         if (key % 2 == 0 && count > (long) SLICED_FROM_HUB_ROWS * grouping.hubRow()) {
                             hubs.add(key / 2);
                         }
-                    });
+                    },
+                    true);
             for (int group = 0; group < grouping.groups(); group++) {
                 for (long hub : hubs) {
                     deal(grouping, Excerpt.HUBS, group, hub, manifest.watermark(), Dates.NONE);
@@ -121,7 +122,9 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
     private void deal(Grouping grouping, long subscriber, int group, long neighbour, long lastSeen, int date) {
         Spool spool = byShard[grouping.shardOf(subscriber, group)];
         if (spool != null) {
-            code.add(grouping.sharding().key(subscriber), neighbour, lastSeen, date, spool);
+            synchronized (spool) {
+                code.add(grouping.sharding().key(subscriber), neighbour, lastSeen, date, spool);
+            }
         }
     }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,13 @@ public final class Backup {
         List<Manifest> chain = new ArrayList<>();
         for (Long next = watermark == null ? newest(location, all) : watermark; next != null; ) {
             chain.addFirst(Manifest.read(location, next));
+            if (chain.getFirst().otherShares().size()
+                    != chain.getLast().otherShares().size()) {
+                throw Manifest.refusal(
+                        location,
+                        Manifest.name(chain.getLast().watermark()),
+                        "does not match the backups that it builds on");
+            }
             next = chain.getFirst().previous();
         }
         return new Backup(location, chain);
@@ -153,23 +161,31 @@ public final class Backup {
 
     /** Reads everything that a restore would. */
     public void verify(Progress progress) {
-        read(progress, (_, _) -> {}, (_, _) -> {});
+        read(progress, (_, _) -> {}, (_, _) -> {}, true);
     }
 
-    /** All counts come before the first edge. */
-    void read(Progress progress, PairSink edges, PairSink counts) {
+    /**
+     * All counts come before the first edge, and always in the same order.
+     *
+     * @param sideBySide whether the edges may come from several threads at once
+     */
+    void read(Progress progress, PairSink edges, PairSink counts, boolean sideBySide) {
+        int parts = manifest().shares().size();
         progress.begin("reading the backup", tableBytes());
         // The contacts and the triangles of all subscribers.
         long[] sums = new long[2];
-        read(Manifest::countTable, progress, (key, count) -> {
-            sums[(int) (key & 1)] += count;
-            counts.add(key, count);
-        });
+        for (int part = 0; part < parts; part++) {
+            read(Manifest.countsOf(part), progress, (key, count) -> {
+                sums[(int) (key & 1)] += count;
+                counts.add(key, count);
+            });
+        }
         if (sums[0] != 2 * manifest().edges() || sums[1] != 3 * manifest().triangles()) {
             throw Manifest.refusal(
                     location, Manifest.name(manifest().watermark()), "has other totals than its subscribers add up to");
         }
-        read(Manifest::edgeTable, progress, edges);
+        IntStream all = IntStream.range(0, parts);
+        (sideBySide ? all.parallel() : all).forEach(part -> read(Manifest.edgesOf(part), progress, edges));
         readAlerts(_ -> {});
     }
 
@@ -187,12 +203,15 @@ public final class Backup {
     /** The table's pairs, ascending. The caller must pass them to {@link #requireAll} at their end. */
     Checksummed pairs(Function<Manifest, Manifest.Table> table, Progress progress) {
         List<Pairs> layers = new ArrayList<>();
-        for (Manifest manifest : chain) {
+        for (Manifest manifest : chain.reversed()) {
             layers.add(PairCodec.read(
                     table.apply(manifest).files().stream()
                             .map(file -> fetch(manifest.watermark() + "/" + file.name(), file, progress))
                             .iterator(),
                     table.apply(manifest).lowBits()));
+            if (table.apply(manifest).whole()) {
+                break;
+            }
         }
         return new Checksummed(Difference.of(layers));
     }

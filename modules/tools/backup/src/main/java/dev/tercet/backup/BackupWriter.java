@@ -1,84 +1,62 @@
 package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
-import dev.tercet.api.ExportTable;
 import dev.tercet.api.Operations;
-import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
-import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a cluster's edges and counts at one watermark, in any order, and stores them as a backup. It stores only their
- * difference from the cluster's newest earlier backup, which it verifies as it compares.
+ * Stores the parts of a backup, from any threads, and then its manifest. Of each part it stores only the difference from
+ * the cluster's newest earlier backup, which it verifies as it compares.
  *
  * <p>Several writers may be at one watermark at once, and a place offers no lock. So each has file names of its own, and
  * any of their manifests may be the one that stays. See also {@link Manifest#publish}.
  */
-public final class BackupWriter implements AutoCloseable {
-    /** A restore holds one file of each backup of a chain in memory. */
+public final class BackupWriter {
+    /** A restore holds one file of each backup of a chain in memory, for each part that it is reading. */
     private static final int FILE_BYTES = 8 << 20;
+
+    /** @param previous the backup that its files build on, if they do */
+    record Stored(Manifest.Share share, @Nullable Long previous) {}
 
     private final Location location;
     private final Catalogue catalogue;
-    private final Progress progress;
-    private final Sorter edges;
-    private final Sorter counts;
+    private final boolean full;
+    private final Consumer<String> warnings;
     private final List<byte[]> alerts = new ArrayList<>();
-    /** False if the alerts were left out, which is not the same as there being none. */
-    private boolean hasAlerts;
-
-    private EdgeCode edgeCode = new EdgeCode(0, 0, EdgeCode.DATE_BITS);
-    private long subscribers;
-    private long corners;
-    private long ends;
-    /** The hashes of all edges' ends, according to the subscribers' contacts. */
-    private long endHashes;
+    private final Map<Long, Optional<Backup>> baseByWatermark = new ConcurrentHashMap<>();
 
     /** Ends the name of each file, unless this writer has made the folder, so that no file of another backup is ever overwritten. */
-    private String fileSuffix = "";
+    private final Map<Long, String> suffixByWatermark = new ConcurrentHashMap<>();
+
+    /** False if the alerts were left out, which is not the same as there being none. */
+    private boolean hasAlerts;
 
     /**
      * Fails with CONFLICT if the location is another cluster's.
      *
-     * @param scratch a folder with room for about two full backups
+     * @param full whether to store everything, even if there is an earlier backup
+     * @param warnings is told if an earlier backup is damaged
      */
-    public BackupWriter(Location location, Operations.Identity cluster, Path scratch, Progress progress) {
+    BackupWriter(Location location, Operations.Identity cluster, boolean full, Consumer<String> warnings) {
         this.location = location;
         this.catalogue = new Catalogue(location, cluster);
         catalogue.requireNoStranger();
-        this.progress = progress;
-        this.edges = new Sorter(scratch);
-        this.counts = new Sorter(scratch);
-    }
-
-    /** Must come before any edge. With retention off, the backup may end at a later watermark. */
-    void begin(long watermark, long retentionS) {
-        edgeCode = new EdgeCode(watermark, retentionS, EdgeCode.DATE_BITS);
-    }
-
-    /** Adds the edge, or removes it if it has been added. The stamps are those of {@link ExportTable#AGES}. */
-    void toggleEdge(long smaller, long larger, long lastSeen, long firstSeen) {
-        edgeCode.add(smaller, larger, lastSeen, Dates.of(firstSeen), edges);
-    }
-
-    void addSubscriber(long number, long triangles, long contacts) {
-        counts.add(2 * number, contacts);
-        counts.add(2 * number + 1, triangles);
-        subscribers++;
-        corners += triangles;
-        ends += contacts;
-        endHashes += contacts * hash(number);
+        this.full = full;
+        this.warnings = warnings;
     }
 
     /** Takes all the pieces that the source gives, which may be none. They are held in memory, at about 2 kB an alert. */
@@ -87,113 +65,94 @@ public final class BackupWriter implements AutoCloseable {
         source.accept(piece -> alerts.add(Json.write(piece)));
     }
 
-    void requireTotals(long triangles, long edgeCount) {
-        require(corners == 3 * triangles && ends == 2 * edgeCount, "the subscribers do not add up to the whole graph");
+    Stored store(EdgeCode code, int part, int parts, PartRows rows) {
+        try {
+            return storeOn(
+                    baseByWatermark.computeIfAbsent(
+                            code.watermark(), _ -> full ? Optional.empty() : catalogue.base(code, parts)),
+                    code,
+                    part,
+                    rows);
+        } catch (TercetException e) {
+            warnOfDamage(e);
+            return storeOn(Optional.empty(), code, part, rows);
+        }
     }
 
-    /**
-     * If T has not moved since the last backup, this one takes its place, and keeps those of its files that still serve.
-     *
-     * @param full whether to store everything, even if there is an earlier backup
-     * @param warnings is told if an earlier backup is damaged, so that this one has to be full
-     */
-    public Manifest finish(long watermark, boolean full, Consumer<String> warnings) {
-        require(
-                watermark - edgeCode.watermark() <= EdgeCode.LASTS_MILLIS,
-                "T has moved on by over three days meanwhile");
-        edgeCode = edgeCode.at(watermark);
-        requireEdgesToMatchContacts();
-        long countChecksum = countChecksum();
+    /** If T has not moved since the last backup, this one takes its place, and keeps those of its files that still serve. */
+    Manifest publish(EdgeCode code, Sums sums, List<Stored> parts) {
+        List<Long> bases = parts.stream()
+                .map(Stored::previous)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        if (bases.size() > 1 || (full && !bases.isEmpty())) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the machines have not built on the same backup; take it again, with the same options on each");
+        }
+        Manifest own = manifest(
+                code,
+                sums,
+                bases.isEmpty() ? null : bases.getFirst(),
+                parts.stream().map(Stored::share).toList(),
+                storeAlerts(code.watermark()));
         while (true) {
-            Optional<Manifest> replaced = catalogue.at(watermark, countChecksum);
-            Manifest manifest = storeFiles(watermark, full, replaced, warnings);
+            Optional<Manifest> replaced = catalogue.at(own);
+            Manifest manifest =
+                    replaced.map(found -> replacing(found, own, sums)).orElse(own);
             // If another backup has appeared there meanwhile, a later one may be building on it already.
-            if (catalogue.at(watermark, countChecksum).equals(replaced)) {
+            if (catalogue.at(own).equals(replaced)) {
                 manifest.publish(location);
                 return manifest;
             }
         }
     }
 
-    @Override
-    public void close() {
-        edges.close();
-        counts.close();
-    }
-
-    /** The graph and the tallies are kept apart, so each subscriber's edges are a check of the whole reading. */
-    private void requireEdgesToMatchContacts() {
-        progress.begin("checking the edges", ends / 2);
-        long sum = 0;
-        for (Pairs sorted = counting(edgeCode.settled(edges.sorted())); sorted.next(); ) {
-            sum += hash(edgeCode.smaller(sorted.first)) + hash(edgeCode.larger(sorted.first, sorted.second));
-        }
-        require(sum == endHashes, "the edges do not match the subscribers' contacts");
-    }
-
-    private static long hash(long number) {
-        return Numbers.hash(number, 1);
-    }
-
-    private static void require(boolean holds, String problem) {
-        if (!holds) {
-            throw new TercetException(ErrorCode.INTERNAL, problem + ", so no backup was stored");
-        }
-    }
-
-    private long countChecksum() {
-        Checksummed own = new Checksummed(counts.sorted());
-        own.forEach((_, _) -> {});
-        return own.checksum();
-    }
-
-    private Manifest storeFiles(long watermark, boolean full, Optional<Manifest> replaced, Consumer<String> warnings) {
-        fileSuffix = location.claim(Long.toString(watermark))
-                ? ""
-                : "." + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
-        try {
-            return replaced.isPresent()
-                    ? storeAgain(Backup.open(location, watermark), full)
-                    : store(watermark, full ? Optional.empty() : catalogue.base(edgeCode));
-        } catch (TercetException e) {
-            if (e.code() != ErrorCode.CORRUPT) {
-                throw e;
-            }
-            warnings.accept("Taking a full backup instead of building on an earlier one, since " + e.getMessage());
-        }
-        Manifest whole = store(watermark, Optional.empty());
-        if (replaced.isPresent()
-                && replaced.get().edgeTable().checksum() != whole.edgeTable().checksum()
-                && catalogue.isBuiltOn(watermark)) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT,
-                    "a later backup builds on the one at " + watermark + ", so it cannot be replaced");
-        }
-        return whole;
-    }
-
     /**
-     * The stored edges are kept, since a later backup may build on them.
+     * The stored edges are kept if they are intact, since a later backup may build on them.
      * The alerts are new, since analysts go on working while T is frozen.
      */
-    private Manifest storeAgain(Backup stored, boolean full) {
-        stored.verify(progress);
-        Manifest replaced = stored.manifest();
-        long watermark = replaced.watermark();
-        boolean joinsChain = full && replaced.previous() != null;
-        progress.begin("storing the backup", ends / 2 + 2 * subscribers);
-        return manifest(
-                watermark,
-                full ? null : replaced.previous(),
-                replaced.retentionS(),
-                joinsChain ? storeWhole(stored, "edges", Manifest::edgeTable) : replaced.edgeTable(),
-                joinsChain ? storeWhole(stored, "counts", Manifest::countTable) : replaced.countTable(),
-                hasAlerts ? storeAlerts(watermark) : replaced.alertFiles());
+    private Manifest replacing(Manifest replaced, Manifest own, Sums sums) {
+        try {
+            Backup stored = Backup.open(location, own.watermark());
+            stored.verify(new Progress());
+            return manifest(
+                    replaced.edgeCode(),
+                    sums,
+                    full ? null : replaced.previous(),
+                    full && replaced.previous() != null ? joinChain(stored) : replaced.shares(),
+                    hasAlerts ? own.alertFiles() : replaced.alertFiles());
+        } catch (TercetException e) {
+            warnOfDamage(e);
+        }
+        if (!replaced.checksums(Manifest.Share::edgeTable).equals(own.checksums(Manifest.Share::edgeTable))
+                && catalogue.isBuiltOn(own.watermark())) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "a later backup builds on the one at " + own.watermark() + ", so it cannot be replaced");
+        }
+        return own;
+    }
+
+    private void warnOfDamage(TercetException e) {
+        if (e.code() != ErrorCode.CORRUPT) {
+            throw e;
+        }
+        warnings.accept("Storing in full instead of building on an earlier backup, since " + e.getMessage());
+    }
+
+    private List<Manifest.Share> joinChain(Backup stored) {
+        return IntStream.range(0, stored.manifest().shares().size())
+                .mapToObj(part -> new Manifest.Share(
+                        storeWhole(stored, name("edges", part), Manifest.edgesOf(part)),
+                        storeWhole(stored, name("counts", part), Manifest.countsOf(part))))
+                .toList();
     }
 
     private Manifest.Table storeWhole(Backup stored, String name, Function<Manifest, Manifest.Table> table) {
         Checksummed pairs = stored.pairs(table, new Progress());
-        Manifest.Table whole = store(
+        Manifest.Table whole = storeTable(
                 stored.manifest().watermark(),
                 name,
                 pairs,
@@ -204,46 +163,46 @@ public final class BackupWriter implements AutoCloseable {
         return whole;
     }
 
-    private Manifest store(long watermark, Optional<Backup> base) {
-        progress.begin("storing the backup", ends / 2 + 2 * subscribers);
-        return manifest(
-                watermark,
-                base.map(earlier -> earlier.manifest().watermark()).orElse(null),
-                edgeCode.retentionS(),
-                store(
-                        watermark,
-                        "edges",
-                        edgeCode.settled(edges.sorted()),
-                        edgeCode.dateBits(),
-                        Manifest::edgeTable,
-                        base),
-                store(watermark, "counts", counts.sorted(), 0, Manifest::countTable, base),
-                storeAlerts(watermark));
+    private Stored storeOn(Optional<Backup> base, EdgeCode code, int part, PartRows rows) {
+        long watermark = code.watermark();
+        return new Stored(
+                new Manifest.Share(
+                        storeTable(
+                                watermark,
+                                name("edges", part),
+                                rows.edges(),
+                                code.dateBits(),
+                                Manifest.edgesOf(part),
+                                base),
+                        storeTable(watermark, name("counts", part), rows.counts(), 0, Manifest.countsOf(part), base)),
+                base.map(earlier -> earlier.manifest().watermark()).orElse(null));
     }
 
     private Manifest manifest(
-            long watermark,
+            EdgeCode code,
+            Sums sums,
             @Nullable Long previous,
-            long retentionS,
-            Manifest.Table edgeTable,
-            Manifest.Table countTable,
+            List<Manifest.Share> shares,
             List<Manifest.File> alertFiles) {
+        shares =
+                previous == null ? shares.stream().map(Manifest.Share::unmarked).toList() : shares;
         return new Manifest(
                 Manifest.FORMAT,
-                watermark,
-                corners / 3,
-                ends / 2,
+                code.watermark(),
+                sums.corners() / 3,
+                sums.ends() / 2,
                 previous,
-                retentionS,
-                edgeTable,
-                countTable,
+                code.retentionS(),
+                shares.getFirst().edgeTable(),
+                shares.getFirst().countTable(),
+                shares.subList(1, shares.size()),
                 alertFiles,
                 catalogue.cluster().name(),
                 System.currentTimeMillis(),
                 catalogue.cluster().firstStamp());
     }
 
-    private Manifest.Table store(
+    private Manifest.Table storeTable(
             long watermark,
             String name,
             Pairs pairs,
@@ -253,7 +212,7 @@ public final class BackupWriter implements AutoCloseable {
         List<Manifest.File> files = new ArrayList<>();
         PairCodec.Writer writer =
                 new PairCodec.Writer(FILE_BYTES, lowBits, bytes -> storeFile(watermark, name, bytes, files));
-        Checksummed now = new Checksummed(counting(pairs));
+        Checksummed now = new Checksummed(pairs);
         if (base.isPresent()) {
             Checksummed then = base.get().pairs(table, new Progress());
             Difference.of(List.of(then, now)).forEach(writer);
@@ -262,7 +221,7 @@ public final class BackupWriter implements AutoCloseable {
             now.forEach(writer);
         }
         writer.flush();
-        return new Manifest.Table(now.checksum(), files, lowBits);
+        return new Manifest.Table(now.checksum(), files, lowBits, base.isEmpty());
     }
 
     private List<Manifest.File> storeAlerts(long watermark) {
@@ -272,20 +231,16 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     private void storeFile(long watermark, String kind, byte[] bytes, List<Manifest.File> files) {
-        files.add(new Manifest.File(kind + "-" + files.size() + fileSuffix, bytes.length, Manifest.sha256(bytes)));
+        String suffix = suffixByWatermark.computeIfAbsent(
+                watermark,
+                _ -> location.claim(Long.toString(watermark))
+                        ? ""
+                        : "." + HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
+        files.add(new Manifest.File(kind + "-" + files.size() + suffix, bytes.length, Manifest.sha256(bytes)));
         location.write(watermark + "/" + files.getLast().name(), bytes);
     }
 
-    private Pairs counting(Pairs source) {
-        return new Pairs() {
-            @Override
-            boolean next() {
-                boolean hasMore = source.next();
-                first = source.first;
-                second = source.second;
-                progress.advance(1);
-                return hasMore;
-            }
-        };
+    private static String name(String kind, int part) {
+        return part == 0 ? kind : kind + "-" + part;
     }
 }

@@ -74,24 +74,25 @@ record Catalogue(Location location, Operations.Identity cluster) {
                 });
     }
 
-    /** The backup with this watermark, if T has not moved since that was taken. */
-    Optional<Manifest> at(long watermark, long countChecksum) {
-        Optional<Manifest> found = Manifest.find(location, watermark);
+    /** The backup with the same watermark, if T has not moved since that was taken. */
+    Optional<Manifest> at(Manifest own) {
+        Optional<Manifest> found = Manifest.find(location, own.watermark());
         if (found.isPresent()
-                && (found.get().countTable().checksum() != countChecksum
+                && (countChecksum(found.get()) != countChecksum(own)
                         || (found.get().cluster() != null && !isOwn(found.get())))) {
             throw foreign(found.get());
         }
         return found;
     }
 
-    /** This cluster's newest backup before the code's watermark, unless it has another code, or its differences have outgrown the full backup below them. */
-    Optional<Backup> base(EdgeCode code) {
+    /** This cluster's newest backup before the code's watermark, unless it has another code or other parts, or its differences have outgrown the full backup below them. */
+    Optional<Backup> base(EdgeCode code, int parts) {
         return finished()
                 .filter(earlier -> earlier.watermark() < code.watermark() && isOwn(earlier))
                 .findFirst()
                 .map(earlier -> Backup.open(location, earlier.watermark()))
                 .filter(base -> base.manifest().edgeCode().at(code.watermark()).equals(code)
+                        && base.manifest().shares().size() == parts
                         && base.chain().size() < MAX_CHAIN
                         && base.tableBytes() <= 2 * base.chain().getFirst().tableBytes());
     }
@@ -100,6 +101,10 @@ record Catalogue(Location location, Operations.Identity cluster) {
         return finished()
                 .takeWhile(later -> later.watermark() > watermark)
                 .anyMatch(later -> Long.valueOf(watermark).equals(later.previous()));
+    }
+
+    private static long countChecksum(Manifest backup) {
+        return backup.checksums(Manifest.Share::countTable).stream().reduce(0L, Long::sum);
     }
 
     /** Newest first. */

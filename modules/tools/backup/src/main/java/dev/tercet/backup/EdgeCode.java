@@ -1,7 +1,6 @@
 package dev.tercet.backup;
 
 import dev.tercet.model.Dates;
-import java.util.TreeSet;
 
 /**
  * How a backup writes an edge as a pair. The pairs ascend as the edges do, and an edge's pair stays the same from one
@@ -21,9 +20,6 @@ import java.util.TreeSet;
  */
 record EdgeCode(long watermark, long retentionS, int dateBits) {
     static final int DATE_BITS = 13;
-
-    /** A pair can be read at a watermark that is this much later than the one at which it was written. */
-    static final long LASTS_MILLIS = 3 * 86_400_000L;
 
     private static final int GRAINS = 1 << Byte.SIZE;
     private static final long LEAST_GRAIN_MS = 1_000;
@@ -50,7 +46,12 @@ record EdgeCode(long watermark, long retentionS, int dateBits) {
     }
 
     long larger(long first, long second) {
-        return (first & (1L << topBits()) - 1) << lowBits() | second >>> dateBits + (retentionS > 0 ? Byte.SIZE : 0);
+        return (first & (1L << topBits()) - 1) << lowBits() | second >>> valueBits();
+    }
+
+    /** Those of the age and the date. */
+    int valueBits() {
+        return dateBits + (retentionS > 0 ? Byte.SIZE : 0);
     }
 
     long lastSeen(long second) {
@@ -68,51 +69,6 @@ record EdgeCode(long watermark, long retentionS, int dateBits) {
                 : code <= DAYS
                         ? (today - Math.floorMod(today - (code - 1), DAYS)) * Dates.DAY
                         : now - Math.floorMod(now / Dates.MINUTE - (code - 1 - DAYS), MINUTES) * Dates.MINUTE;
-    }
-
-    /**
-     * Lets the dates fade to this watermark. An export that has moved on lists an edge again whenever it has come or gone,
-     * and those pairs cancel each other only once they have faded alike.
-     */
-    Pairs settled(Pairs sorted) {
-        return new Pairs() {
-            private final TreeSet<Long> uncancelled = new TreeSet<>();
-            private boolean hasMore = sorted.next();
-
-            @Override
-            boolean next() {
-                boolean isThere = false;
-                while (hasMore && !isThere) {
-                    first = sorted.first;
-                    second = faded(sorted.second);
-                    isThere = true;
-                    for (hasMore = sorted.next(); hasMore && isOfThisEdge(); hasMore = sorted.next()) {
-                        toggle(faded(sorted.second));
-                        isThere = !isThere;
-                    }
-                    if (!uncancelled.isEmpty() || !isThere) {
-                        toggle(second);
-                        second = uncancelled.isEmpty() ? second : uncancelled.last();
-                        uncancelled.clear();
-                    }
-                }
-                return isThere;
-            }
-
-            private boolean isOfThisEdge() {
-                return sorted.first == first && larger(first, sorted.second) == larger(first, second);
-            }
-
-            private void toggle(long value) {
-                if (!uncancelled.remove(value)) {
-                    uncancelled.add(value);
-                }
-            }
-        };
-    }
-
-    private long faded(long second) {
-        return second >>> dateBits << dateBits | codeOf(date(second));
     }
 
     private int codeOf(int unfaded) {

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param previous the backup from which these files hold the difference; null if they hold everything
  * @param retentionS the cluster's setting. Unless it is 0, the edges have ages.
- * @param edgeTable pairs in the {@link EdgeCode}
+ * @param edgeTable of the first part: pairs in the {@link EdgeCode}
  * @param countTable for each subscriber n, the pairs (2n, contacts) and (2n + 1, triangles)
+ * @param otherShares those two tables of every other part of the cluster, in order
  * @param alertFiles each an {@link AlertArchive} as JSON. They are whole in every backup.
  * @param cluster the name of the cluster that it was taken of; null before format 3
  * @param taken when it was stored, by the clock of the machine that took it; null before format 3
@@ -37,12 +39,13 @@ public record Manifest(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long retentionS,
         Table edgeTable,
         Table countTable,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Share> otherShares,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> alertFiles,
         @Nullable String cluster,
         @Nullable Long taken,
         @Nullable Long firstStamp) {
-    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, and 5 dates. All are read. */
-    static final int FORMAT = 5;
+    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, and 6 parts. All are read. */
+    static final int FORMAT = 6;
 
     private static final String FULL_COPY = "/full.json";
 
@@ -52,19 +55,32 @@ public record Manifest(
     /**
      * @param checksum of all the pairs at this watermark, not only of those in these files
      * @param lowBits those that the {@link PairCodec} sets apart, which are the edges' dates
+     * @param whole its files need no earlier backup's, even if those of other tables do
      */
     public record Table(
             long checksum,
             List<File> files,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int lowBits) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int lowBits,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean whole) {}
+
+    /** What is stored of one part. Each edge and each subscriber is in exactly one. */
+    public record Share(Table edgeTable, Table countTable) {
+        /** In a full backup, no table need say that it is whole. */
+        Share unmarked() {
+            return new Share(
+                    new Table(edgeTable.checksum, edgeTable.files, edgeTable.lowBits, false),
+                    new Table(countTable.checksum, countTable.files, countTable.lowBits, false));
+        }
+    }
 
     public record File(String name, int bytes, String sha256) {
-        private static final String NAME = "(edges|counts|alerts)-\\d{1,9}(\\.[0-9a-f]{16})?";
+        private static final String NAME = "(edges|counts|alerts)(-\\d{1,9}){1,2}(\\.[0-9a-f]{16})?";
     }
 
     private record Sealed(String sha256, Manifest backup) {}
 
     public Manifest {
+        otherShares = Objects.requireNonNullElse(otherShares, List.of());
         alertFiles = Objects.requireNonNullElse(alertFiles, List.of());
     }
 
@@ -74,9 +90,7 @@ public record Manifest(
     }
 
     long tableBytes() {
-        return Stream.concat(edgeTable.files.stream(), countTable.files.stream())
-                .mapToLong(File::bytes)
-                .sum();
+        return tableFiles().mapToLong(File::bytes).sum();
     }
 
     /** Whether its command reported that the cluster's clocks were ahead of its own. Older formats did not report it. */
@@ -94,8 +108,31 @@ public record Manifest(
         return firstStamp != null && other.firstStamp != null && firstStamp > other.firstStamp;
     }
 
+    List<Share> shares() {
+        return Stream.concat(Stream.of(new Share(edgeTable, countTable)), otherShares.stream())
+                .toList();
+    }
+
+    static Function<Manifest, Table> edgesOf(int part) {
+        return manifest -> manifest.shares().get(part).edgeTable;
+    }
+
+    static Function<Manifest, Table> countsOf(int part) {
+        return manifest -> manifest.shares().get(part).countTable;
+    }
+
+    /** Of one table of each part. */
+    List<Long> checksums(Function<Share, Table> table) {
+        return shares().stream().map(table).map(Table::checksum).toList();
+    }
+
+    private Stream<File> tableFiles() {
+        return shares().stream()
+                .flatMap(share -> Stream.concat(share.edgeTable.files.stream(), share.countTable.files.stream()));
+    }
+
     private Stream<File> files() {
-        return Stream.of(edgeTable.files, countTable.files, alertFiles).flatMap(List::stream);
+        return Stream.concat(tableFiles(), alertFiles.stream());
     }
 
     EdgeCode edgeCode() {

@@ -74,11 +74,11 @@ final class PairCodec {
         };
     }
 
-    private static long zigzag(long value) {
+    static long zigzag(long value) {
         return value << 1 ^ value >> 63;
     }
 
-    private static long unzigzag(long code) {
+    static long unzigzag(long code) {
         return code >>> 1 ^ -(code & 1);
     }
 }

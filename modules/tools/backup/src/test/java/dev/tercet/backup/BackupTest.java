@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Operations;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Json;
@@ -170,15 +171,17 @@ class BackupTest {
     @Test
     void moreEdgesThanOneRunOrOneFileHolds() {
         long count = Sorter.RUN_PAIRS + 1_000;
-        try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
-            for (long i = 0; i < count; i++) {
-                long smaller = 1 + i * 1_000_003 % count;
-                writer.toggleEdge(smaller, farFrom(smaller), 0, 0);
-                writer.addSubscriber(smaller, 0, 1);
-                writer.addSubscriber(farFrom(smaller), 0, 1);
-            }
-            assertThat(writer.finish(100, false, _ -> {}).edgeTable().files()).hasSizeGreaterThan(1);
+        OnePart part = new OnePart(100, 0, scratch);
+        for (long i = 0; i < count; i++) {
+            long smaller = 1 + i * 1_000_003 % count;
+            part.rows.addEdge(smaller, farFrom(smaller), 0, 0);
+            part.rows.addSubscriber(smaller, 0, 1);
+            part.rows.addSubscriber(farFrom(smaller), 0, 1);
         }
+        assertThat(part.finish(location, graph.cluster, false, _ -> {})
+                        .edgeTable()
+                        .files())
+                .hasSizeGreaterThan(1);
         long[] expected = {1};
         EdgeCode code = Backup.open(location, null).manifest().edgeCode();
         Backup.open(location, null)
@@ -188,7 +191,8 @@ class BackupTest {
                                 code.smaller(first) == expected[0] && code.larger(first, second) == farFrom(expected[0])
                                         ? 1
                                         : 0,
-                        (_, _) -> {});
+                        (_, _) -> {},
+                        false);
         assertThat(expected[0]).isEqualTo(count + 1);
     }
 
@@ -205,24 +209,23 @@ class BackupTest {
 
     @Test
     void edgesThatDoNotMatchTheTalliesAreNotStored() {
-        try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
-            writer.toggleEdge(5, 301, 0, 0);
-            writer.addSubscriber(5, 0, 1);
-            writer.addSubscriber(300, 0, 1);
-            assertThatThrownBy(() -> writer.finish(100, false, _ -> {})).hasMessageContaining("do not match");
-        }
+        OnePart part = new OnePart(100, 0, scratch);
+        part.rows.addEdge(5, 301, 0, 0);
+        part.rows.addSubscriber(5, 0, 1);
+        part.rows.addSubscriber(300, 0, 1);
+        assertThatThrownBy(() -> part.finish(location, graph.cluster, false, _ -> {}))
+                .hasMessageContaining("do not match");
         assertThat(folder).isEmptyDirectory();
     }
 
     /** A change here makes existing backups unreadable. */
     @Test
     void goldenBytes() throws IOException {
-        try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
-            writer.toggleEdge(5, 300, 0, 0);
-            writer.addSubscriber(5, 0, 1);
-            writer.addSubscriber(300, 0, 1);
-            writer.finish(100, false, _ -> {});
-        }
+        OnePart part = new OnePart(100, 0, scratch);
+        part.rows.addEdge(5, 300, 0, 0);
+        part.rows.addSubscriber(5, 0, 1);
+        part.rows.addSubscriber(300, 0, 1);
+        part.finish(location, graph.cluster, false, _ -> {});
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("100/edges-0"))))
                 .isEqualTo("8014d80400");
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("100/counts-0"))))
@@ -236,9 +239,11 @@ class BackupTest {
         Manifest.Table edges = new Manifest.Table(
                 Numbers.hash(300, Numbers.hash(5, 1)),
                 List.of(new Manifest.File("edges-0", undated.length, Manifest.sha256(undated))),
-                0);
-        byte[] firstFormat =
-                new Manifest(1, 100, 0, 1, null, 0, edges, stored.countTable(), List.of(), null, null, null).encode();
+                0,
+                false);
+        byte[] firstFormat = new Manifest(
+                        1, 100, 0, 1, null, 0, edges, stored.countTable(), List.of(), List.of(), null, null, null)
+                .encode();
         assertThat(Manifest.sha256(firstFormat))
                 .isEqualTo("f06b9bca1b407aeab5c98b7c6ecb9e2e8974e54e7b6f36ca91435758830f0145");
         location.write(Manifest.name(100), firstFormat);
@@ -258,29 +263,28 @@ class BackupTest {
         long midnight = 21_000 * day;
         long yesterday = midnight - day - 420_000;
         long longAgo = midnight - 91 * day;
-        try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
-            writer.begin(midnight - 1_000, 0);
-            for (long other = 2; other <= 4; other++) {
-                writer.toggleEdge(1, other, 0, yesterday);
-                writer.toggleEdge(1, Numbers.MAX - other, 0, longAgo);
-            }
-            for (long other = 3; other <= 4; other++) {
-                writer.toggleEdge(1, other, 0, midnight - 2 * day);
-                writer.toggleEdge(1, Numbers.MAX - other, 0, 0);
-            }
-            writer.toggleEdge(1, 4, 0, midnight + 60_000);
-            writer.toggleEdge(1, Numbers.MAX - 4, 0, midnight - 90 * day);
-            writer.addSubscriber(1, 0, 4);
-            Stream.of(2L, 4L, Numbers.MAX - 4, Numbers.MAX - 2).forEach(other -> writer.addSubscriber(other, 0, 1));
-            writer.finish(midnight + 90_000, false, _ -> {});
+        OnePart part = new OnePart(midnight + 90_000, 0, scratch);
+        for (long other = 2; other <= 4; other++) {
+            part.rows.addEdge(1, other, 0, yesterday);
+            part.rows.addEdge(1, Numbers.MAX - other, 0, longAgo);
         }
+        for (long other = 3; other <= 4; other++) {
+            part.rows.addEdge(1, other, ExportTable.NONE, midnight - 2 * day);
+            part.rows.addEdge(1, Numbers.MAX - other, ExportTable.NONE, 0);
+        }
+        part.rows.addEdge(1, 4, 0, midnight + 60_000);
+        part.rows.addEdge(1, Numbers.MAX - 4, 0, midnight - 90 * day);
+        part.rows.addSubscriber(1, 0, 4);
+        Stream.of(2L, 4L, Numbers.MAX - 4, Numbers.MAX - 2).forEach(other -> part.rows.addSubscriber(other, 0, 1));
+        part.finish(location, graph.cluster, false, _ -> {});
         Backup backup = Backup.open(location, null);
         EdgeCode code = backup.manifest().edgeCode();
         List<List<Long>> dates = new ArrayList<>();
         backup.read(
                 new Progress(),
                 (first, second) -> dates.add(List.of(code.larger(first, second), Dates.stampOf(code.date(second)))),
-                (_, _) -> {});
+                (_, _) -> {},
+                false);
 
         assertThat(dates)
                 .containsExactly(
@@ -488,6 +492,7 @@ class BackupTest {
                 0,
                 backup.edgeTable(),
                 backup.countTable(),
+                List.of(),
                 List.of(),
                 backup.cluster(),
                 taken,

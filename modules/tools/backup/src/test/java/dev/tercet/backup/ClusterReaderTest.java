@@ -25,8 +25,7 @@ class ClusterReaderTest {
                 (_, method, arguments) -> method.getName().equals("count")
                         ? new Answers.Count(++watermark, 0, 0)
                         : page((String) arguments[2], ((Moment) arguments[3]).at()));
-        new ClusterReader(List.of(cluster), Runnable::run, 1, () -> {}, new Progress())
-                .edgesInto((_, _) -> {}, new Answers.Count(0, 0, 0), scratch);
+        new ClusterReader(cluster, 1, new Progress()).edgesInto((_, _) -> {}, new Answers.Count(0, 0, 0), scratch);
         assertThat(watermark).isPositive();
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -79,18 +80,13 @@ final class Model {
     }
 
     Manifest backUp(Location location, long watermark, Path scratch, boolean full) {
-        try (BackupWriter writer = new BackupWriter(location, cluster, scratch, new Progress())) {
-            writer.begin(watermark, retentionS);
-            edges().reversed()
-                    .forEach(edge -> writer.toggleEdge(
-                            edge.getFirst(),
-                            edge.getLast(),
-                            Math.min(lastSeen, watermark),
-                            firstSeen.applyAsLong(edge)));
-            rows.forEach((number, row) -> writer.addSubscriber(number, triangles(number), row.size()));
-            writer.addAlerts(alerts::forEach);
-            return writer.finish(watermark, full, warnings::add);
-        }
+        OnePart part = new OnePart(watermark, retentionS, scratch);
+        edges().reversed()
+                .forEach(edge -> part.rows.addEdge(
+                        edge.getFirst(), edge.getLast(), Math.min(lastSeen, watermark), firstSeen.applyAsLong(edge)));
+        rows.forEach((number, row) -> part.rows.addSubscriber(number, triangles(number), row.size()));
+        part.alerts.addAll(alerts);
+        return part.finish(location, cluster, full, warnings::add);
     }
 
     static List<List<Long>> edgesOf(Backup backup) {
@@ -99,7 +95,9 @@ final class Model {
         backup.read(
                 new Progress(),
                 (first, second) -> edges.add(List.of(code.smaller(first), code.larger(first, second))),
-                (_, _) -> {});
+                (_, _) -> {},
+                false);
+        edges.sort(Comparator.comparing((List<Long> edge) -> edge.getFirst()).thenComparing(List::getLast));
         return edges;
     }
 

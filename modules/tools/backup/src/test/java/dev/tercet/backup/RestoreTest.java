@@ -9,6 +9,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Role;
 import dev.tercet.api.Status;
@@ -22,6 +23,7 @@ import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
@@ -41,6 +43,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -184,7 +188,8 @@ class RestoreTest {
                         (first, second) -> stored.put(
                                 List.of(code.smaller(first), code.larger(first, second)),
                                 Dates.stampOf(code.date(second))),
-                        (_, _) -> {});
+                        (_, _) -> {},
+                        false);
         assertThat(stored).isEqualTo(dates);
     }
 
@@ -210,7 +215,8 @@ class RestoreTest {
                 (first, second) -> assertThat(code.lastSeen(second)
                                 - ages.get(List.of(code.smaller(first), code.larger(first, second))))
                         .isBetween(0L, grainMillis),
-                (_, _) -> {});
+                (_, _) -> {},
+                false);
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
         assertExact();
@@ -259,14 +265,8 @@ class RestoreTest {
                     world.runFor(80);
                     return ask(answers -> invoke(method, answers, arguments));
                 });
-        Progress progress = new Progress();
-        try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, progress)) {
-            long taken = new ClusterReader(List.of(growing, growing), Runnable::run, 4, () -> {}, progress)
-                    .into(
-                            writer,
-                            moment,
-                            world.machine("b-2").call(engines.get("b-2").privacy()::retention));
-            writer.finish(taken, false, _ -> {});
+        try (BackupWorker worker = worker(growing, null, 4, _ -> true)) {
+            long taken = finish(worker);
             assertThat(taken - beganMillis).isGreaterThan(1_000L * HISTORY_S);
             assertThat(Model.edgesOf(Backup.open(location, taken)))
                     .isEqualTo(edgesByStamp.floorEntry(taken).getValue());
@@ -278,7 +278,8 @@ class RestoreTest {
                             new Progress(),
                             (first, second) -> assertThat(code.date(second))
                                     .isEqualTo(dates.get(List.of(code.smaller(first), code.larger(first, second)))),
-                            (_, _) -> {});
+                            (_, _) -> {},
+                            false);
         }
     }
 
@@ -458,7 +459,7 @@ class RestoreTest {
         EdgeCode code = taken.edgeCode();
         List<Long> lastSeen = new ArrayList<>();
         Backup.toRestore(location, null)
-                .read(new Progress(), (_, packed) -> lastSeen.add(code.lastSeen(packed)), (_, _) -> {});
+                .read(new Progress(), (_, packed) -> lastSeen.add(code.lastSeen(packed)), (_, _) -> {}, false);
         assertThat(lastSeen)
                 .as("when the edges were last seen")
                 .hasSameSizeAs(graph.edges())
@@ -466,19 +467,161 @@ class RestoreTest {
         return taken.watermark();
     }
 
+    /** One worker is slow, and fails once. Meanwhile edges are seen again, expire and come back, and a number is erased. */
+    @Test
+    void workersSaveTheirPartsWithAgesForLongerThanOneTCanBeHeld() {
+        topology = topology.with(topology.settings().withForgetting(200, 600));
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        long beganMillis = world.nowMillis();
+        Model traffic = new Model();
+        List<Object> slowCursors = new ArrayList<>();
+        Answers slow = cluster(arguments -> {
+            if (arguments[0] == ExportTable.AGES) {
+                slowCursors.add(arguments[2]);
+                if (slowCursors.size() == 100) {
+                    throw new TercetException(ErrorCode.NO_REPLY, "the link is down");
+                } else if (slowCursors.size() == 110) {
+                    world.machine("a-1").call(() -> engines.get("a-1").privacy().erase(List.of(Model.number(5))));
+                } else if (slowCursors.size() % 4 == 0) {
+                    ingest(traffic.grow(40));
+                }
+                world.runFor(600);
+            }
+        });
+        try (BackupWorker quick = worker(cluster(_ -> {}), "quick", 1_000, part -> part > 0)) {
+            try (BackupWorker failing = worker(slow, "slow", 3, part -> part == 0)) {
+                assertThatThrownBy(() -> finish(failing, quick)).hasMessageContaining("the link is down");
+            }
+            try (BackupWorker resumed = worker(slow, "slow", 3, part -> part == 0)) {
+                moment = Moment.asOf(finish(resumed, quick));
+            }
+        }
+
+        assertThat(slowCursors).as("its part is begun only once").containsOnlyOnce("0/6");
+        assertThat(graph.warnings).isEmpty();
+        assertThat(folder).isDirectoryNotContaining("glob:**/tercet-backup-*");
+        Backup backup = Backup.open(location, null);
+        assertThat(backup.manifest().watermark() - beganMillis).isGreaterThan(600_000 / 4);
+        Map<List<Long>, List<Long>> truth = new HashMap<>();
+        export(ExportTable.AGES).forEach(row -> truth.put(row.subList(0, 2), row));
+        assertThat(truth).hasSizeGreaterThan(1_000);
+        EdgeCode code = backup.manifest().edgeCode();
+        backup.read(
+                new Progress(),
+                (first, second) -> {
+                    List<Long> row = truth.remove(List.of(code.smaller(first), code.larger(first, second)));
+                    assertThat(code.lastSeen(second) - row.get(2))
+                            .as("never early, and within the slack and a grain")
+                            .isBetween(0L, 22_000L);
+                    assertThat(Dates.stampOf(code.date(second))).isEqualTo(row.get(3));
+                },
+                (_, _) -> {},
+                false);
+        assertThat(truth).isEmpty();
+    }
+
+    @Test
+    void onlyThePartWhoseEarlierFileIsDamagedIsStoredInFull() throws IOException {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        Manifest first = backUpWithAges(_ -> {});
+        Files.write(folder.resolve("backups/" + first.watermark() + "/edges-2-0"), new byte[1]);
+        ingest(graph.grow(5));
+
+        Manifest second = backUpWithAges(_ -> {});
+        assertThat(second.previous()).isEqualTo(first.watermark());
+        assertThat(second.bytes()).isLessThan(first.bytes() / 2);
+        assertThat(graph.warnings).singleElement().asString().contains("edges-2-0");
+        assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+    }
+
+    @Test
+    void aPartWhoseChangesAreGoneIsReadAgain() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        try (BackupWorker interrupted = worker(cluster(_ -> {}), null, 3, _ -> true)) {
+            assertThat(interrupted.step(() -> 0)).isEmpty();
+        }
+        for (int minute = 0; minute < 8; minute++) {
+            ingest(graph.grow(500));
+            world.runFor(60_000);
+        }
+        backUpWithAges(_ -> {});
+        assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+    }
+
     private Manifest backUpWithAges(Consumer<Object[]> beforeEachCall) {
-        Answers cluster = (Answers) Proxy.newProxyInstance(
+        try (BackupWorker worker = worker(cluster(beforeEachCall), null, 300, _ -> true)) {
+            return Backup.open(location, finish(worker)).manifest();
+        }
+    }
+
+    private Answers cluster(Consumer<Object[]> beforeEachCall) {
+        return (Answers) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Answers.class}, (_, method, arguments) -> {
                     beforeEachCall.accept(arguments);
                     return ask(answers -> invoke(method, answers, arguments));
                 });
-        Privacy.Retention retention =
-                world.machine("b-2").call(engines.get("b-2").privacy()::retention);
-        try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, new Progress())) {
-            ClusterReader reader =
-                    new ClusterReader(List.of(cluster, cluster), Runnable::run, 300, () -> {}, new Progress());
-            return writer.finish(reader.into(writer, moment, retention), false, _ -> {});
+    }
+
+    /** They take turns, and must all end at the same watermark. */
+    private long finish(BackupWorker... workers) {
+        Map<BackupWorker, Long> ended = new HashMap<>();
+        for (int steps = 0; ended.size() < workers.length; steps++) {
+            assertThat(steps).isLessThan(1_000);
+            BackupWorker next = workers[steps % workers.length];
+            if (!ended.containsKey(next)) {
+                next.step(() -> 0).ifPresent(at -> ended.put(next, at));
+            }
         }
+        assertThat(ended.values()).containsOnly(ended.get(workers[0]));
+        return ended.get(workers[0]);
+    }
+
+    private BackupWorker worker(Answers cluster, String name, int pageRows, IntPredicate isOwn) {
+        BackupWorker.Source source = new BackupWorker.Source() {
+            @Override
+            public Operations.Identity identity() {
+                return graph.cluster;
+            }
+
+            @Override
+            public List<Answers> clients() {
+                return List.of(cluster, cluster);
+            }
+
+            @Override
+            public int parts() {
+                return topology.sites().size() * topology.settings().parts();
+            }
+
+            @Override
+            public List<Integer> ownParts() {
+                return IntStream.range(0, parts()).filter(isOwn).boxed().toList();
+            }
+
+            @Override
+            public Privacy.Retention retention() {
+                return world.machine("b-2").call(engines.get("b-2").privacy()::retention);
+            }
+
+            @Override
+            public void addAlertsTo(BackupWriter writer) {}
+
+            @Override
+            public void giveWay() {}
+
+            @Override
+            public void warn(String text) {
+                graph.warnings.add(text);
+            }
+        };
+        return new BackupWorker(
+                source,
+                new BackupWorker.Job(location, name, moment, false, folder, pageRows),
+                Runnable::run,
+                new Progress());
     }
 
     private void assertExactAt(long stamp) {
@@ -709,6 +852,9 @@ class RestoreTest {
         try {
             return method.invoke(answers, arguments);
         } catch (ReflectiveOperationException e) {
+            if (e.getCause() instanceof TercetException failure) {
+                throw failure;
+            }
             throw new LinkageError(method.getName(), e);
         }
     }

@@ -2,23 +2,29 @@ package dev.tercet.cli;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
 import dev.tercet.backup.Backup;
+import dev.tercet.backup.BackupWorker;
 import dev.tercet.backup.BackupWriter;
-import dev.tercet.backup.ClusterReader;
 import dev.tercet.backup.Location;
 import dev.tercet.backup.Manifest;
 import dev.tercet.backup.Progress;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +41,9 @@ final class BackupCommand implements Callable<Void> {
 
     /** While T is older than this, each stream pauses between its pages. */
     private static final Duration USUAL_AGE = Duration.ofMillis(1_200);
+
+    /** A machine that waits for the others looks at their notes this often. */
+    private static final Duration POLL = Duration.ofSeconds(1);
 
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
 
@@ -75,8 +84,14 @@ final class BackupCommand implements Callable<Void> {
     @Option(names = "--without-alerts", description = "Leave out the alerts, their notes and the lists of numbers.")
     private boolean withoutAlerts;
 
-    @Option(names = "--streams", paramLabel = "N", description = "How many shares are read at once. Default: 12.")
+    @Option(names = "--streams", paramLabel = "N", description = "How many parts are read at once. Default: 12.")
     private int streams = 12;
+
+    @Option(
+            names = "--node",
+            paramLabel = "NAME",
+            description = "Save only this node's parts. Run it so on every machine at once, with the same place.")
+    private @Nullable String node;
 
     @Mixin
     private Target target;
@@ -175,8 +190,6 @@ final class BackupCommand implements Callable<Void> {
     }
 
     private long take(Location location) {
-        TercetClient watcher = target.client(TIMEOUT);
-
         Moment start = BackupStart.choose(
                 target.client()::status,
                 () -> LockSupport.parkNanos(
@@ -184,19 +197,94 @@ final class BackupCommand implements Callable<Void> {
                 output::note);
         Progress progress = new Progress();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-                BackupWriter writer = new BackupWriter(location, watcher.identity(), scratch.folder(), progress);
+                BackupWorker worker = new BackupWorker(
+                        new Cluster(),
+                        new BackupWorker.Job(location, node, start, full, scratch.folder(), Answers.MAX_EXPORT_ROWS),
+                        threads,
+                        progress);
                 JobProgress shown =
                         new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
             shown.start();
-            List<Answers> clients = List.copyOf(target.clients(streams, TIMEOUT));
-            ClusterReader reader =
-                    new ClusterReader(clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress);
-            long watermark = reader.into(writer, start, watcher.retention());
+            return finish(worker);
+        }
+    }
+
+    private long finish(BackupWorker worker) {
+        OptionalLong watermark = OptionalLong.empty();
+        try {
+            while (watermark.isEmpty()) {
+                watermark = worker.step(() -> {
+                    LockSupport.parkNanos(POLL.toNanos());
+                    return POLL.toMillis();
+                });
+            }
+            return watermark.getAsLong();
+        } finally {
+            if (watermark.isEmpty() && Files.exists(Path.of(worker.draftFolder()))) {
+                output.note("What has been read is kept in " + worker.draftFolder()
+                        + ". Run the same command again to go on, or delete that folder.");
+            }
+        }
+    }
+
+    private final class Cluster implements BackupWorker.Source {
+        private final TercetClient watcher = target.client(TIMEOUT);
+        private final List<TercetClient> clients = target.clients(streams, TIMEOUT);
+        private final int parts;
+
+        Cluster() {
+            Status status = watcher.status();
+            if (node != null
+                    && status.nodes().stream().noneMatch(known -> known.name().equals(node))) {
+                throw new TercetException(ErrorCode.NOT_FOUND, "the cluster has no node " + node);
+            }
+            parts = PartOwners.duties(status) * watcher.retention().parts();
+        }
+
+        @Override
+        public Operations.Identity identity() {
+            return watcher.identity();
+        }
+
+        @Override
+        public List<TercetClient> clients() {
+            return clients;
+        }
+
+        @Override
+        public int parts() {
+            return parts;
+        }
+
+        @Override
+        public List<Integer> ownParts() {
+            List<String> owners = node == null ? List.of() : PartOwners.of(watcher.status(), parts);
+            return IntStream.range(0, parts)
+                    .filter(part -> node == null || owners.get(part).equals(node))
+                    .boxed()
+                    .toList();
+        }
+
+        @Override
+        public Privacy.Retention retention() {
+            return watcher.retention();
+        }
+
+        @Override
+        public void addAlertsTo(BackupWriter writer) {
             if (!withoutAlerts) {
-                // Any earlier, and they could name somebody who was erased before the watermark.
                 writer.addAlerts(new AlertCopy(watcher)::into);
             }
-            return writer.finish(watermark, full, output::note).watermark();
+        }
+
+        @Override
+        public void giveWay() {
+            BackupCommand.giveWay(watcher);
+        }
+
+        @Override
+        public void warn(String text) {
+            output.note(text);
         }
     }
 }

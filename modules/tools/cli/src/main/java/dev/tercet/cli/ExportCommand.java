@@ -11,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -97,8 +96,7 @@ final class ExportCommand implements Callable<Void> {
     /** A large graph's edges take longer to read than an export may stay at one T, so they are read as a backup's are. */
     private Result copyAlongWithT(Answers.Count start, TableFile file, Path scratch) {
         Progress progress = new Progress();
-        ClusterReader reader = new ClusterReader(
-                List.of(target.client(TIMEOUT)), Runnable::run, Answers.MAX_EXPORT_ROWS, () -> {}, progress);
+        ClusterReader reader = new ClusterReader(target.client(TIMEOUT), Answers.MAX_EXPORT_ROWS, progress);
         try (JobProgress shown =
                 new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
             if (!quiet) {

@@ -64,7 +64,7 @@ class BackupCommandTest {
 
     private Manifest backUp(String... eras) throws IOException {
         Path place = folder.resolve("place");
-        String retention = "{'retention_s': 0, 'epoch_ms': 250, 'eras': [" + String.join(", ", eras) + "]}";
+        String retention = "{'retention_s': 0, 'epoch_ms': 250, 'parts': 1, 'eras': [" + String.join(", ", eras) + "]}";
         try (StandIn node = new StandIn(target -> target.startsWith("/v1/retention") ? retention : reply(target))) {
             Run run = Run.tercet("backup", "--url", node.url(), "--to", place, "--streams", 1, "--without-alerts");
             assertThat(run.exitCode()).as(run.err()).isZero();
@@ -90,7 +90,8 @@ class BackupCommandTest {
         return switch (target.replaceAll("\\?.*", "")) {
             case "/v1/cluster" -> "{'name': 'one', 'first_stamp': 0}";
             case "/v1/status" ->
-                "{'watermark': 1000000, 'now': 1060000, 'state': 'frozen', 'held_back_by': [], 'sites': []}";
+                "{'watermark': 1000000, 'now': 1060000, 'state': 'frozen', 'held_back_by': [],"
+                        + " 'sites': [{'regions': [{'name': 'a'}]}]}";
             case "/v1/count" -> "{'watermark': 1000000, 'triangles': 0, 'edges': 1}";
             case "/v1/export/edges" -> "{'watermark': 1000000, 'rows': [[1, 2]]}";
             case "/v1/export/ages" -> "{'watermark': 1000000, 'rows': [[1, 2, 810000, 780000]]}";

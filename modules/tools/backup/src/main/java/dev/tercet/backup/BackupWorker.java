@@ -1,0 +1,361 @@
+package dev.tercet.backup;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves some or all parts of a running cluster. Workers need no coordinator, since the {@link Board} tells each what to do:
+ *
+ * <ol>
+ *   <li>Read each part into a {@link Draft}, which moves along with T, until all drafts have every edge.
+ *   <li>Close them at the first watermark at which all are whole. Only this step stays at one T.
+ *   <li>Once all are closed there, and their {@link Sums} match, sort and store them.
+ *   <li>Whoever has the first part writes the manifest.
+ * </ol>
+ *
+ * <p>A part that has to start again becomes whole later, and so moves the watermark for all.
+ */
+public final class BackupWorker implements AutoCloseable {
+    /** A worker that waits for others takes the changes of its parts this often, by T. */
+    private static final long FOLLOW_MILLIS = 30_000;
+
+    /** It gives up once a part that it waits for has had no news for this long. */
+    private static final long PATIENCE_MILLIS = 3_600_000;
+
+    private static final int MAX_RESTARTS = 3;
+
+    /** The heap for sorting one part, and comparing it with a chain of earlier backups. */
+    private static final long STORING_BYTES = 400 << 20;
+
+    /** The cluster, as a worker needs it. Any thread may call. */
+    public interface Source {
+        Operations.Identity identity();
+
+        /** One for each part that may be read at once. */
+        List<? extends Answers> clients();
+
+        /** Of all duties together. */
+        int parts();
+
+        /** Those that this worker is to save. They may change when a node fails. */
+        List<Integer> ownParts();
+
+        Privacy.Retention retention();
+
+        void addAlertsTo(BackupWriter writer);
+
+        /** Runs after each page of edges, and may pause while the cluster is busy. */
+        void giveWay();
+
+        void warn(String text);
+    }
+
+    /** @param name tells this worker from the others; null if it saves all parts by itself */
+    public record Job(
+            Location location, @Nullable String name, Moment start, boolean full, Path scratch, int pageRows) {}
+
+    private final class Part {
+        final int index;
+        final Draft draft;
+        BackupWriter.@Nullable Stored stored;
+        int restarts;
+
+        Part(int index) {
+            this.index = index;
+            draft = new Draft(drafts, index, source.parts(), watermark);
+        }
+
+        void post(boolean published) {
+            board.post(
+                    index,
+                    new Board.Note(cluster, draft.state().pages(), draft.wholeAt(), draft.closed(), stored, published));
+        }
+
+        boolean isClosedAt(long at) {
+            Draft.Closed closed = draft.closed();
+            return closed != null && closed.watermark() == at;
+        }
+    }
+
+    private final Source source;
+    private final Job job;
+    private final Executor executor;
+    private final Progress progress;
+    private final String cluster;
+    private final BackupWriter writer;
+    private final DraftFolder drafts;
+    private final Board board;
+    private final Map<Integer, Part> parts = new TreeMap<>();
+    private long watermark;
+    private long roundPages;
+    private Object awaitedNews = "";
+    private long waitedMillis;
+
+    /** Fails with CONFLICT if the location is another cluster's. */
+    public BackupWorker(Source source, Job job, Executor executor, Progress progress) {
+        this.source = source;
+        this.job = job;
+        this.executor = executor;
+        this.progress = progress;
+        Operations.Identity identity = source.identity();
+        cluster = identity.name();
+        writer = new BackupWriter(job.location, identity, job.full, source::warn);
+        Answers.Count start = source.clients().getFirst().count(job.start);
+        watermark = start.watermark();
+        progress.begin("reading edges", start.edges() * source.ownParts().size() / source.parts());
+        drafts = DraftFolder.open(job.scratch, cluster + " " + job.location.describe("") + " " + job.name);
+        board = new Board(job.name == null ? drafts.files() : job.location, cluster, source.parts());
+    }
+
+    /**
+     * Does all that can be done without waiting for another worker, or for one more round. Returns the backup's watermark
+     * once it is whole, which is not before the job's start, nor after its {@code at}.
+     *
+     * @param pause is called if there is nothing to do, and returns the milliseconds that it has lasted
+     */
+    public OptionalLong step(LongSupplier pause) {
+        List<Part> own = source.ownParts().stream().map(this::part).toList();
+        parts.values().retainAll(own);
+        try {
+            if (own.stream().anyMatch(part -> part.draft.wholeAt() == null)) {
+                readRound(own);
+                return OptionalLong.empty();
+            }
+            OptionalLong at = board.all(note -> note.wholeAt() != null).stream()
+                    .flatMap(List::stream)
+                    .mapToLong(note -> Objects.requireNonNull(note.wholeAt()))
+                    .max();
+            if (at.isEmpty() || !closesAll(own, at.getAsLong())) {
+                follow(own);
+            } else if (storesAll(own, at.getAsLong())) {
+                drafts.discard("");
+                return at;
+            }
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.INTERNAL) {
+                // The next backup must not go on from rows that have failed a check.
+                drafts.discard("");
+            }
+            throw e;
+        }
+        await(own, pause.getAsLong());
+        return OptionalLong.empty();
+    }
+
+    /** Where the rows that have been read are kept until the backup is whole. */
+    public String draftFolder() {
+        return drafts.files().describe("");
+    }
+
+    @Override
+    public void close() {
+        drafts.close();
+    }
+
+    private Part part(int index) {
+        return parts.computeIfAbsent(index, _ -> {
+            Part part = new Part(index);
+            part.post(false);
+            return part;
+        });
+    }
+
+    /** Parts that have been begun move along with the others, so that the cluster need keep no old changes for them. */
+    private void readRound(List<Part> own) {
+        if (roundPages >= ShareReader.PAGES_A_ROUND) {
+            watermark = newestWatermark();
+            roundPages = 0;
+        }
+        List<Part> chosen = new ArrayList<>();
+        int room = source.clients().size();
+        for (Part part : own) {
+            if (part.draft.state().cursor() == null
+                    || room-- > 0
+                    || part.draft.state().pages() > 0) {
+                chosen.add(part);
+            }
+        }
+        roundPages -= pagesOf(chosen);
+        read(chosen);
+        roundPages += pagesOf(chosen);
+        if (chosen.stream().anyMatch(part -> part.draft.wholeAt() == null)) {
+            roundPages = ShareReader.PAGES_A_ROUND;
+        }
+    }
+
+    private static long pagesOf(List<Part> some) {
+        return some.stream().mapToLong(part -> part.draft.state().pages()).sum();
+    }
+
+    private void follow(List<Part> own) {
+        long newest = newestWatermark();
+        if (newest - watermark >= FOLLOW_MILLIS || own.stream().anyMatch(part -> part.draft.wholeAt() == null)) {
+            watermark = newest;
+            read(own);
+        }
+    }
+
+    private long newestWatermark() {
+        return job.start.at() != null
+                ? watermark
+                : source.clients().getFirst().count(Moment.atLeast(watermark)).watermark();
+    }
+
+    private void read(List<Part> some) {
+        Windows windows = new Windows(source.retention());
+        moveEach(
+                some,
+                watermark,
+                windows,
+                (part, reader) -> part.draft.read(reader, watermark, windows.slackMillis(), rows -> {
+                    progress.advance(rows);
+                    source.giveWay();
+                }));
+    }
+
+    /** Returns whether every worker's parts are closed there. */
+    private boolean closesAll(List<Part> own, long at) {
+        List<Part> open = own.stream()
+                .filter(part -> !part.isClosedAt(at) && Objects.requireNonNull(part.draft.wholeAt()) <= at)
+                .toList();
+        if (!open.isEmpty()) {
+            progress.begin("reading subscribers", open.size());
+            Windows windows = new Windows(source.retention());
+            watermark = Math.max(watermark, at);
+            moveEach(open, at, windows, (part, reader) -> {
+                part.stored = null;
+                part.draft.close(reader, at, windows.slackMillis());
+                progress.advance(1);
+            });
+        }
+        return own.stream().allMatch(part -> part.isClosedAt(at))
+                && board.all(note -> note.isClosedAt(at)).isPresent();
+    }
+
+    /** Returns whether the backup is whole. */
+    private boolean storesAll(List<Part> own, long at) {
+        List<Part> unstored = own.stream().filter(part -> part.stored == null).toList();
+        if (!unstored.isEmpty()) {
+            board.all(note -> note.isClosedAt(at)).ifPresent(notes -> store(unstored, at, sumOf(notes)));
+        }
+        Part first = parts.get(0);
+        if (first != null) {
+            board.all(note -> note.isClosedAt(at) && note.stored() != null).ifPresent(notes -> {
+                // Any earlier, and they could name somebody who was erased before the watermark.
+                source.addAlertsTo(writer);
+                writer.publish(
+                        codeAt(at),
+                        sumOf(notes),
+                        notes.stream()
+                                .map(note -> Objects.requireNonNull(note.stored()))
+                                .toList());
+                first.post(true);
+            });
+        }
+        return board.note(0)
+                .filter(note -> note.isClosedAt(at) && note.published() && (!own.isEmpty() || at >= watermark))
+                .isPresent();
+    }
+
+    private void store(List<Part> some, long at, Sums ofAll) {
+        Answers.Count whole = source.clients().getFirst().count(Moment.asOf(at));
+        ofAll.requireToMatch(whole.triangles(), whole.edges());
+        progress.begin("storing the backup", some.size());
+        EdgeCode code = codeAt(at);
+        forEach(some, Runtime.getRuntime().maxMemory() / STORING_BYTES, (part, _) -> {
+            try (PartRows rows = new PartRows(code, job.scratch)) {
+                part.draft.into(rows);
+                part.stored = writer.store(code, part.index, source.parts(), rows);
+            }
+            part.post(false);
+        });
+    }
+
+    private EdgeCode codeAt(long at) {
+        return new EdgeCode(at, new Windows(source.retention()).secondsAt(at), EdgeCode.DATE_BITS);
+    }
+
+    private static Sums sumOf(List<Board.Note> notes) {
+        return notes.stream()
+                .map(note -> Objects.requireNonNull(note.closed()).sums())
+                .reduce(Sums.ZERO, Sums::plus);
+    }
+
+    private void await(List<Part> own, long pausedMillis) {
+        int awaited = board.awaited();
+        // While it was unclear whose the part is, another worker may have written over its note.
+        own.stream().filter(part -> part.index == awaited).forEach(part -> part.post(false));
+        Object news = List.of(awaited, board.note(awaited));
+        waitedMillis = news.equals(awaitedNews) ? waitedMillis + pausedMillis : 0;
+        awaitedNews = news;
+        progress.begin("waiting for part " + awaited + " of " + source.parts(), 1);
+        if (waitedMillis >= PATIENCE_MILLIS) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY,
+                    "part " + awaited + " of " + source.parts()
+                            + " has had no news for an hour. Is the backup running on every machine?");
+        }
+    }
+
+    /** A part starts again if the cluster no longer has its changes, as after a long pause or a change of plan. */
+    private void moveEach(List<Part> some, long to, Windows windows, BiConsumer<Part, ShareReader> move) {
+        forEach(some, some.size(), (part, reader) -> {
+            try {
+                if (windows.changeBetween(part.draft.state().began(), to)) {
+                    throw new TercetException(ErrorCode.HISTORY_GONE, "retention has been changed");
+                }
+                move.accept(part, reader);
+            } catch (TercetException e) {
+                if (e.code() != ErrorCode.HISTORY_GONE || ++part.restarts > MAX_RESTARTS) {
+                    throw e;
+                }
+                source.warn("Part " + part.index + " is read again, since " + e.getMessage());
+                part.stored = null;
+                part.draft.restart();
+            }
+            part.post(false);
+        });
+    }
+
+    private void forEach(List<Part> some, long atOnce, BiConsumer<Part, ShareReader> work) {
+        Queue<Part> left = new ConcurrentLinkedQueue<>(some);
+        CompletableFuture<?>[] streams = source.clients().stream()
+                .limit(Math.max(1, atOnce))
+                .map(client -> CompletableFuture.runAsync(
+                        () -> {
+                            try {
+                                for (Part part; (part = left.poll()) != null; ) {
+                                    work.accept(part, new ShareReader(client, job.pageRows));
+                                }
+                            } finally {
+                                left.clear();
+                            }
+                        },
+                        executor))
+                .toArray(CompletableFuture<?>[]::new);
+        try {
+            CompletableFuture.allOf(streams).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tercet.backup;
+
+import dev.tercet.model.Json;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the workers of a backup tell each other how far each part is. It names no subscriber. A note that an earlier backup
+ * has left is of an earlier watermark, and so is only waited for.
+ */
+final class Board {
+    /**
+     * @param pages shows the others that its reading goes on
+     * @param wholeAt see {@link Draft#wholeAt}
+     * @param stored at the watermark at which it is closed
+     * @param published in the first part's note, once the manifest is written
+     */
+    record Note(
+            String cluster,
+            int pages,
+            @Nullable Long wholeAt,
+            Draft.@Nullable Closed closed,
+            BackupWriter.@Nullable Stored stored,
+            boolean published) {
+        boolean isClosedAt(long watermark) {
+            return closed != null && closed.watermark() == watermark;
+        }
+    }
+
+    private final Location location;
+    private final String cluster;
+    private final int parts;
+    private int awaited;
+
+    Board(Location location, String cluster, int parts) {
+        this.location = location;
+        this.cluster = cluster;
+        this.parts = parts;
+    }
+
+    void post(int part, Note note) {
+        location.write(name(part), Json.write(note));
+    }
+
+    Optional<Note> note(int part) {
+        Optional<byte[]> json = location.read(name(part));
+        try {
+            return json.map(bytes -> Json.read(bytes, Note.class)).filter(note -> cluster.equals(note.cluster));
+        } catch (UncheckedIOException damaged) {
+            return Optional.empty();
+        }
+    }
+
+    /** Every part's note, if all are that far. It first asks about the part that last was not, so waiting costs little. */
+    Optional<List<Note>> all(Predicate<Note> isThatFar) {
+        if (note(awaited).filter(isThatFar).isEmpty()) {
+            return Optional.empty();
+        }
+        List<Note> notes = new ArrayList<>();
+        for (int part = 0; part < parts; part++) {
+            Optional<Note> note = note(part).filter(isThatFar);
+            if (note.isEmpty()) {
+                awaited = part;
+                return Optional.empty();
+            }
+            notes.add(note.get());
+        }
+        return Optional.of(notes);
+    }
+
+    /** The part that was last found to be behind. */
+    int awaited() {
+        return awaited;
+    }
+
+    private static String name(int part) {
+        return "progress/part-" + part + ".json";
+    }
+}

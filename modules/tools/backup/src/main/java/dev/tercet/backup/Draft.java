@@ -1,0 +1,187 @@
+package dev.tercet.backup;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
+import dev.tercet.model.Crc;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.PackedReader;
+import dev.tercet.model.PackedWriter;
+import dev.tercet.model.TercetException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages that have been read of one part, each in a file, in the order of time. Once they have all its edges, the draft
+ * follows the part's changes, so that it can be closed at any later watermark.
+ */
+final class Draft {
+    /**
+     * @param began the watermark of its first page
+     * @param cursor null once it has every edge
+     */
+    record State(
+            int parts, long began, long watermark, @Nullable String cursor, int pages, Sums sums) {}
+
+    /** @param sums of its edges and its subscribers */
+    record Closed(long watermark, int edgePages, int countPages, Sums sums) {}
+
+    private final DraftFolder folder;
+    private final int part;
+    private final int parts;
+
+    /** Its states with every edge since it was opened, by their watermarks. */
+    private final TreeMap<Long, State> whole = new TreeMap<>();
+
+    private State state;
+    private @Nullable Closed closed;
+    private int pages;
+    private Sums sums = Sums.ZERO;
+
+    /** Goes on from what an earlier backup has left, unless that is beyond the watermark. */
+    Draft(DraftFolder folder, int part, int parts, long watermark) {
+        this.folder = folder;
+        this.part = part;
+        this.parts = parts;
+        State left = leftBehind();
+        state = left != null && left.parts == parts && left.watermark <= watermark ? left : emptied();
+    }
+
+    void restart() {
+        state = emptied();
+        whole.clear();
+        closed = null;
+    }
+
+    State state() {
+        return state;
+    }
+
+    /** The first watermark at which it can be closed, or null while it lacks edges. */
+    @Nullable
+    Long wholeAt() {
+        return whole.isEmpty() ? null : whole.firstKey();
+    }
+
+    @Nullable
+    Closed closed() {
+        return closed;
+    }
+
+    /**
+     * Moves on to the watermark, and reads one more round of edges if it lacks any.
+     *
+     * @param slackMillis for so long an edge may be seen again without a change of its age
+     * @param afterPage is given the number of rows
+     */
+    void read(ShareReader reader, long watermark, long slackMillis, IntConsumer afterPage) {
+        if (state.cursor != null || state.watermark < watermark) {
+            pages = state.pages;
+            sums = state.sums;
+            String from = Objects.requireNonNullElse(state.cursor, share() + "/" + state.watermark);
+            int most = state.cursor == null ? Integer.MAX_VALUE : ShareReader.PAGES_A_ROUND;
+            String next = reader.read(ExportTable.AGES, from, watermark, most, page -> {
+                for (long[] row : page.rows()) {
+                    sums = sums.plusEdge(row[0], row[1], PartRows.signOf(row));
+                    row[2] += row[2] == page.watermark() ? slackMillis : 0;
+                }
+                keep("edges-", page);
+                afterPage.accept(page.rows().length);
+            });
+            save(new State(parts, Math.min(state.began, watermark), watermark, next, pages, sums));
+        }
+        if (state.cursor == null) {
+            whole.put(state.watermark, state);
+        }
+    }
+
+    /** Reads the last changes, and the subscribers. The watermark must not be before {@link #wholeAt}. */
+    void close(ShareReader reader, long watermark, long slackMillis) {
+        whole.tailMap(watermark, false).clear();
+        save(whole.lastEntry().getValue());
+        read(reader, watermark, slackMillis, _ -> {});
+        pages = 0;
+        sums = state.sums;
+        reader.read(ExportTable.SUBSCRIBERS, share(), watermark, Integer.MAX_VALUE, page -> {
+            Arrays.stream(page.rows()).forEach(row -> sums = sums.plusSubscriber(row[0], row[1], row[2]));
+            keep("counts-", page);
+        });
+        closed = new Closed(watermark, state.pages, pages, sums);
+    }
+
+    /** It must be closed. */
+    void into(PartRows rows) {
+        Closed at = Objects.requireNonNull(closed);
+        forEachRow("edges-", at.edgePages, ExportTable.AGES, rows::addEdge);
+        forEachRow("counts-", at.countPages, ExportTable.SUBSCRIBERS, rows::addSubscriber);
+        Sums.require(rows.sums().equals(at.sums), "the sorted rows of a part differ from those that were read");
+    }
+
+    private String share() {
+        return part + "/" + parts;
+    }
+
+    private State emptied() {
+        folder.discard("part-" + part);
+        return new State(parts, Long.MAX_VALUE, 0, share(), 0, Sums.ZERO);
+    }
+
+    private @Nullable State leftBehind() {
+        try {
+            return folder.files()
+                    .read(name("state.json"))
+                    .map(json -> Json.read(json, State.class))
+                    .orElse(null);
+        } catch (UncheckedIOException damaged) {
+            return null;
+        }
+    }
+
+    private void save(State next) {
+        folder.files().write(name("state.json"), Json.write(next));
+        state = next;
+    }
+
+    /** Each number is a zigzag varint of its difference from the one above it. A checksum ends the file. */
+    private void keep(String kind, Answers.ExportPage page) {
+        if (page.rows().length > 0) {
+            PackedWriter out = new PackedWriter(0);
+            long[] above = new long[page.rows()[0].length];
+            for (long[] row : page.rows()) {
+                for (int column = 0; column < above.length; column++) {
+                    out.varint(PairCodec.zigzag(row[column] - above[column]));
+                }
+                above = row;
+            }
+            out.fixed(Integer.toUnsignedLong(Crc.of(out.toArray())), Integer.BYTES);
+            folder.files().write(name(kind + pages++), out.toArray());
+        }
+    }
+
+    private void forEachRow(String kind, int count, ExportTable table, Consumer<long[]> sink) {
+        for (int page = 0; page < count; page++) {
+            byte[] file = folder.files().read(name(kind + page)).orElse(new byte[0]);
+            byte[] body = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
+            PackedReader checksum = new PackedReader(Arrays.copyOfRange(file, body.length, file.length));
+            if (body.length == 0 || (int) checksum.fixed(Integer.BYTES) != Crc.of(body)) {
+                throw new TercetException(
+                        ErrorCode.INTERNAL,
+                        folder.files().describe(name(kind + page))
+                                + " does not read back as it was written; take the backup again");
+            }
+            long[] row = new long[table.columns().size()];
+            for (PackedReader in = new PackedReader(body); in.hasMore(); sink.accept(row)) {
+                Arrays.setAll(row, column -> row[column] + PairCodec.unzigzag(in.varint()));
+            }
+        }
+    }
+
+    private String name(String file) {
+        return "part-" + part + "/" + file;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.tercet.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/** A private folder that outlives a backup which fails, so that the next one with the same purpose goes on from there. */
+final class DraftFolder implements AutoCloseable {
+    private final Path path;
+    private final FileChannel lock;
+    private final boolean canBeFoundAgain;
+
+    private DraftFolder(Path path, boolean canBeFoundAgain) throws IOException {
+        this.path = path;
+        this.canBeFoundAgain = canBeFoundAgain;
+        lock = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
+
+    /** If the usual folder is in use, or is another user's, this is a new one. */
+    static DraftFolder open(Path scratch, String purpose) {
+        try {
+            Path fresh = Files.createTempDirectory(scratch, "tercet-backup-");
+            String name =
+                    "tercet-backup-" + Manifest.sha256(purpose.getBytes(UTF_8)).substring(0, 16);
+            new FolderLocation(scratch).claim(name);
+            if (Files.getOwner(scratch.resolve(name), LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(fresh))) {
+                DraftFolder usual = new DraftFolder(scratch.resolve(name), true);
+                if (usual.tryLock()) {
+                    Files.delete(fresh);
+                    return usual;
+                }
+                usual.close();
+            }
+            return new DraftFolder(fresh, false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Location files() {
+        return new FolderLocation(path);
+    }
+
+    /** @param folder one within this one, or empty for everything */
+    void discard(String folder) {
+        if (Files.exists(path.resolve(folder))) {
+            try (Stream<Path> all = Files.walk(path.resolve(folder))) {
+                for (Path file : all.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(file);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        if (!canBeFoundAgain) {
+            discard("");
+        }
+        try {
+            lock.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return lock.tryLock() != null;
+        } catch (OverlappingFileLockException heldInThisProcess) {
+            return false;
+        }
+    }
+}
