@@ -56,6 +56,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk, the steps of an epoch, hubs, and what they cost.
 - [bounded-heap](bounded-heap.md): what an epoch may hold, so that no acknowledged batch kills every replica that replays it.
+- [backup-by-parts](backup-by-parts.md): a backup from each part's own node, in drafts that move along with T.
 - [costly-batches](costly-batches.md): refusing a batch that would hold T back by itself.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
@@ -88,8 +89,6 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 - [layers](layers.md): a shard's changes packed and saved, so that a start need not replay them; the format, and what it costs.
 - [real size](real-size.md): the question and the machines for 900 million subscribers; not yet run.
-- [backup-by-parts](backup-by-parts.md): a backup from each part's own node, which holds no T while it reads the graph.
-- [backup-in-drafts](backup-in-drafts.md): that backup as it was built, which is not merged yet.
 - [admission-by-debt](admission-by-debt.md): admission as one debt against a measured capacity, which is built and not merged yet.
 - [replicas-plan](replicas-plan.md): the invariants of those three, their checks, and five steps that can be built side by side.
 

@@ -1,57 +1,44 @@
 # A backup taken part by part
 
-**This is a design, and every figure is reasoned.** [A simpler form](backup-in-drafts.md) is built, but not merged. [Backup](backup.md) describes what runs today. [The plan](replicas-plan.md) has the order of work.
-
-**Problem.** One process reads and sorts the whole graph, which would take 31 hours for 100 billion edges. With retention on it must also read all edges at one T, and the cluster holds a T for only a quarter of `erasure_s`,
-six hours by default. So the customer's graph cannot be backed up at all. A backup should take the same time on any number of machines, go on after a failure, and hold nothing in the cluster.
+**Problem.** [One process](backup.md) read and sorted the whole graph, which would take 31 hours for 100 billion edges. With retention on it also had to read all edges at one T, and the cluster holds a T for only a quarter of `erasure_s`,
+six hours by default. So the customer's graph could not be backed up at all.
 
 ## The options
 
-| Option | Holds in the cluster | Why, or why not |
-|---|---|---|
-| Today's reading, with one process for each part | One T, for the whole backup | It is faster, but a slow store still meets the limit, and each page undoes more changes than the last |
-| Copies of files and logs | Nothing | They need the cluster's seed and shape, and have no increments |
-| Links to each shard's file, read at leisure | Old files | An erased number would outlive its bound |
-| **Each shard's file as it lies, and then its log** | One open file | Chosen. A file is immutable and has its own epoch, so nothing is undone. The backup's T is chosen last |
+| Option | Why, or why not |
+|---|---|
+| One process for each part, all at one T | A slow store still meets the limit, and each page undoes more changes than the last |
+| Copies of files and logs | They need the cluster's shape, and have no increments |
+| Each shard's file as it lies, and then its log, stored as they come | This was the plan. It needs a new stream out of the storage, the backup would name numbers that were erased while it ran, and files that are stored before the watermark is known cannot go in its folder |
+| **The export's pages, in a draft that follows the part's changes** | Chosen. The nodes only had to list changes of ages. What is stored is exact at one watermark, as before |
+
+| Where drafts are kept | Why, or why not |
+|---|---|
+| In the place | Any machine could carry one on. But every incremental backup would upload everything, and Object Lock would keep it |
+| **In the worker's scratch folder** | Chosen. A lost machine costs only its own parts, which another reads again |
 
 ## How it runs
 
-A *worker* is `tercet backup` running on a node's machine. It asks only that node, and it alone has the store's credentials, so nodes still load no S3 client. A *coordinator* is the command that the operator starts.
-It gives each part to a machine that holds it, and prefers the [storing replica](storing-replicas.md) at the home site, which has the files and the log and is otherwise idle. Without workers, the coordinator does their work itself, part after part, through the same calls.
+A *worker* is one `tercet backup`. With `--node` it takes that node's share of the parts, and without it all of them. There is no coordinator, since a place offers no lock. Each part has a note in the place, and each step follows from the notes.
 
-1. **Base.** The node streams one shard's current file, and names its epoch. It sends each edge once: from the entry at the smaller end, and only in the duty that the plan names for that class. The worker sorts each 64 MB by number, and stores it as a *run* of plain pairs, as today.
-2. **Differences.** After each shard, and at least once a minute, the worker reads the part's log up to T. For every shard that has a base, it stores the net edits since that shard's last epoch. An edit is joined to earlier ones by `Value.then`, as in a [layer](layers.md).
-   The worker then records, in the store, the epoch that each shard has reached.
-3. **Closing.** When every shard has a base, the coordinator names a watermark W that no part has passed. Each worker stores the differences through W, and its part's counts at W.
-4. **Manifest.** It is written last, as today. Before that, the sum over all edges of a hash of each end must equal the sum over all subscribers of that hash times their contacts. Each worker adds up its own share, so this check needs no global sort.
+1. **Read.** Each page goes to a file of the part's `Draft`. After 30 pages the reading moves to the newest T, and the cluster first lists what has come, gone or been seen again among the edges so far.
+   A draft that has every edge goes on taking those changes every 30 s.
+2. **Close.** The watermark is the first at which all drafts were whole. Every worker finds the same one. Each brings its drafts to exactly that, and reads its parts' subscribers there. Only this step holds a T.
+3. **Check.** The notes have each part's sums. The hashes of all edges' ends must equal those of the subscribers times their contacts, before anything is stored.
+4. **Store.** Each draft is sorted, with the last edit of an edge winning, and compared with the same part of the previous backup. Whoever has the first part writes the manifest.
 
-A hub's entries move between parts, and so leave one shard's runs and enter another's. At W each is in exactly one. A restore joins the runs of each shard, and then deals the edges out by the new seed.
+A part whose changes are gone starts again, as does every part if the window of retention changes. It is then whole later, which moves the watermark for all.
 
-**Why the limit goes.** Steps 1 and 2 hold no T. A worker that falls behind the log's trimming starts those shards again from their newer files. Only step 3 holds a T, for one minute of differences and one part's counts, about 17 million rows.
-If that outlasts the hold, the coordinator names a later W and repeats only step 3. So the graph may take any time, and what must fit in a quarter of `erasure_s` is about a minute's work.
-
-| What happens | What follows |
-|---|---|
-| A worker or its node dies | Any replica of the part goes on from the recorded epochs, since all replicas have the same log |
-| The coordinator dies | The next one finds the unfinished backup in the store |
-| The plan changes | The parts of the duties that gain or lose a class start again |
-| A number is erased meanwhile | A base may name it, and a difference then removes it. A restore does not have it, but the backup's bytes do. So the manifest gives the oldest base's stamp as the time since which it may name erased numbers |
-
-That last row is a real price. A file is up to six hours old, so a backup may name somebody who was erased six hours *before* it began, which today's cannot. To prevent it, the node applies the log up to T to the file as it streams it.
-That is the merge of a rewrite, with one shard's layer in memory, and it should be the default. Only numbers that are erased while the backup runs then remain.
-
-**Increments.** Runs are cut at fixed ranges of keys, which hold for a cluster's life. A worker reads the previous backup's runs for the same range and stores the difference, as the one process does today. The first backup of a restored cluster is a full one.
-Which numbers share a run follows from the seed, and the seed must stay secret. So step 5 of [the plan](replicas-plan.md) has to show that this grouping does not give the seed away, or else deal each part's pairs into runs by a public hash.
+**A trap.** An edge that is seen again within one period of the sweep keeps its age, so no change is logged. A page's `last_seen` is cut off at its own watermark, and would then be too early at a later one. So a stamp that was cut off gets one period added.
+A first form also guessed the age of a renewed edge as its epoch plus a period, and the test found an edge 26 s late where a period is 20 s. The node now works the age out.
 
 ## What it should cost
 
-| For 100 billion edges on ten machines | Each machine |
-|---|--:|
-| Files read: the home duty, shared with its twin | 124 GB |
-| Processor time, at 45 ns for each of 27 billion entries and 100 ns to sort and code each of 10 billion edges | 2,200 s |
-| Stored, at 6 bytes an edge | 60 GB |
-| Time, with four cores and 150 MB/s of reading | 14 minutes |
+**It has not been timed, and has run only on the simulated runtime.** `RestoreTest` has two workers take a backup with retention for longer than a T can be held, through a failure, an erasure and expiry, and compares every edge's age and date.
+By arithmetic, 30 billion edges in 80 parts are 375 million each, which one stream reads in about eight minutes at [the export's rate](exports.md#measured).
 
-The manifest gets a new format, which lists runs by part and shard. Older backups are still restored. A restore still has each machine read the whole backup, which this design does not mend.
+## What it does not do
 
-**Deleted with it:** the export that moves along with T, the reading of edges and ages at a held T for backups, and the sort of the whole graph in one process.
+- **A restore does not scale the same way.** The new cluster has another seed, so every machine needs some of every part. Each still reads the whole backup, though now its parts side by side. A shuffle through the place would mend that.
+- Which numbers share a part follows from the cluster's seed, so a backup says something about that. Whoever may take a backup may also ask for the seed.
+- A second backup at a frozen T stores its files, and then keeps the first one's.

@@ -54,6 +54,6 @@ Step 4 turns storing on last, once step 2's bound is in. Until then main behaves
 - The separate loading of a replica at its start, which becomes a waking.
 - Applying and rewriting in two of the four replicas, if taking wins.
 - The scrub of everything after a restart, and the known issue of a returning node that never catches up.
-- Three pieces of [today's backup](backup-by-parts.md#what-it-should-cost).
+- The sort of the whole graph in one process, which [a backup by parts](backup-by-parts.md) does without.
 
 Two more may go, if measurements allow. Spills exist because a long rewind outgrows the memory, and a packed rewind is less than half the size. The deltas' moving share (`extraShare`, with four tuning values) exists because rewrites for lack of memory were the limit.
