@@ -24,7 +24,7 @@ scrape_configs:
       - labels: {site: singapore}
         targets: ['singapore-1.example.net:7100', 'singapore-2.example.net:7100', 'singapore-3.example.net:7100']
 
-  # Each `tercet kafka` and `tercet changes` that runs with --metrics.
+  # Each `tercet kafka`, `tercet changes` and `tercet backup` that runs with --metrics.
   - job_name: tercet-tools
     static_configs:
       - labels: {site: oslo}

@@ -1,4 +1,4 @@
-# For `tercet kafka` and `tercet changes`, when they are given --metrics.
+# For `tercet kafka`, `tercet changes` and `tercet backup --every`, when they are given --metrics.
 groups:
   - name: tercet-tools
     rules:
@@ -7,7 +7,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The Kafka source or feed of changes at {{ $labels.instance }} is not running."
+          summary: "The Kafka source, feed of changes or scheduled backup at {{ $labels.instance }} is not running."
 
       - alert: TercetKafkaSourcePaused
         expr: tercet_kafka_paused == 1
@@ -35,3 +35,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The feed of changes at {{ $labels.instance }} is {{ $value | humanizeDuration }} behind. Beyond history_s it needs a new snapshot."
+
+      - alert: TercetBackupOld
+        expr: time() - (tercet_backup_watermark_timestamp_seconds > 0) > 2 * tercet_backup_period_seconds
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The newest backup that {{ $labels.instance }} knows is {{ $value | humanizeDuration }} old; its output says why."
+
+      - alert: TercetBackupMissing
+        expr: tercet_backup_watermark_timestamp_seconds == 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found no backup of its cluster for six hours; its output says why."

@@ -4,12 +4,17 @@ import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Dates;
+import dev.tercet.model.Homes;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A backup, read once into scratch files, with its edges dealt out to the shards of a new cluster. */
@@ -20,60 +25,55 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
      */
     private static final int SLICED_FROM_HUB_ROWS = 4;
 
+    private final Backup backup;
     private final Manifest manifest;
     private final EdgeCode code;
+    private final Grouping grouping;
+    private final Homes homes;
     private final Path scratch;
-    private final Spool counts;
+
+    /** For each group, a bit for each class that these nodes keep of it. */
+    private final long[] classes;
+
+    /** For each part of the backup, the subscribers whose tallies these nodes keep. */
+    private final List<Spool> counts = new ArrayList<>();
+
     private final @Nullable Spool[] byShard;
 
+    /** Ascending. */
+    private long[] hubs = {};
+
     /**
-     * Verifies all of the backup, so that a damaged one is refused before any data folder has been written to.
+     * Every part is verified, here or by the machine that has dealt it, so that a damaged backup is refused before any data
+     * folder has been written to.
      *
      * @param scratch a folder with room for about 30 bytes an edge
      */
-    BackedUpGraph(Backup backup, Grouping grouping, List<Integer> shards, Path scratch, Progress progress) {
-        this.manifest = backup.manifest();
-        this.code = manifest.edgeCode();
+    BackedUpGraph(Backup backup, Founder founder, @Nullable Exchange exchange, Path scratch, Progress progress) {
+        this.backup = backup;
         this.scratch = scratch;
-        this.counts = new Spool(scratch);
-        this.byShard = new Spool[grouping.sharding().shards()];
-        Set<Long> hubs = new HashSet<>();
+        manifest = backup.manifest();
+        code = manifest.edgeCode();
+        grouping = founder.grouping();
+        homes = founder.homes();
+        classes = IntStream.range(0, grouping.groups())
+                .mapToLong(group -> founder.classesOf(group * grouping.shardsPerGroup()))
+                .toArray();
+        byShard = new Spool[grouping.sharding().shards()];
         try {
-            shards.forEach(shard -> byShard[shard] = new Spool(scratch));
-            backup.read(
-                    progress,
-                    (first, second) -> {
-                        long smaller = code.smaller(first);
-                        long larger = code.larger(first, second);
-                        long lastSeen = code.lastSeen(second);
-                        deal(
-                                grouping,
-                                smaller,
-                                grouping.groupOf(hubs.contains(smaller) ? larger : smaller),
-                                larger,
-                                lastSeen,
-                                code.date(second));
-                        deal(
-                                grouping,
-                                larger,
-                                grouping.groupOf(hubs.contains(larger) ? smaller : larger),
-                                smaller,
-                                lastSeen,
-                                Dates.NONE);
-                    },
-                    (key, count) -> {
-                        counts.add(key, count);
-                        if (key % 2 == 0 && count > (long) SLICED_FROM_HUB_ROWS * grouping.hubRow()) {
-                            hubs.add(key / 2);
-                        }
-                    },
-                    true);
-            for (int group = 0; group < grouping.groups(); group++) {
-                for (long hub : hubs) {
-                    deal(grouping, Excerpt.HUBS, group, hub, manifest.watermark(), Dates.NONE);
-                }
-            }
-            counts.endRun();
+            founder.shards().forEach(shard -> byShard[shard] = new Spool(scratch));
+            progress.begin("reading the backup", backup.tableBytes());
+            readCounts(founder, progress);
+            // Those that have been dealt come first, which gives the other machines time.
+            IntStream.range(0, backup.parts())
+                    .parallel()
+                    .filter(part -> !readsPiles(exchange, part, progress))
+                    .boxed()
+                    .toList()
+                    .parallelStream()
+                    .filter(part -> !readsPiles(exchange, part, progress))
+                    .forEach(part -> backup.readEdges(part, progress, keeping(classes)));
+            backup.readAlerts(_ -> {});
             Arrays.stream(byShard).filter(Objects::nonNull).forEach(Spool::endRun);
         } catch (RuntimeException e) {
             close();
@@ -93,11 +93,12 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
 
     @Override
     public void subscribers(SubscriberSink sink) {
-        Pairs pairs = counts.runs().getFirst();
-        while (pairs.next()) {
-            long contacts = pairs.second;
-            pairs.next();
-            sink.add(pairs.first / 2, pairs.second, contacts);
+        for (Spool part : counts) {
+            for (Pairs pairs = part.runs().getFirst(); pairs.next(); ) {
+                long contacts = pairs.second;
+                pairs.next();
+                sink.add(pairs.first / 2, pairs.second, contacts);
+            }
         }
     }
 
@@ -115,16 +116,74 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
 
     @Override
     public void close() {
-        counts.close();
+        counts.forEach(Spool::close);
         Arrays.stream(byShard).filter(Objects::nonNull).forEach(Spool::close);
     }
 
-    private void deal(Grouping grouping, long subscriber, int group, long neighbour, long lastSeen, int date) {
-        Spool spool = byShard[grouping.shardOf(subscriber, group)];
-        if (spool != null) {
-            synchronized (spool) {
-                code.add(grouping.sharding().key(subscriber), neighbour, lastSeen, date, spool);
+    private void readCounts(Founder founder, Progress progress) {
+        Set<Long> found = ConcurrentHashMap.newKeySet();
+        IntStream.range(0, backup.parts()).forEach(_ -> counts.add(new Spool(scratch)));
+        LongPredicate isKept = founder.subscribers();
+        backup.readCounts(progress, part -> (key, count) -> {
+            if (isKept.test(key / 2)) {
+                counts.get(part).add(key, count);
             }
+            if (key % 2 == 0 && count > (long) SLICED_FROM_HUB_ROWS * grouping.hubRow()) {
+                found.add(key / 2);
+            }
+        });
+        counts.forEach(Spool::endRun);
+        hubs = found.stream().mapToLong(hub -> hub).sorted().toArray();
+        IntStream.range(0, classes.length).filter(group -> classes[group] != 0).forEach(group -> {
+            for (long hub : hubs) {
+                keep(Excerpt.HUBS, group, hub, manifest.watermark(), Dates.NONE);
+            }
+        });
+    }
+
+    /** Takes edges, and keeps their entries in those groups that want their class. */
+    private PairSink keeping(long[] wanted) {
+        return (first, second) -> {
+            long smaller = code.smaller(first);
+            long larger = code.larger(first, second);
+            int ofSmaller = grouping.groupOf(smaller);
+            int ofLarger = grouping.groupOf(larger);
+            long either = wanted[ofSmaller] | wanted[ofLarger];
+            long edgeClass = either == 0 ? 0 : either & 1L << homes.edgeClass(smaller, larger);
+            if (edgeClass != 0) {
+                int upward = Arrays.binarySearch(hubs, smaller) < 0 ? ofSmaller : ofLarger;
+                int downward = Arrays.binarySearch(hubs, larger) < 0 ? ofLarger : ofSmaller;
+                if ((wanted[upward] & edgeClass) != 0) {
+                    keep(smaller, upward, larger, code.lastSeen(second), code.date(second));
+                }
+                if ((wanted[downward] & edgeClass) != 0) {
+                    keep(larger, downward, smaller, code.lastSeen(second), Dates.NONE);
+                }
+            }
+        };
+    }
+
+    /** Returns false, and reads nothing, if the part has not been dealt. */
+    private boolean readsPiles(@Nullable Exchange exchange, int part, Progress progress) {
+        if (exchange == null) {
+            return false;
+        }
+        Optional<List<Exchange.Pile>> piles = exchange.pilesOf(part);
+        for (Exchange.Pile pile : piles.orElse(List.of())) {
+            long[] wanted = new long[classes.length];
+            wanted[pile.group()] = classes[pile.group()] & 1L << pile.edgeClass();
+            if (wanted[pile.group()] != 0) {
+                exchange.read(pile, keeping(wanted));
+            }
+        }
+        piles.ifPresent(_ -> progress.advance(backup.tableBytes() / backup.parts()));
+        return piles.isPresent();
+    }
+
+    private void keep(long subscriber, int group, long neighbour, long lastSeen, int date) {
+        Spool spool = Objects.requireNonNull(byShard[grouping.shardOf(subscriber, group)]);
+        synchronized (spool) {
+            code.add(grouping.sharding().key(subscriber), neighbour, lastSeen, date, spool);
         }
     }
 }

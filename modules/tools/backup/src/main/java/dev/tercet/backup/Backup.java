@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
+import dev.tercet.api.Operations;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -10,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +144,11 @@ public final class Backup {
                 .findFirst();
     }
 
+    /** The cluster's newest one there, passing over those that are partial or from the future. */
+    public static Optional<Manifest> newestOf(Location location, Operations.Identity cluster) {
+        return new Catalogue(location, cluster).newest();
+    }
+
     /** Of all backups there, whole or not, ascending. */
     public static List<Long> watermarks(Location location) {
         return location.folders().stream()
@@ -161,32 +169,39 @@ public final class Backup {
 
     /** Reads everything that a restore would. */
     public void verify(Progress progress) {
-        read(progress, (_, _) -> {}, (_, _) -> {}, true);
+        progress.begin("reading the backup", tableBytes());
+        readCounts(progress, _ -> (_, _) -> {});
+        IntStream.range(0, parts()).parallel().forEach(part -> readEdges(part, progress, (_, _) -> {}));
+        readAlerts(_ -> {});
     }
 
-    /**
-     * All counts come before the first edge, and always in the same order.
-     *
-     * @param sideBySide whether the edges may come from several threads at once
-     */
-    void read(Progress progress, PairSink edges, PairSink counts, boolean sideBySide) {
-        int parts = manifest().shares().size();
-        progress.begin("reading the backup", tableBytes());
-        // The contacts and the triangles of all subscribers.
-        long[] sums = new long[2];
-        for (int part = 0; part < parts; part++) {
+    int parts() {
+        return manifest().otherShares().size() + 1;
+    }
+
+    /** The parts are read side by side, each into its own sink. */
+    void readCounts(Progress progress, IntFunction<PairSink> sinkOfPart) {
+        LongAdder contacts = new LongAdder();
+        LongAdder corners = new LongAdder();
+        IntStream.range(0, parts()).parallel().forEach(part -> {
+            PairSink sink = sinkOfPart.apply(part);
+            long[] sums = new long[2];
             read(Manifest.countsOf(part), progress, (key, count) -> {
                 sums[(int) (key & 1)] += count;
-                counts.add(key, count);
+                sink.add(key, count);
             });
-        }
-        if (sums[0] != 2 * manifest().edges() || sums[1] != 3 * manifest().triangles()) {
+            contacts.add(sums[0]);
+            corners.add(sums[1]);
+        });
+        if (contacts.sum() != 2 * manifest().edges()
+                || corners.sum() != 3 * manifest().triangles()) {
             throw Manifest.refusal(
                     location, Manifest.name(manifest().watermark()), "has other totals than its subscribers add up to");
         }
-        IntStream all = IntStream.range(0, parts);
-        (sideBySide ? all.parallel() : all).forEach(part -> read(Manifest.edgesOf(part), progress, edges));
-        readAlerts(_ -> {});
+    }
+
+    void readEdges(int part, Progress progress, PairSink sink) {
+        read(Manifest.edgesOf(part), progress, sink);
     }
 
     void readAlerts(Consumer<AlertArchive> pieces) {

@@ -69,9 +69,12 @@ public final class BackupWorker implements AutoCloseable {
         void warn(String text);
     }
 
-    /** @param name tells this worker from the others; null if it saves all parts by itself */
+    /**
+     * @param name tells this worker from the others; null if it saves all parts by itself
+     * @param chainMillis everything is stored if the last full backup is this old
+     */
     public record Job(
-            Location location, @Nullable String name, Moment start, boolean full, Path scratch, int pageRows) {}
+            Location location, @Nullable String name, Moment start, long chainMillis, Path scratch, int pageRows) {}
 
     private final class Part {
         final int index;
@@ -118,7 +121,7 @@ public final class BackupWorker implements AutoCloseable {
         this.progress = progress;
         Operations.Identity identity = source.identity();
         cluster = identity.name();
-        writer = new BackupWriter(job.location, identity, job.full, source::warn);
+        writer = new BackupWriter(job.location, identity, job.chainMillis, source::warn);
         Answers.Count start = source.clients().getFirst().count(job.start);
         watermark = start.watermark();
         progress.begin("reading edges", start.edges() * source.ownParts().size() / source.parts());
@@ -159,6 +162,11 @@ public final class BackupWorker implements AutoCloseable {
         }
         await(own, pause.getAsLong());
         return OptionalLong.empty();
+    }
+
+    /** Only one of a backup's workers has, so that one may tidy the place. */
+    public boolean hasFirstPart() {
+        return parts.containsKey(0);
     }
 
     /** Where the rows that have been read are kept until the backup is whole. */

@@ -27,13 +27,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupWriter {
     /** A restore holds one file of each backup of a chain in memory, for each part that it is reading. */
-    private static final int FILE_BYTES = 8 << 20;
+    static final int FILE_BYTES = 8 << 20;
 
     /** @param previous the backup that its files build on, if they do */
     record Stored(Manifest.Share share, @Nullable Long previous) {}
 
     private final Location location;
     private final Catalogue catalogue;
+    private final long chainMillis;
     private final boolean full;
     private final Consumer<String> warnings;
     private final List<byte[]> alerts = new ArrayList<>();
@@ -48,14 +49,15 @@ public final class BackupWriter {
     /**
      * Fails with CONFLICT if the location is another cluster's.
      *
-     * @param full whether to store everything, even if there is an earlier backup
+     * @param chainMillis everything is stored if the last full backup is this old, and so always if this is 0
      * @param warnings is told if an earlier backup is damaged
      */
-    BackupWriter(Location location, Operations.Identity cluster, boolean full, Consumer<String> warnings) {
+    BackupWriter(Location location, Operations.Identity cluster, long chainMillis, Consumer<String> warnings) {
         this.location = location;
         this.catalogue = new Catalogue(location, cluster);
         catalogue.requireNoStranger();
-        this.full = full;
+        this.chainMillis = chainMillis;
+        this.full = chainMillis == 0;
         this.warnings = warnings;
     }
 
@@ -69,7 +71,7 @@ public final class BackupWriter {
         try {
             return storeOn(
                     baseByWatermark.computeIfAbsent(
-                            code.watermark(), _ -> full ? Optional.empty() : catalogue.base(code, parts)),
+                            code.watermark(), _ -> full ? Optional.empty() : catalogue.base(code, parts, chainMillis)),
                     code,
                     part,
                     rows);

@@ -16,7 +16,7 @@ record Catalogue(Location location, Operations.Identity cluster) {
     private static final int MAX_CHAIN = 31;
 
     /** A restore rounds its backup's watermark down to an epoch, which is at most this long. */
-    private static final long ROUNDING_MILLIS = 1_000;
+    static final long ROUNDING_MILLIS = 1_000;
 
     /** Fails with CONFLICT if the backups there are a stranger's, whose newest this cluster's would pass for. */
     void requireNoStranger() {
@@ -85,14 +85,25 @@ record Catalogue(Location location, Operations.Identity cluster) {
         return found;
     }
 
-    /** This cluster's newest backup before the code's watermark, unless it has another code or other parts, or its differences have outgrown the full backup below them. */
-    Optional<Backup> base(EdgeCode code, int parts) {
+    Optional<Manifest> newest() {
+        long nowMillis = System.currentTimeMillis();
+        return finished()
+                .filter(found -> isOwn(found) && !found.isFromTheFuture(nowMillis) && !found.seemsTakenAfter(nowMillis))
+                .findFirst();
+    }
+
+    /**
+     * This cluster's newest backup before the code's watermark, unless it has another code or other parts, or the full
+     * backup below it is too old, or has been outgrown by the differences.
+     */
+    Optional<Backup> base(EdgeCode code, int parts, long chainMillis) {
         return finished()
                 .filter(earlier -> earlier.watermark() < code.watermark() && isOwn(earlier))
                 .findFirst()
                 .map(earlier -> Backup.open(location, earlier.watermark()))
                 .filter(base -> base.manifest().edgeCode().at(code.watermark()).equals(code)
                         && base.manifest().shares().size() == parts
+                        && code.watermark() - base.chain().getFirst().watermark() < chainMillis
                         && base.chain().size() < MAX_CHAIN
                         && base.tableBytes() <= 2 * base.chain().getFirst().tableBytes());
     }

@@ -61,7 +61,30 @@ record FolderLocation(Path root) implements Location {
 
     @Override
     public List<String> folders() {
-        try (Stream<Path> entries = Files.list(root)) {
+        return list(root);
+    }
+
+    @Override
+    public List<String> files(String folder) {
+        return Files.isDirectory(root.resolve(folder)) ? list(root.resolve(folder)) : List.of();
+    }
+
+    @Override
+    public void delete(String folder, List<String> files) {
+        try {
+            for (String file : files) {
+                Files.deleteIfExists(root.resolve(folder).resolve(file));
+            }
+            if (files(folder).isEmpty()) {
+                Files.deleteIfExists(root.resolve(folder));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(new IOException("cannot delete " + describe(folder) + ": " + e, e));
+        }
+    }
+
+    private static List<String> list(Path folder) {
+        try (Stream<Path> entries = Files.list(folder)) {
             return entries.map(entry -> entry.getFileName().toString()).toList();
         } catch (NoSuchFileException absent) {
             return List.of();

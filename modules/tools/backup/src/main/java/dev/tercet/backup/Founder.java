@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -85,6 +86,21 @@ public final class Founder {
 
     public Part tallyOf(long number) {
         return record.layout().tallyOf(number, homes, record.seed());
+    }
+
+    Homes homes() {
+        return homes;
+    }
+
+    /** Tells whether any of these nodes keeps a subscriber's counts. */
+    LongPredicate subscribers() {
+        boolean[][] isKept =
+                new boolean[record.layout().duties()][record.layout().parts()];
+        parts().forEach(part -> isKept[part.duty()][part.index()] = true);
+        return number -> {
+            Part tally = tallyOf(number);
+            return isKept[tally.duty()][tally.index()];
+        };
     }
 
     /** Those of which any of these nodes holds a replica. */

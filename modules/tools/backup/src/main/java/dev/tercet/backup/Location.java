@@ -23,6 +23,12 @@ public interface Location extends AutoCloseable {
 
     List<String> folders();
 
+    /** The names within the folder. */
+    List<String> files(String folder);
+
+    /** Those that are gone already are passed over. The folder goes too, if that leaves it empty. */
+    void delete(String folder, List<String> files);
+
     /** The file's full name, for messages. */
     String describe(String name);
 

@@ -74,7 +74,7 @@ public record Manifest(
     }
 
     public record File(String name, int bytes, String sha256) {
-        private static final String NAME = "(edges|counts|alerts)(-\\d{1,9}){1,2}(\\.[0-9a-f]{16})?";
+        static final String NAME = "(edges|counts|alerts)(-\\d{1,9}){1,2}(\\.[0-9a-f]{16})?";
     }
 
     private record Sealed(String sha256, Manifest backup) {}
@@ -101,6 +101,10 @@ public record Manifest(
     /** Either the cluster's clocks had leapt ahead, or the clock that took it or the one that asks is slow. */
     boolean isFromTheFuture(long nowMillis) {
         return watermark > Math.min(nowMillis, Objects.requireNonNullElse(taken, nowMillis)) + CLOCK_ERROR_MILLIS;
+    }
+
+    boolean seemsTakenAfter(long nowMillis) {
+        return taken != null && taken > nowMillis + CLOCK_ERROR_MILLIS;
     }
 
     /** Whether its cluster is known to have been restored from a later backup than the other's was, if that was at all. */

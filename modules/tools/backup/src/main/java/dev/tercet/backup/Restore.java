@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a backup into the data folders of a new cluster, of any shape. Nothing is counted again.
@@ -21,19 +23,44 @@ import java.util.Map;
  * cluster accepts no token that is older than the restore, and numbers its alerts on from the time of the restore.
  *
  * @param seed a secret from which the new cluster's own is made. It must be the same on all of its machines.
+ * @param shared a place for an {@link Exchange}, or null if each machine reads the whole backup
  */
-public record Restore(Backup backup, Topology topology, long seed, Path scratch) {
+public record Restore(
+        Backup backup,
+        Topology topology,
+        long seed,
+        Path scratch,
+        @Nullable Location shared) {
     /** @param emptyDisks by the names of their nodes. None is written to unless the whole backup is intact. */
     public void onto(Map<String, Disk> emptyDisks, Scheduler scheduler, Progress progress) {
         long watermark = backup.manifest().watermark();
         long nowMillis = scheduler.wallMillis();
+        long clusterSeed = clusterSeed();
         Founder founder = new Founder(
-                topology, clusterSeed(), watermark, List.of(Revocation.ofEveryToken(nowMillis)), emptyDisks, scheduler);
-        try (BackedUpGraph graph = new BackedUpGraph(backup, founder.grouping(), founder.shards(), scratch, progress)) {
+                topology, clusterSeed, watermark, List.of(Revocation.ofEveryToken(nowMillis)), emptyDisks, scheduler);
+        List<String> nodes = topology.sites().stream()
+                .flatMap(site -> site.nodes().stream().map(Topology.Node::name))
+                .toList();
+        List<Integer> own = emptyDisks.keySet().stream().map(nodes::indexOf).toList();
+        Exchange exchange = shared == null ? null : Exchange.of(shared, clusterSeed);
+        if (exchange != null) {
+            List<Integer> parts = IntStream.range(0, backup.parts())
+                    .filter(part -> own.contains(part % nodes.size()))
+                    .boxed()
+                    .toList();
+            progress.begin("dealing out the backup", backup.tableBytes() / backup.parts() * parts.size());
+            parts.parallelStream()
+                    .forEach(part ->
+                            exchange.deal(backup, part, founder.grouping(), founder.homes(), scratch, progress));
+        }
+        try (BackedUpGraph graph = new BackedUpGraph(backup, founder, exchange, scratch, progress)) {
             FirstAlerts alerts = founder.alerts();
             backup.readAlerts(alerts::add);
             alerts.finish(nowMillis);
             founder.fill(graph, progress);
+        }
+        if (exchange != null) {
+            exchange.leave(own, nodes.size());
         }
     }
 

@@ -80,6 +80,28 @@ final class S3Location implements Location {
     }
 
     @Override
+    public List<String> files(String folder) {
+        String start = prefix + folder + "/";
+        return call(
+                folder,
+                () -> client.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(start)).contents().stream()
+                        .map(file -> file.key().substring(start.length()))
+                        .filter(name -> !name.isEmpty())
+                        .toList());
+    }
+
+    /** One request for each, since stores differ in the checksums that they want with a request for many. */
+    @Override
+    public void delete(String folder, List<String> files) {
+        files.parallelStream()
+                .map(file -> folder + "/" + file)
+                .forEach(name -> call(
+                        name,
+                        () -> client.deleteObject(
+                                delete -> delete.bucket(bucket).key(prefix + name))));
+    }
+
+    @Override
     public String describe(String name) {
         return "s3://" + bucket + "/" + prefix + name;
     }

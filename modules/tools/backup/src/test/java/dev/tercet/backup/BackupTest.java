@@ -184,15 +184,12 @@ class BackupTest {
                 .hasSizeGreaterThan(1);
         long[] expected = {1};
         EdgeCode code = Backup.open(location, null).manifest().edgeCode();
-        Backup.open(location, null)
-                .read(
-                        new Progress(),
-                        (first, second) -> expected[0] +=
-                                code.smaller(first) == expected[0] && code.larger(first, second) == farFrom(expected[0])
-                                        ? 1
-                                        : 0,
-                        (_, _) -> {},
-                        false);
+        Model.readEdges(
+                Backup.open(location, null),
+                (first, second) -> expected[0] +=
+                        code.smaller(first) == expected[0] && code.larger(first, second) == farFrom(expected[0])
+                                ? 1
+                                : 0);
         assertThat(expected[0]).isEqualTo(count + 1);
     }
 
@@ -280,11 +277,9 @@ class BackupTest {
         Backup backup = Backup.open(location, null);
         EdgeCode code = backup.manifest().edgeCode();
         List<List<Long>> dates = new ArrayList<>();
-        backup.read(
-                new Progress(),
-                (first, second) -> dates.add(List.of(code.larger(first, second), Dates.stampOf(code.date(second)))),
-                (_, _) -> {},
-                false);
+        Model.readEdges(
+                backup,
+                (first, second) -> dates.add(List.of(code.larger(first, second), Dates.stampOf(code.date(second)))));
 
         assertThat(dates)
                 .containsExactly(

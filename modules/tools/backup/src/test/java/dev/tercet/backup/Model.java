@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A small graph with naive counts. Some of its numbers have no site's prefix. */
@@ -26,6 +27,7 @@ final class Model {
     final List<String> warnings = new ArrayList<>();
     Operations.Identity cluster = new Operations.Identity("first", 0);
     long retentionS;
+    long chainMillis = Long.MAX_VALUE;
     long lastSeen = Long.MAX_VALUE;
     ToLongFunction<List<Long>> firstSeen = _ -> 0;
     private final Random random = new Random(1);
@@ -86,19 +88,21 @@ final class Model {
                         edge.getFirst(), edge.getLast(), Math.min(lastSeen, watermark), firstSeen.applyAsLong(edge)));
         rows.forEach((number, row) -> part.rows.addSubscriber(number, triangles(number), row.size()));
         part.alerts.addAll(alerts);
+        part.chainMillis = chainMillis;
         return part.finish(location, cluster, full, warnings::add);
     }
 
     static List<List<Long>> edgesOf(Backup backup) {
         List<List<Long>> edges = new ArrayList<>();
         EdgeCode code = backup.manifest().edgeCode();
-        backup.read(
-                new Progress(),
-                (first, second) -> edges.add(List.of(code.smaller(first), code.larger(first, second))),
-                (_, _) -> {},
-                false);
+        readEdges(backup, (first, second) -> edges.add(List.of(code.smaller(first), code.larger(first, second))));
         edges.sort(Comparator.comparing((List<Long> edge) -> edge.getFirst()).thenComparing(List::getLast));
         return edges;
+    }
+
+    static void readEdges(Backup backup, PairSink sink) {
+        backup.verify(new Progress());
+        IntStream.range(0, backup.parts()).forEach(part -> backup.readEdges(part, new Progress(), sink));
     }
 
     /** The one file whose name begins so. */

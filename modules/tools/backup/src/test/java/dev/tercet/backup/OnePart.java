@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 final class OnePart {
     final List<AlertArchive> alerts = new ArrayList<>();
     final PartRows rows;
+    long chainMillis = Long.MAX_VALUE;
     private final EdgeCode code;
 
     OnePart(long watermark, long retentionS, Path scratch) {
@@ -20,7 +21,7 @@ final class OnePart {
 
     Manifest finish(Location location, Operations.Identity cluster, boolean full, Consumer<String> warnings) {
         try (rows) {
-            BackupWriter writer = new BackupWriter(location, cluster, full, warnings);
+            BackupWriter writer = new BackupWriter(location, cluster, full ? 0 : chainMillis, warnings);
             writer.addAlerts(alerts::forEach);
             Sums sums = rows.sums();
             sums.requireToMatch(sums.corners() / 3, sums.ends() / 2);

@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -69,6 +70,7 @@ class RestoreTest {
     Path folder;
 
     private Location location;
+    private Location exchange;
     private long watermark;
     private Moment moment = Moment.LATEST;
     private int pagesToFail;
@@ -182,14 +184,10 @@ class RestoreTest {
                         .toList());
         EdgeCode code = backUpWithAges(_ -> {}).edgeCode();
         Map<List<Long>, Long> stored = new HashMap<>();
-        Backup.open(location, null)
-                .read(
-                        new Progress(),
-                        (first, second) -> stored.put(
-                                List.of(code.smaller(first), code.larger(first, second)),
-                                Dates.stampOf(code.date(second))),
-                        (_, _) -> {},
-                        false);
+        Model.readEdges(
+                Backup.open(location, null),
+                (first, second) -> stored.put(
+                        List.of(code.smaller(first), code.larger(first, second)), Dates.stampOf(code.date(second))));
         assertThat(stored).isEqualTo(dates);
     }
 
@@ -210,13 +208,11 @@ class RestoreTest {
         EdgeCode code = backup.manifest().edgeCode();
         long grainMillis = 2_000 * backup.manifest().retentionS() / 256;
 
-        backup.read(
-                new Progress(),
+        Model.readEdges(
+                backup,
                 (first, second) -> assertThat(code.lastSeen(second)
                                 - ages.get(List.of(code.smaller(first), code.larger(first, second))))
-                        .isBetween(0L, grainMillis),
-                (_, _) -> {},
-                false);
+                        .isBetween(0L, grainMillis));
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
         assertExact();
@@ -247,6 +243,54 @@ class RestoreTest {
                 .allMatch(machine -> machine.platform().counters().get(Counter.HUB_CHANGES) == 0);
     }
 
+    /** The machines come one after another, so the first reads every part from the backup, and the last only its own. */
+    @Test
+    void throughAnExchangeEachMachineGetsTheSameFilesWithoutReadingTheWholeBackup() {
+        LongStream.range(0, 270_000).forEach(i -> graph.link(Model.number(1), 1_500_000_000L + 3_701 * i));
+        graph.backUp(location, watermark + 100, folder);
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        Intercepted watched =
+                new Intercepted(Location.of(folder.resolve("in parts").toString()), "", () -> {});
+        location = watched;
+        try (BackupWorker worker = worker(cluster(_ -> {}), null, 50_000, _ -> true)) {
+            finish(worker);
+        }
+        Machine last = world.machines().getLast();
+
+        for (Machine machine : world.machines()) {
+            exchange = null;
+            Map<String, String> alone = restoredFiles(machine, "alone");
+            exchange = Location.of(folder.resolve("exchange").toString());
+            if (machine.equals(last)) {
+                assertThatDamagedPilesAreRefused(machine);
+            }
+            watched.read.clear();
+            assertThat(restoredFiles(machine, "together")).isNotEmpty().isEqualTo(alone);
+        }
+
+        assertThat(watched.read).filteredOn(name -> name.contains("edges")).hasSize(1);
+        assertThat(folder.resolve("exchange")).isEmptyDirectory();
+    }
+
+    private void assertThatDamagedPilesAreRefused(Machine machine) {
+        String shared = exchange.folders().getFirst();
+        Map<String, byte[]> piles = new HashMap<>();
+        exchange.files(shared).stream()
+                .filter(name -> name.startsWith("pile"))
+                .map(name -> shared + "/" + name)
+                .forEach(name -> piles.put(name, exchange.read(name).orElseThrow()));
+        piles.keySet().forEach(name -> exchange.write(name, new byte[3]));
+        assertThatThrownBy(() -> restoredFiles(machine, "together")).hasMessageContaining("missing or damaged");
+        piles.forEach(exchange::write);
+    }
+
+    private Map<String, String> restoredFiles(Machine machine, String attempt) {
+        FileDisk disk = restore(machine, 8, attempt);
+        return disk.paths().stream()
+                .collect(Collectors.toMap(path -> path, path -> Manifest.sha256(disk.readAll(path))));
+    }
+
     @Test
     void aBackupThatOutlastsTheHistoryIsExactAtItsWatermark() {
         world.machines().forEach(machine -> restore(machine, 7));
@@ -273,13 +317,10 @@ class RestoreTest {
             EdgeCode code = Backup.open(location, taken).manifest().edgeCode();
             Map<List<Long>, Integer> dates = new HashMap<>();
             edgesByStamp.forEach((stamp, edges) -> edges.forEach(edge -> dates.putIfAbsent(edge, Dates.of(stamp))));
-            Backup.open(location, taken)
-                    .read(
-                            new Progress(),
-                            (first, second) -> assertThat(code.date(second))
-                                    .isEqualTo(dates.get(List.of(code.smaller(first), code.larger(first, second)))),
-                            (_, _) -> {},
-                            false);
+            Model.readEdges(
+                    Backup.open(location, taken),
+                    (first, second) -> assertThat(code.date(second))
+                            .isEqualTo(dates.get(List.of(code.smaller(first), code.larger(first, second)))));
         }
     }
 
@@ -458,8 +499,7 @@ class RestoreTest {
         });
         EdgeCode code = taken.edgeCode();
         List<Long> lastSeen = new ArrayList<>();
-        Backup.toRestore(location, null)
-                .read(new Progress(), (_, packed) -> lastSeen.add(code.lastSeen(packed)), (_, _) -> {}, false);
+        Model.readEdges(Backup.toRestore(location, null), (_, packed) -> lastSeen.add(code.lastSeen(packed)));
         assertThat(lastSeen)
                 .as("when the edges were last seen")
                 .hasSameSizeAs(graph.edges())
@@ -507,17 +547,13 @@ class RestoreTest {
         export(ExportTable.AGES).forEach(row -> truth.put(row.subList(0, 2), row));
         assertThat(truth).hasSizeGreaterThan(1_000);
         EdgeCode code = backup.manifest().edgeCode();
-        backup.read(
-                new Progress(),
-                (first, second) -> {
-                    List<Long> row = truth.remove(List.of(code.smaller(first), code.larger(first, second)));
-                    assertThat(code.lastSeen(second) - row.get(2))
-                            .as("never early, and within the slack and a grain")
-                            .isBetween(0L, 22_000L);
-                    assertThat(Dates.stampOf(code.date(second))).isEqualTo(row.get(3));
-                },
-                (_, _) -> {},
-                false);
+        Model.readEdges(backup, (first, second) -> {
+            List<Long> row = truth.remove(List.of(code.smaller(first), code.larger(first, second)));
+            assertThat(code.lastSeen(second) - row.get(2))
+                    .as("never early, and within the slack and a grain")
+                    .isBetween(0L, 22_000L);
+            assertThat(Dates.stampOf(code.date(second))).isEqualTo(row.get(3));
+        });
         assertThat(truth).isEmpty();
     }
 
@@ -619,7 +655,7 @@ class RestoreTest {
         };
         return new BackupWorker(
                 source,
-                new BackupWorker.Job(location, name, moment, false, folder, pageRows),
+                new BackupWorker.Job(location, name, moment, Long.MAX_VALUE, folder, pageRows),
                 Runnable::run,
                 new Progress());
     }
@@ -785,10 +821,15 @@ class RestoreTest {
 
     /** A restore uses many threads, so it writes real files, which are then put on the simulated disk. */
     private void restore(Machine machine, long seed) {
-        FileDisk disk = new FileDisk(folder.resolve(seed + "/" + machine.name()));
-        new Restore(Backup.open(location, null), topology, seed, folder)
-                .onto(Map.of(machine.name(), disk), world.scheduler(), new Progress());
+        FileDisk disk = restore(machine, seed, Long.toString(seed));
         disk.paths().forEach(path -> machine.disk().write(path, disk.readAll(path)));
+    }
+
+    private FileDisk restore(Machine machine, long seed, String attempt) {
+        FileDisk disk = new FileDisk(folder.resolve(attempt + "/" + machine.name()));
+        new Restore(Backup.open(location, null), topology, seed, folder, exchange)
+                .onto(Map.of(machine.name(), disk), world.scheduler(), new Progress());
+        return disk;
     }
 
     private void startAll() {

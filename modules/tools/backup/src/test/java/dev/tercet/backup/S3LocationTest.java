@@ -90,6 +90,9 @@ class S3LocationTest {
             graph.backUp(new Intercepted(location, "manifest", full), 400, folder);
             assertThat(Backup.open(location, null).chain()).hasSize(1);
             assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+
+            new Pruning(location, Backup.open(location, null).manifest(), 50).run();
+            assertThat(Backup.watermarks(location)).containsExactly(300L, 400L);
         }
         try (Location location = open("s3://bucket/some/prefix", "wrong")) {
             assertThatThrownBy(location::folders).hasMessageContaining("403");

@@ -2,34 +2,35 @@ package dev.tercet.cli;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
-import dev.tercet.api.Operations;
-import dev.tercet.api.Privacy;
-import dev.tercet.api.Status;
 import dev.tercet.backup.Backup;
 import dev.tercet.backup.BackupWorker;
-import dev.tercet.backup.BackupWriter;
 import dev.tercet.backup.Location;
 import dev.tercet.backup.Manifest;
 import dev.tercet.backup.Progress;
+import dev.tercet.backup.Pruning;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(
         name = "backup",
@@ -37,15 +38,8 @@ import picocli.CommandLine.Parameters;
 final class BackupCommand implements Callable<Void> {
     static final String LOCATION = "FOLDER|s3://BUCKET/PREFIX";
 
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
-
-    /** While T is older than this, each stream pauses between its pages. */
-    private static final Duration USUAL_AGE = Duration.ofMillis(1_200);
-
     /** A machine that waits for the others looks at their notes this often. */
     private static final Duration POLL = Duration.ofSeconds(1);
-
-    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
 
     /** @param needs the watermarks of the earlier backups without which this one cannot be restored */
     private record Result(
@@ -72,6 +66,18 @@ final class BackupCommand implements Callable<Void> {
         }
     }
 
+    /** A bare number could be meant as backups or as days, and a wrong guess would delete too much. */
+    static final class Keep implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            long millis = Span.hasUnits(text) ? new Span.Millis().convert(text) : 0;
+            if (millis <= 0) {
+                throw new TypeConversionException("'" + text + "' is not a span of time like 36h or 14d");
+            }
+            return millis;
+        }
+    }
+
     @Option(
             names = "--to",
             paramLabel = LOCATION,
@@ -93,6 +99,25 @@ final class BackupCommand implements Callable<Void> {
             description = "Save only this node's parts. Run it so on every machine at once, with the same place.")
     private @Nullable String node;
 
+    @Option(
+            names = "--every",
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
+            description = "Keep running, and take one backup in each such period. Days begin at midnight, UTC.")
+    private @Nullable Integer everyS;
+
+    // It is off so that nothing is deleted unasked. Turn it on with any schedule (journal/routine.md).
+    @Option(
+            names = "--keep",
+            paramLabel = "SPAN",
+            description =
+                    "Afterwards, delete the backups that no restore to a time within this span, such as 14d, needs.",
+            converter = Keep.class)
+    private @Nullable Long keepMillis;
+
+    @Mixin
+    private MetricsPort metrics;
+
     @Mixin
     private Target target;
 
@@ -103,18 +128,19 @@ final class BackupCommand implements Callable<Void> {
     private Output output;
 
     @Override
-    public Void call() {
+    public Void call() throws IOException, InterruptedException {
         if (to == null) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "say where the backup goes: --to " + LOCATION);
         }
-        if (streams < 1) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "--streams must be at least 1");
+        if (streams < 1 || (everyS != null && everyS < 1)) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "--streams and --every must be at least 1");
         }
         try (Location location = Location.of(to)) {
-            Backup backup = Backup.open(location, take(location));
-            requireClocksToAgree(backup.manifest());
-            Result result = Result.of(backup);
-            output.print(result, () -> "The " + result.text());
+            if (everyS == null) {
+                backUp(location);
+            } else {
+                repeat(location, 1_000L * everyS);
+            }
         }
         return null;
     }
@@ -179,33 +205,51 @@ final class BackupCommand implements Callable<Void> {
         }
     }
 
-    /** The pause is bounded, so that a backup ends even if T is always late. A frozen T is not waiting for processors. */
-    private static void giveWay(TercetClient cluster) {
-        Status status = cluster.status();
-        long lateMillis = status.now() - status.watermark() - USUAL_AGE.toMillis();
-        if (lateMillis > 0 && status.state() != Status.State.FROZEN) {
-            LockSupport.parkNanos(Duration.ofMillis(Math.min(LONGEST_PAUSE.toMillis(), 4 * lateMillis))
-                    .toNanos());
+    private void repeat(Location location, long periodMillis) throws IOException, InterruptedException {
+        TercetClient cluster = target.client();
+        BackupSchedule schedule = new BackupSchedule(
+                periodMillis,
+                () -> Backup.newestOf(location, cluster.identity())
+                        .map(last -> new BackupSchedule.Taken(last.watermark(), Objects.requireNonNull(last.taken()))),
+                () -> backUp(location),
+                output::note);
+        try (Closeable _ = metrics.serve(schedule::bindTo)) {
+            while (true) {
+                Thread.sleep(schedule.step(System.currentTimeMillis()));
+            }
         }
     }
 
-    private long take(Location location) {
+    private void backUp(Location location) {
+        long chainMillis = full ? 0 : Objects.requireNonNullElse(keepMillis, Long.MAX_VALUE);
         Moment start = BackupStart.choose(
                 target.client()::status,
                 () -> LockSupport.parkNanos(
                         Duration.ofMillis(BackupStart.POLL_MILLIS).toNanos()),
                 output::note);
         Progress progress = new Progress();
+        Backup backup;
+        boolean hasFirstPart;
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                 BackupWorker worker = new BackupWorker(
-                        new Cluster(),
-                        new BackupWorker.Job(location, node, start, full, scratch.folder(), Answers.MAX_EXPORT_ROWS),
+                        new BackupSource(target, streams, node, withoutAlerts, output),
+                        new BackupWorker.Job(
+                                location, node, start, chainMillis, scratch.folder(), Answers.MAX_EXPORT_ROWS),
                         threads,
                         progress);
                 JobProgress shown =
                         new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
             shown.start();
-            return finish(worker);
+            backup = Backup.open(location, finish(worker));
+            hasFirstPart = worker.hasFirstPart();
+        }
+        requireClocksToAgree(backup.manifest());
+        Result result = Result.of(backup);
+        output.print(result, () -> "The " + result.text());
+        if (keepMillis != null && hasFirstPart) {
+            new Pruning(location, backup.manifest(), keepMillis)
+                    .run()
+                    .forEach(old -> output.note("Deleted the backup at " + Words.watermark(old) + "."));
         }
     }
 
@@ -224,67 +268,6 @@ final class BackupCommand implements Callable<Void> {
                 output.note("What has been read is kept in " + worker.draftFolder()
                         + ". Run the same command again to go on, or delete that folder.");
             }
-        }
-    }
-
-    private final class Cluster implements BackupWorker.Source {
-        private final TercetClient watcher = target.client(TIMEOUT);
-        private final List<TercetClient> clients = target.clients(streams, TIMEOUT);
-        private final int parts;
-
-        Cluster() {
-            Status status = watcher.status();
-            if (node != null
-                    && status.nodes().stream().noneMatch(known -> known.name().equals(node))) {
-                throw new TercetException(ErrorCode.NOT_FOUND, "the cluster has no node " + node);
-            }
-            parts = PartOwners.duties(status) * watcher.retention().parts();
-        }
-
-        @Override
-        public Operations.Identity identity() {
-            return watcher.identity();
-        }
-
-        @Override
-        public List<TercetClient> clients() {
-            return clients;
-        }
-
-        @Override
-        public int parts() {
-            return parts;
-        }
-
-        @Override
-        public List<Integer> ownParts() {
-            List<String> owners = node == null ? List.of() : PartOwners.of(watcher.status(), parts);
-            return IntStream.range(0, parts)
-                    .filter(part -> node == null || owners.get(part).equals(node))
-                    .boxed()
-                    .toList();
-        }
-
-        @Override
-        public Privacy.Retention retention() {
-            return watcher.retention();
-        }
-
-        @Override
-        public void addAlertsTo(BackupWriter writer) {
-            if (!withoutAlerts) {
-                writer.addAlerts(new AlertCopy(watcher)::into);
-            }
-        }
-
-        @Override
-        public void giveWay() {
-            BackupCommand.giveWay(watcher);
-        }
-
-        @Override
-        public void warn(String text) {
-            output.note(text);
         }
     }
 }

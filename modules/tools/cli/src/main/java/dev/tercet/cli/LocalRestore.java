@@ -41,7 +41,8 @@ final class LocalRestore {
                     output.note("Restoring the backup at "
                             + Words.watermark(backup.manifest().watermark()) + "...");
                     long seed = new SecureRandom().nextLong();
-                    RestoreCommand.fill(new Restore(backup, topology, seed, scratch.folder()), dataFolders, output);
+                    RestoreCommand.fill(
+                            new Restore(backup, topology, seed, scratch.folder(), null), dataFolders, output);
                 }
             }
         };

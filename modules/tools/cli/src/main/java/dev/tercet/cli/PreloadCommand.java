@@ -1,20 +1,16 @@
 package dev.tercet.cli;
 
 import dev.tercet.backup.Founder;
-import dev.tercet.jvm.HostScheduler;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
-import dev.tercet.node.DataFolder;
-import dev.tercet.platform.Disk;
 import dev.tercet.workload.Settled;
 import dev.tercet.workload.Spec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -46,16 +42,7 @@ final class PreloadCommand implements Callable<Void> {
     /** @param windowS the retention under which as many edges depart as arrive, at the given rate */
     private record Result(long edges, long windowS) {}
 
-    private static final class OneNode {
-        @Option(names = "--config", required = true, paramLabel = "FILE", description = "The new cluster's.")
-        private Path config;
-
-        @Option(names = "--name", required = true, paramLabel = "NAME", description = "Which of its nodes this is.")
-        private String name;
-
-        @Option(names = "--data", required = true, paramLabel = "DIR", description = "That node's empty data folder.")
-        private Path data;
-
+    private static final class OneNode extends NewFolders.OneNode {
         @Option(
                 names = "--at",
                 required = true,
@@ -122,7 +109,7 @@ final class PreloadCommand implements Callable<Void> {
                 kind, seed, Spec.sitesOf(topology), 1, subscribers, rate, kind.usualNewShare(), true, density));
         Result result = new Result(workload.graph().edges(), workload.windowS(rate));
         if (node != null) {
-            fill(workload, topology, node.stamp, Map.of(node.name, node.data));
+            fill(workload, topology, node.stamp, node.folder());
         } else if (directory != null) {
             LocalCluster.up(
                     directory,
@@ -138,17 +125,10 @@ final class PreloadCommand implements Callable<Void> {
     }
 
     private void fill(Settled workload, Topology topology, long stamp, Map<String, Path> folders) throws IOException {
-        Map<String, Disk> disks = new TreeMap<>();
-        for (Map.Entry<String, Path> entry : folders.entrySet()) {
-            try (DataFolder folder = new DataFolder(entry.getValue())) {
-                disks.put(entry.getKey(), folder.disk());
-            }
-        }
-        try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
+        NewFolders.fill(folders, output, (disks, scheduler, progress) -> {
             Founder founder = new Founder(topology, CLUSTER_SEED, stamp, disks, scheduler);
             founder.fillDeltasUpTo(deltas);
-            SettledFounding graph = new SettledFounding(workload, founder, topology, stamp);
-            BackupCommand.showing(output, progress -> founder.fill(graph, progress));
-        }
+            founder.fill(new SettledFounding(workload, founder, topology, stamp), progress);
+        });
     }
 }

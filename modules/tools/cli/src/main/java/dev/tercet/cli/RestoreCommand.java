@@ -4,20 +4,14 @@ import dev.tercet.backup.Backup;
 import dev.tercet.backup.Location;
 import dev.tercet.backup.Manifest;
 import dev.tercet.backup.Restore;
-import dev.tercet.jvm.HostScheduler;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
-import dev.tercet.node.DataFolder;
-import dev.tercet.platform.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,14 +30,17 @@ final class RestoreCommand implements Callable<Void> {
     @Option(names = "--watermark", paramLabel = "STAMP", description = "Which backup. Default: the newest.")
     private @Nullable Long watermark;
 
-    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The new cluster's, of any shape.")
-    private Path config;
+    @Mixin
+    private NewFolders.OneNode node;
 
-    @Option(names = "--name", required = true, paramLabel = "NAME", description = "Which of its nodes this is.")
-    private String name;
-
-    @Option(names = "--data", required = true, paramLabel = "DIR", description = "That node's empty data folder.")
-    private Path data;
+    // With it a machine reads only about what it keeps. It is off since it needs a place that every machine may write
+    // to.
+    // Turn it on beyond some tens of machines (journal/backup-by-parts.md).
+    @Option(
+            names = "--exchange",
+            paramLabel = BackupCommand.LOCATION,
+            description = "A place that all machines can write to, so that none need read the whole backup.")
+    private @Nullable String exchange;
 
     @Option(
             names = "--seed-file",
@@ -64,17 +61,18 @@ final class RestoreCommand implements Callable<Void> {
         if (!digits.matches("\\p{XDigit}{16}")) {
             throw new TercetException(ErrorCode.BAD_REQUEST, seedFile + " must hold 16 hexadecimal digits");
         }
-        Topology topology = TopologyFile.read(config);
-        try (Location location = Location.of(from)) {
+        Topology topology = TopologyFile.read(node.config);
+        try (Location location = Location.of(from);
+                Location shared = exchange == null ? null : Location.of(exchange)) {
             Backup backup = BackupCommand.toRestore(location, watermark, output);
             fill(
-                    new Restore(backup, topology, Long.parseUnsignedLong(digits, 16), scratch.folder()),
-                    Map.of(name, data),
+                    new Restore(backup, topology, Long.parseUnsignedLong(digits, 16), scratch.folder(), shared),
+                    node.folder(),
                     output);
             Manifest manifest = backup.manifest();
             output.print(
                     new Result(manifest.watermark(), manifest.triangles(), manifest.edges()),
-                    () -> data + " holds its share of the backup at " + Words.watermark(manifest.watermark())
+                    () -> node.data + " holds its share of the backup at " + Words.watermark(manifest.watermark())
                             + ". Start the nodes once every one of them has been restored.");
         }
         return null;
@@ -92,18 +90,6 @@ final class RestoreCommand implements Callable<Void> {
             output.note(
                     "With retention on, T goes through the time since the backup step by step, which takes minutes for each day.");
         }
-        List<DataFolder> locked = new ArrayList<>();
-        try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
-            Map<String, Disk> disks = new TreeMap<>();
-            for (Map.Entry<String, Path> node : dataFolders.entrySet()) {
-                locked.add(new DataFolder(node.getValue()));
-                disks.put(node.getKey(), locked.getLast().disk());
-            }
-            BackupCommand.showing(output, progress -> restore.onto(disks, scheduler, progress));
-        } finally {
-            for (DataFolder folder : locked) {
-                folder.close();
-            }
-        }
+        NewFolders.fill(dataFolders, output, restore::onto);
     }
 }
