@@ -39,6 +39,5 @@ By arithmetic, 30 billion edges in 80 parts are 375 million each, which one stre
 
 ## What it does not do
 
-- **A restore does not scale the same way.** The new cluster has another seed, so every machine needs some of every part. Each still reads the whole backup, though now its parts side by side. A shuffle through the place would mend that.
 - Which numbers share a part follows from the cluster's seed, so a backup says something about that. Whoever may take a backup may also ask for the seed.
 - A second backup at a frozen T stores its files, and then keeps the first one's.

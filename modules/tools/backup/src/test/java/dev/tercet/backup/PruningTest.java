@@ -59,9 +59,10 @@ class PruningTest {
         location.write("45000/manifest.json", new byte[1]);
         location.write("50000/edges-0", new byte[1]);
         location.write("65000/edges-0", new byte[1]);
+        Manifest newest = fullAt(70_000);
         Files.writeString(folder.resolve("place/55000"), "a file");
 
-        assertThat(new Pruning(location, fullAt(70_000), 1).run()).containsExactly(30_000L, 50_000L);
+        assertThat(new Pruning(location, newest, 1).run()).containsExactly(30_000L, 50_000L);
 
         assertThat(Backup.watermarks(location))
                 .containsExactly(2_024L, 10_000L, 20_000L, 40_000L, 45_000L, 55_000L, 60_000L, 65_000L, 70_000L);
