@@ -112,7 +112,8 @@ final class Exporter {
                 after = source.changesOf(
                         index,
                         shares,
-                        resolve(new Cursor(table, since, after), moment).epoch());
+                        resolve(new Cursor(watermarks.clusterTag(), table, since, after), moment)
+                                .epoch());
             }
         } else {
             Cursor cursor = movedTo(moment, Cursor.parse(table, Objects.requireNonNull(cursorText)));
