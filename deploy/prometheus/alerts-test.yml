@@ -1,5 +1,5 @@
 # Run with: promtool test rules alerts-test.yml
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, tool-alerts.yml]
 tests:
   - name: only a site that was fed, and is no longer fed through any node, is silent
     interval: 1m
@@ -33,3 +33,26 @@ tests:
           - exp_labels: {severity: ticket, instance: oslo-1, name: node}
             exp_annotations:
               summary: "The node certificate of oslo-1 expires in 10d 0h 0m 0s. Replace it, and restart the node."
+
+  - name: a backup is old after two periods, and a place without any after six hours
+    interval: 1m
+    input_series:
+      - {series: 'tercet_backup_watermark_timestamp_seconds{instance="oslo-1"}', values: 60x400}
+      - {series: 'tercet_backup_period_seconds{instance="oslo-1"}', values: 3600x400}
+      - {series: 'tercet_backup_watermark_timestamp_seconds{instance="drill-1"}', values: 0x400}
+      - {series: 'tercet_backup_period_seconds{instance="drill-1"}', values: 3600x400}
+    alert_rule_test:
+      - {eval_time: 120m, alertname: TercetBackupOld}
+      - {eval_time: 350m, alertname: TercetBackupMissing}
+      - eval_time: 131m
+        alertname: TercetBackupOld
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: oslo-1}
+            exp_annotations:
+              summary: "The newest backup that oslo-1 knows is 2h 10m 0s old; its output says why."
+      - eval_time: 370m
+        alertname: TercetBackupMissing
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: drill-1}
+            exp_annotations:
+              summary: "drill-1 has found no backup of its cluster for six hours; its output says why."
