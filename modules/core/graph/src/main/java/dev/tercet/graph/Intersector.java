@@ -91,7 +91,12 @@ final class Intersector {
                 addPair(inbox, offer, row, nearEnd, degree);
             }
         } else {
-            rows.read(row, nearNumbers);
+            nearNumbers.size = 0;
+            rows.appendLayers(row, nearNumbers);
+            if (nearNumbers.size != degree) {
+                // Some layer removes neighbours. Otherwise no merge is needed, since a set has no order.
+                rows.read(row, nearNumbers);
+            }
             // The set of a shorter row stays in the processor's first cache, so sifting would not pay.
             if (nearNumbers.size > Math.max(searches, group.grouping.longRow() / 4)) {
                 siftNearRow(inbox, row, (int) searches);
