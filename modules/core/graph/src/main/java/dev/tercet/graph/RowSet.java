@@ -27,6 +27,9 @@ final class RowSet {
     /** By place: what the number's cell held before. */
     private int[] earlier = {};
 
+    /** The first cell of each number of a list, and then the indexes of those whose cells are taken. */
+    private int[] scratch = {};
+
     private int base;
     private int shift;
 
@@ -52,8 +55,9 @@ final class RowSet {
         if (most > earlier.length) {
             earlier = new int[2 * most];
         }
+        int[] firstCells = firstCells(numbers);
         for (int place = 1, end = numbers.size; place < end; place++) {
-            link(place);
+            link(place, firstCells[place]);
         }
     }
 
@@ -63,7 +67,7 @@ final class RowSet {
             numbers.values[place] ^= GONE;
         } else {
             numbers.add(number);
-            link(numbers.size - 1);
+            link(numbers.size - 1, firstCell(number));
         }
     }
 
@@ -72,8 +76,8 @@ final class RowSet {
         long[] asked = list.values;
         long[] held = numbers.values;
         int kept = 0;
-        for (int i = 0, size = keepWithTakenCells(asked, list.size); i < size; i++) {
-            long number = asked[i];
+        for (int i = 0, size = keepTaken(firstCells(list), list.size); i < size; i++) {
+            long number = asked[scratch[i]];
             int place = cells[firstCell(number)] - base;
             long difference = held[place] ^ number;
             // Negative only if it differs and the chain goes on: one rare branch instead of two common ones.
@@ -86,18 +90,31 @@ final class RowSet {
         list.size = kept;
     }
 
-    private int keepWithTakenCells(long[] asked, int size) {
+    /** In a loop of its own, so that the compiler hashes several numbers at once. */
+    private int[] firstCells(LongList list) {
+        if (list.size > scratch.length) {
+            scratch = new int[list.values.length];
+        }
+        long[] all = list.values;
+        int[] firstCells = scratch;
+        for (int i = 0, size = list.size; i < size; i++) {
+            firstCells[i] = firstCell(all[i]);
+        }
+        return firstCells;
+    }
+
+    /** Replaces some cells by the indexes of those that are taken, and says how many they are. */
+    private int keepTaken(int[] some, int size) {
         int kept = 0;
         for (int i = 0; i < size; i++) {
-            long number = asked[i];
-            asked[kept] = number;
-            kept += base - cells[firstCell(number)] >>> 31;
+            int held = cells[some[i]];
+            some[kept] = i;
+            kept += base - held >>> 31;
         }
         return kept;
     }
 
-    private void link(int place) {
-        int cell = firstCell(numbers.values[place]);
+    private void link(int place, int cell) {
         earlier[place] = cells[cell];
         cells[cell] = base + place;
     }
