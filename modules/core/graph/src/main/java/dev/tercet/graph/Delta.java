@@ -215,7 +215,21 @@ final class Delta implements AutoCloseable {
 
     /** Appends the neighbours that the row adds or removes. One that is in both its body and its tail comes twice. */
     void appendFlipped(long slot, LongList list) {
-        appendFlipped(cell(slot, 0), cellBytes, size(slot), list);
+        if (size(slot) > Probe.SHORT_LIST && netChange(slot) == size(slot) && !isWide()) {
+            appendAll(cell(slot, 0), size(slot), list);
+        } else {
+            appendFlipped(cell(slot, 0), cellBytes, size(slot), list);
+        }
+    }
+
+    /** In a loop so plain that the compiler takes several cells at once. */
+    private static void appendAll(long narrowCells, int count, LongList list) {
+        list.reserve(count);
+        long[] neighbours = list.values;
+        for (int i = 0, size = list.size; i < count; i++) {
+            neighbours[size + i] = neighbourAt(narrowCells + (long) Long.BYTES * i);
+        }
+        list.size += count;
     }
 
     /** Appends the neighbours that some cells add or remove. */

@@ -87,7 +87,7 @@ final class Inbox {
         long steadySize = in.field(Integer.BYTES);
         long changingSize = in.field(Integer.BYTES);
         changing.size = 0;
-        in.list(steadySize, steady);
+        in.row(steadySize, steady);
         if (changingSize > 0) {
             in.list(changingSize, changing);
         }

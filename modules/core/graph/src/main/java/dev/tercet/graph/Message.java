@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * {@link Wire} = version (1) | position of the half-epoch (8) | round (4) | sender (2) | receiver (2)
  *        | 1 if another round is needed (1) | number of items (4) | item* | row*
  * item = key of the near end (7) | number of the far end (7) | what it is (4)
- * row  = number of steady neighbours (4) | number of changing ones (4) | list of the former | list of the latter
+ * row  = number of steady neighbours (4) | number of changing ones (4) | the former as a row | the latter as a list
  * </pre>
  *
  * An item that comes with the far end's row says where that starts among the rows. Other kinds are negative.

@@ -77,7 +77,7 @@ final class Outbox {
         serial++;
         row.clear();
         row.field(steady.size, Integer.BYTES).field(to - from, Integer.BYTES);
-        row.list(steady.values, 0, steady.size).list(changing, from, to);
+        row.row(steady).list(changing, from, to);
     }
 
     /** A row travels to a group once, for all of its edges there. */

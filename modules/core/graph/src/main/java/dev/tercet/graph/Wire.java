@@ -14,7 +14,15 @@ import java.util.Arrays;
  * gap  = twice the step from the previous number, or from 0; less 1 if it is a step down
  * </pre>
  *
- * With the lengths apart from the gaps, neither packing nor unpacking has to branch.
+ * With the lengths apart from the gaps, neither packing nor unpacking has to branch. A long row is unpacked once for each
+ * of its new edges. So where many of its numbers lie close together, they form a <i>block</i>, which the compiler packs
+ * and unpacks several numbers at a time.
+ *
+ * <pre>
+ * row   = list, if it has under 32 numbers; or else piece*
+ * piece = length (4) | list | length (4) | block
+ * block = its first number (7), unless it is empty | each number's distance from that (4 each)
+ * </pre>
  */
 final class Wire {
     static final int VERSION = 2;
@@ -22,6 +30,8 @@ final class Wire {
     static final int MAX_BITS = 56;
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int LEAST_BLOCK = 32;
 
     private Wire() {}
 
@@ -30,7 +40,7 @@ final class Wire {
     }
 
     static void setInt(byte[] bytes, int at, int value) {
-        WORD.set(bytes, at, (long) WORD.get(bytes, at) & -1L << Integer.SIZE | Integer.toUnsignedLong(value));
+        INT.set(bytes, at, value);
     }
 
     /** How many bits a number needs. */
@@ -92,6 +102,43 @@ final class Wire {
             }
             size = at;
             return this;
+        }
+
+        /** The reader must know the row's length. */
+        Writer row(LongList ascending) {
+            long[] numbers = ascending.values;
+            int count = ascending.size;
+            if (count < LEAST_BLOCK) {
+                return list(numbers, 0, count);
+            }
+            for (int from = 0, end; from < count; from = end) {
+                int start = nextBlock(numbers, from, count);
+                end = start == count ? count : LongList.firstAfter(numbers, start, count, numbers[start] + Integer.MAX_VALUE);
+                field(start - from, Integer.BYTES).list(numbers, from, start).field(end - start, Integer.BYTES);
+                if (end > start) {
+                    block(numbers, start, end - start);
+                }
+            }
+            return this;
+        }
+
+        private static int nextBlock(long[] numbers, int from, int to) {
+            for (int start = from; start + LEAST_BLOCK <= to; start++) {
+                if (numbers[start + LEAST_BLOCK - 1] - numbers[start] <= Integer.MAX_VALUE) {
+                    return start;
+                }
+            }
+            return to;
+        }
+
+        private void block(long[] numbers, int from, int count) {
+            long first = numbers[from];
+            field(first, Message.NUMBER_BYTES).reserve(Integer.BYTES * count);
+            byte[] out = bytes;
+            for (int i = 0, at = size; i < count; i++) {
+                INT.set(out, at + Integer.BYTES * i, (int) (numbers[from + i] - first));
+            }
+            size += Integer.BYTES * count;
         }
 
         Writer append(Writer other) {
@@ -203,6 +250,36 @@ final class Wire {
             }
             list.size += count;
             at = next;
+        }
+
+        /** Appends a row of this length. */
+        void row(long length, LongList list) {
+            if (length < LEAST_BLOCK) {
+                list(length, list);
+                return;
+            }
+            long size = list.size + length;
+            while (list.size < size) {
+                list(field(Integer.BYTES), list);
+                long inBlock = field(Integer.BYTES);
+                if (inBlock > 0) {
+                    block(field(Message.NUMBER_BYTES), inBlock, list);
+                }
+            }
+            Corrupt.unless(list.size == size, "a row is longer than it says");
+        }
+
+        private void block(long first, long length, LongList list) {
+            Corrupt.unless(Integer.BYTES * length <= end - at, "a message is cut short");
+            int count = (int) length;
+            list.reserve(count);
+            byte[] in = bytes;
+            long[] numbers = list.values;
+            for (int i = 0, from = at, to = list.size; i < count; i++) {
+                numbers[to + i] = first + (int) INT.get(in, from + Integer.BYTES * i);
+            }
+            list.size += count;
+            at += Integer.BYTES * count;
         }
 
         private static long step(long gap) {
