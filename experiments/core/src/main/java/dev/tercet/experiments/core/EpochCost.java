@@ -1,5 +1,8 @@
 package dev.tercet.experiments.core;
 
+import dev.tercet.model.Regions;
+import dev.tercet.model.Plan;
+import java.util.Collections;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Valuation;
 import dev.tercet.model.Dates;
@@ -26,9 +29,10 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * {@code EpochCost FILE PARTS [layered]}: one thread takes a duty's parts through their epochs, in turn. It prints the processor time
+ * {@code EpochCost FILE PARTS [layered] [regional]}: one thread takes a duty's parts through their epochs, in turn. It prints the processor time
  * and the garbage of each step for a record, and a hash of all credits, which no change of the pass may alter.
  * With {@code layered}, it rewrites the shards after two fifths of the stream, packs them after three, and measures the rest.
+ * With {@code regional}, the duty counts only one region's share of the triples, as in a cluster.
  */
 public final class EpochCost {
     private static final int SHARDS_PER_PART = 16;
@@ -39,6 +43,7 @@ public final class EpochCost {
 
     private final Map<String, long[]> nanosAndBytes = new LinkedHashMap<>();
     private final Grouping grouping;
+    private final Duty duty;
     private final CreditCodec codec;
     private final List<List<Shard>> shards;
     private final HeapFiles files = new HeapFiles();
@@ -48,7 +53,8 @@ public final class EpochCost {
     /** What the steps would take with a core for each part, since each ends with its slowest. */
     private long slowestNanos;
 
-    private EpochCost(int parts) {
+    private EpochCost(int parts, Plan plan) {
+        duty = new Duty(CoreRate.HOMES, plan, 0);
         grouping = Grouping.ofParts(new Sharding(CoreRate.SEED, parts * SHARDS_PER_PART), parts);
         codec = new CreditCodec(CoreRate.HOMES, CoreRate.SEED, parts);
         shards = IntStream.range(0, parts)
@@ -58,8 +64,9 @@ public final class EpochCost {
 
     public static void main(String[] args) {
         Recording recording = new Recording(args[0]);
-        EpochCost cost = new EpochCost(Integer.parseInt(args[1]));
-        int fifth = args.length > 2 ? recording.epochs() / 5 : 0;
+        EpochCost cost = new EpochCost(
+                Integer.parseInt(args[1]), List.of(args).contains("regional") ? regionalPlan() : CoreRate.PLAN);
+        int fifth = List.of(args).contains("layered") ? recording.epochs() / 5 : 0;
         for (int epoch = 1; epoch <= recording.epochs(); epoch++) {
             cost.close(HalfEpoch.arrivalsOf(epoch), cost.grouping.deal(recording.epoch(epoch - 1)));
             if (epoch == 2 * fifth || epoch == 3 * fifth) {
@@ -73,6 +80,15 @@ public final class EpochCost {
                 cost.nanosAndBytes.values().stream().mapToLong(sums -> sums[0]).sum();
         long waiting = 100 - 100 * busyNanos / cost.shards.size() / cost.slowestNanos;
         System.out.printf(Locale.ROOT, "%d rounds; %d%% waiting; credits %x%n", cost.rounds, waiting, cost.hash);
+    }
+
+    /** Duty 0 has the triples with two or three corners in region 0, and two of the ten that span three regions. */
+    private static Plan regionalPlan() {
+        List<Integer> owners = new ArrayList<>(Collections.nCopies(CoreRate.PLAN.owners().size(), 1));
+        IntStream.range(0, CoreRate.HOMES.regions()).forEach(other -> owners.set(Regions.triple(0, 0, other), 0));
+        owners.set(Regions.triple(0, 1, 2), 0);
+        owners.set(Regions.triple(0, 3, 4), 0);
+        return CoreRate.PLAN.withOwners(owners);
     }
 
     private void mergeDeltas(int epoch, boolean intoFiles) {
@@ -89,7 +105,6 @@ public final class EpochCost {
     }
 
     private void close(HalfEpoch half, List<Edges> records) {
-        Duty duty = new Duty(CoreRate.HOMES, CoreRate.PLAN, 0);
         List<Pass> passes = each("offer", part -> new ShardGroup(grouping, part, duty, shards.get(part)).begin(half, Valuation.of(DATE)));
         passes.forEach(pass -> pass.allowLooks(records.getFirst().size() / RECORDS_PER_LOOK));
         List<List<Message>> next = each("offer", part -> passes.get(part).deduplicate(records.get(part)));
