@@ -33,6 +33,10 @@ final class Wire {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int LEAST_BLOCK = 32;
 
+    interface BlockFilter {
+        boolean wants(long first, long last);
+    }
+
     private Wire() {}
 
     static long get(byte[] bytes, int at, int width) {
@@ -252,34 +256,39 @@ final class Wire {
             at = next;
         }
 
-        /** Appends a row of this length. */
-        void row(long length, LongList list) {
+        /** Appends a row of this length, without the blocks that are not wanted. */
+        void row(long length, BlockFilter filter, LongList list) {
             if (length < LEAST_BLOCK) {
                 list(length, list);
                 return;
             }
-            long size = list.size + length;
-            while (list.size < size) {
-                list(field(Integer.BYTES), list);
+            long left = length;
+            while (left > 0) {
+                long listed = field(Integer.BYTES);
+                list(listed, list);
                 long inBlock = field(Integer.BYTES);
                 if (inBlock > 0) {
-                    block(field(Message.NUMBER_BYTES), inBlock, list);
+                    long first = field(Message.NUMBER_BYTES);
+                    Corrupt.unless(Integer.BYTES * inBlock <= end - at, "a message is cut short");
+                    int from = at;
+                    at += (int) (Integer.BYTES * inBlock);
+                    if (filter.wants(first, first + (int) INT.get(bytes, at - Integer.BYTES))) {
+                        block(first, from, (int) inBlock, list);
+                    }
                 }
+                left -= listed + inBlock;
             }
-            Corrupt.unless(list.size == size, "a row is longer than it says");
+            Corrupt.unless(left == 0, "a row is longer than it says");
         }
 
-        private void block(long first, long length, LongList list) {
-            Corrupt.unless(Integer.BYTES * length <= end - at, "a message is cut short");
-            int count = (int) length;
+        private void block(long first, int from, int count, LongList list) {
             list.reserve(count);
             byte[] in = bytes;
             long[] numbers = list.values;
-            for (int i = 0, from = at, to = list.size; i < count; i++) {
+            for (int i = 0, to = list.size; i < count; i++) {
                 numbers[to + i] = first + (int) INT.get(in, from + Integer.BYTES * i);
             }
             list.size += count;
-            at += Integer.BYTES * count;
         }
 
         private static long step(long gap) {

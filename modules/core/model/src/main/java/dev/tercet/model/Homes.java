@@ -80,6 +80,12 @@ public final class Homes {
         return byRange(number) != NO_PREFIX;
     }
 
+    /** The region of all numbers from one through another, or -1 unless a single prefix covers them. */
+    public int ofAll(long first, long last) {
+        int range = rangeOf(first);
+        return last <= lastOfRange[range] && regionOfRange[range] != NO_PREFIX ? regionOfRange[range] : -1;
+    }
+
     public int edgeClass(long a, long b) {
         return Regions.edgeClass(of(a), of(b));
     }
@@ -95,8 +101,12 @@ public final class Homes {
     }
 
     private int byRange(long number) {
+        return regionOfRange[rangeOf(number)];
+    }
+
+    private int rangeOf(long number) {
         int range = Arrays.binarySearch(lastOfRange, number);
-        return regionOfRange[range < 0 ? ~range : range];
+        return range < 0 ? ~range : range;
     }
 
     /** A valid number converts to a double exactly. */
