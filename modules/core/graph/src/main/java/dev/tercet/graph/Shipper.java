@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import java.util.stream.Stream;
 /**
  * Sends rows to where they are intersected. For an edge between two long rows, the lighter one travels: a row's
  * <em>weight</em> is its length before the half-epoch, plus its changes as far as they are known. A row that does not
@@ -13,6 +14,11 @@ final class Shipper {
     private final Rows rows;
     private final Outbox outbox;
     private final LongList steady = new LongList();
+
+    /** By group: the steady and the changing neighbours of a row that is being scattered. */
+    private final LongList[] steadyShares;
+
+    private final LongList[] changingShares;
     /** The edges for which this group still owes a row, each under that row's key. */
     private Entries owed = new Entries();
     /** How many of those the last round left over. They are sorted. */
@@ -31,6 +37,12 @@ final class Shipper {
         this.hubs = hubs;
         this.rows = rows;
         this.outbox = outbox;
+        steadyShares = shares();
+        changingShares = shares();
+    }
+
+    private LongList[] shares() {
+        return Stream.generate(LongList::new).limit(hubs.isEmpty() ? 0 : group.grouping.groups()).toArray(LongList[]::new);
     }
 
     /** Tells the other ends of a batch of the edges that this group has found to change. Their rows have been taken. */
@@ -196,21 +208,20 @@ final class Shipper {
 
     /** Sends each group those of the row's neighbours that its slices of the hubs could have. */
     private void scatter(int row, long subscriber, Entries changing, int changesFrom, int changesTo) {
-        Entries byGroup = new Entries(steady.size + changesTo - changesFrom);
         for (int i = 0; i < steady.size; i++) {
-            byGroup.add(2L * group.grouping.groupOf(steady.values[i]), steady.values[i]);
+            steadyShares[group.grouping.groupOf(steady.values[i])].add(steady.values[i]);
         }
         for (int i = changesFrom; i < changesTo; i++) {
-            byGroup.add(2L * group.grouping.groupOf(changing.neighbour(i)) + 1, changing.neighbour(i));
+            changingShares[group.grouping.groupOf(changing.neighbour(i))].add(changing.neighbour(i));
         }
-        byGroup.sort();
-        for (int from = 0, to; from < byGroup.size(); from = to) {
-            int receiver = (int) (byGroup.key(from) / 2);
-            int middle = byGroup.rowStart(from, 2L * receiver + 1);
-            to = byGroup.rowStart(middle, 2L * receiver + 2);
-            steady.size = 0;
-            steady.addAll(byGroup.neighbours.values, from, middle);
-            outbox.pack(steady, byGroup.neighbours.values, middle, to);
+        for (int receiver = 0; receiver < steadyShares.length; receiver++) {
+            LongList stays = steadyShares[receiver];
+            LongList changes = changingShares[receiver];
+            if (stays.size + changes.size == 0) {
+                continue;
+            }
+            outbox.pack(stays, changes.values, 0, changes.size);
+            stays.size = changes.size = 0;
             for (int i = rows.from(row); i < rows.to(row); i++) {
                 if (hubs.contains(owed.neighbour(i))) {
                     outbox.ship(receiver, sharding.key(owed.neighbour(i)), subscriber);
