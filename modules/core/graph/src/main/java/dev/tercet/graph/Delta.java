@@ -180,6 +180,9 @@ final class Delta implements AutoCloseable {
 
     /** Applies the row's edits to the states of a range of ascending neighbours. */
     void edit(long slot, long[] neighbours, int from, int to, long[] states) {
+        if (size(slot) == 0) {
+            return;
+        }
         int body = size(slot) - tailSize(slot);
         edit(cell(slot, 0), body, neighbours, from, to, states);
         edit(cell(slot, body), tailSize(slot), neighbours, from, to, states);
@@ -316,27 +319,23 @@ final class Delta implements AutoCloseable {
     }
 
     private int firstAfter(long slot, int from, int to, long neighbour) {
-        int low = from;
-        for (int high = to; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (neighbourAt(cell(slot, middle)) <= neighbour) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+        return neighbour == Rows.END ? to : from + lowerBound(cell(slot, from), cellBytes, to - from, neighbour + 1);
+    }
+
+    /** The first of some ascending cells whose neighbour is at least the given one, or else their count. */
+    static int lowerBound(long cells, int cellBytes, int count, long neighbour) {
+        int low = 0;
+        for (int length = count; length > 0; length >>>= 1) {
+            long middle = neighbourAt(cells + (long) cellBytes * (low + (length >>> 1)));
+            // Arithmetic instead of a branch, which the processor would mispredict half the time.
+            low += length - (length >>> 1) & (int) (middle - neighbour >> 63);
         }
         return low;
     }
 
     private void edit(long cells, int count, long[] neighbours, int from, int to, long[] states) {
         for (int i = from, low = 0; i < to && low < count; i++) {
-            // It gallops, since the neighbours may be a few or the whole row.
-            for (long step = 1; step > 0; ) {
-                boolean isBefore =
-                        low + step <= count && neighbourAt(cells + cellBytes * (low + step - 1)) < neighbours[i];
-                low += isBefore ? (int) step : 0;
-                step = isBefore ? 2 * step : step / 2;
-            }
+            low += lowerBound(cells + (long) cellBytes * low, cellBytes, count - low, neighbours[i]);
             long cell = cells + (long) cellBytes * low;
             if (low < count && neighbourAt(cell) == neighbours[i]) {
                 states[i] = Value.then(states[i], editAt(cell));

@@ -2,7 +2,7 @@ package dev.tercet.graph;
 
 /** One row of a shard file, read through the cache. A batch aims the same few objects at row after row. */
 final class FileRow {
-    /** Unpacking a run costs about as much as one search for every this many of its numbers. */
+    /** Unpacking a run costs about as much as one search for every this many of its numbers, and one more. */
     private static final int NUMBERS_PER_SEARCH = 12;
 
     private static final int UNKNOWN = -2;
@@ -199,7 +199,7 @@ final class FileRow {
     }
 
     private static boolean paysToUnpack(RunReader runs, int searches) {
-        return (long) NUMBERS_PER_SEARCH * searches > runs.count();
+        return NUMBERS_PER_SEARCH * (searches - 1L) > runs.count();
     }
 
     private static void flipInRuns(Probe probe, int from, int to) {

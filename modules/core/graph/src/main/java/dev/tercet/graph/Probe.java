@@ -78,8 +78,8 @@ final class Probe {
     private void searchLater(long address, int cellBytes, int length, int from, int to) {
         if (to - from > MAX_SEARCHES) {
             // A piece of one hub's slice meets only a stretch of another's.
-            int start = lowerBound(address, cellBytes, length, numbers.values[from]);
-            int end = lowerBound(address, cellBytes, length, numbers.values[to - 1] + 1);
+            int start = Delta.lowerBound(address, cellBytes, length, numbers.values[from]);
+            int end = Delta.lowerBound(address, cellBytes, length, numbers.values[to - 1] + 1);
             if ((long) SEARCH_RATIO * (to - from) > end - start) {
                 walk(address + (long) cellBytes * start, cellBytes, end - start, from, to);
                 return;
@@ -202,18 +202,5 @@ final class Probe {
             marked.values[marked.size] = numbers.values[index];
             marked.size += marks[index];
         }
-    }
-
-    private static int lowerBound(long address, int cellBytes, int length, long number) {
-        int low = 0;
-        for (int high = length; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (Delta.neighbourAt(address + (long) cellBytes * middle) < number) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 }
