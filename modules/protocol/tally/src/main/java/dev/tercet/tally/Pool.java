@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * not used after they are freed. One thread at a time, inside an offload.
  */
 final class Pool implements AutoCloseable {
-    /** Slabs double until they fill a huge page. */
+    /** Slabs grow until they fill a huge page. */
     private static final long SLAB_BYTES = 2 << 20;
 
     /** Until it has handed out this much, a pool takes no slabs, so that a small table stays small. */
@@ -78,7 +78,9 @@ final class Pool implements AutoCloseable {
         long size = Cells.wholeLines(bytes);
         if (slab.byteSize() < size) {
             long usual = Math.min(SLAB_BYTES, Long.highestOneBit(keptBytes));
-            slab = allocate(share.hasRoom(usual) ? usual : Math.max(usual, keptBytes / GROWTH_DIVISOR));
+            // Only a whole huge page is worth the room that it may leave unused.
+            long inMemory = keptBytes < 2 * SLAB_BYTES ? Math.max(size, usual / GROWTH_DIVISOR) : usual;
+            slab = allocate(share.hasRoom(inMemory) ? inMemory : Math.max(usual, keptBytes / GROWTH_DIVISOR));
         }
         Cells piece = slab.slice(0, size);
         slab = slab.slice(size, slab.byteSize() - size);
