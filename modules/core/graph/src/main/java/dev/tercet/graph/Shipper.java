@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import java.util.stream.Stream;
+
 /**
  * Sends rows to where they are intersected. For an edge between two long rows, the lighter one travels: a row's
  * <em>weight</em> is its length before the half-epoch, plus its changes as far as they are known. A row that does not
@@ -42,7 +43,9 @@ final class Shipper {
     }
 
     private LongList[] shares() {
-        return Stream.generate(LongList::new).limit(hubs.isEmpty() ? 0 : group.grouping.groups()).toArray(LongList[]::new);
+        return Stream.generate(LongList::new)
+                .limit(hubs.isEmpty() ? 0 : group.grouping.groups())
+                .toArray(LongList[]::new);
     }
 
     /** Tells the other ends of a batch of the edges that this group has found to change. Their rows have been taken. */

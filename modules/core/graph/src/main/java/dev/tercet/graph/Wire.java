@@ -117,7 +117,9 @@ final class Wire {
             }
             for (int from = 0, end; from < count; from = end) {
                 int start = nextBlock(numbers, from, count);
-                end = start == count ? count : LongList.firstAfter(numbers, start, count, numbers[start] + Integer.MAX_VALUE);
+                end = start == count
+                        ? count
+                        : LongList.firstAfter(numbers, start, count, numbers[start] + Integer.MAX_VALUE);
                 field(start - from, Integer.BYTES).list(numbers, from, start).field(end - start, Integer.BYTES);
                 if (end > start) {
                     block(numbers, start, end - start);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Golden bytes. If one of these fails, the change needs a new format version. */
@@ -56,6 +57,33 @@ class FormatsTest {
                         + "73ecffff"
                         + "03000000" + "02000000" + "1102c8060207" + "116414" + "00".repeat(8));
         assertThat(Changes.decode(CHANGES.encode()).encode()).isEqualTo(CHANGES.encode());
+    }
+
+    @Test
+    void aLongRow() {
+        LongList row = new LongList();
+        row.add(5);
+        LongStream.range(0, 32).forEach(i -> row.add(47_000_000_000L + i));
+        row.add(Numbers.MAX);
+        byte[] bytes = new Wire.Writer(0).field(Wire.VERSION, 1).row(row).seal();
+
+        assertThat(HexFormat.of().formatHex(bytes))
+                .startsWith("02" + "01000000" + "010a" + "20000000" + "00166bf10a0000" + "00000000" + "01000000")
+                .endsWith("1f000000" + "01000000" + "07feff8c49fd1a07" + "00000000" + "00".repeat(8));
+        fuzz(bytes, damaged -> new Wire.Reader(damaged).row(row.size, (_, _) -> true, new LongList()));
+    }
+
+    @Test
+    void rowsOfAnyDensityComeBack() {
+        Random random = new Random(1);
+        for (int size = 0; size < 500; size++) {
+            LongList row = new LongList();
+            Arrays.stream(Samples.awkwardRow(random, size)).forEach(row::add);
+            LongList read = new LongList();
+            new Wire.Reader(new Wire.Writer(0).field(Wire.VERSION, 1).row(row).seal())
+                    .row(row.size, (_, _) -> true, read);
+            assertThat(read.toArray()).isEqualTo(row.toArray());
+        }
     }
 
     @Test
@@ -128,7 +156,7 @@ class FormatsTest {
                     Wire.Reader row = new Wire.Reader(bytes).seek(message.rowAt(message.kind(item)));
                     long steady = row.field(Integer.BYTES);
                     long changing = row.field(Integer.BYTES);
-                    row.list(steady, new LongList());
+                    row.row(steady, (_, _) -> true, new LongList());
                     row.list(changing, new LongList());
                 }
             }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -30,8 +31,31 @@ class PassTest {
         Random random = new Random(seed);
         long[] people = people(random, 3 + random.nextInt(60));
         Grouping grouping = grouping(random, seed);
+        assertSitesAddUp(
+                random,
+                grouping,
+                1 + random.nextInt(3),
+                10,
+                _ -> records(random, people, random.nextInt(1 << random.nextInt(11))));
+    }
+
+    /** Such rows travel in blocks, which a duty may skip. The last range of numbers ends beyond its prefix. */
+    @Property(tries = 8, seed = "1")
+    void soDoLongRowsOfNumbersThatLieCloseTogether(@ForAll long seed) {
+        Random random = new Random(seed);
+        long[] firsts = {12_000_000_000L, 34_000_000_000L, 47_999_999_000L};
+        long[] people = LongStream.generate(() -> firsts[random.nextInt(firsts.length)] + random.nextInt(1_500))
+                .distinct()
+                .limit(180)
+                .toArray();
+        int groups = 1 + random.nextInt(2);
+        Grouping grouping = new Grouping(FOUR, groups, 1 << random.nextInt(5, 11), 100 + random.nextInt(100), 1 << 16);
+        assertSitesAddUp(random, grouping, 6, 3, half -> records(random, people, half.departures() ? 1_000 : 15_000));
+    }
+
+    private static void assertSitesAddUp(
+            Random random, Grouping grouping, int siteCount, int epochs, Function<HalfEpoch, Edges> recordsOf) {
         Sharding sharding = grouping.sharding();
-        int siteCount = 1 + random.nextInt(3);
         Plan plan = Samples.plan(random, siteCount);
         List<Replica> sites = new ArrayList<>();
         for (int site = 0; site < siteCount; site++) {
@@ -40,9 +64,9 @@ class PassTest {
         }
         NaiveCounter truth = new NaiveCounter();
         Counts counted = new Counts();
-        for (int epoch = 1; epoch <= 10; epoch++) {
+        for (int epoch = 1; epoch <= epochs; epoch++) {
             for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
-                Edges records = records(random, people, random.nextInt(1 << random.nextInt(11)));
+                Edges records = recordsOf.apply(half);
                 for (Replica site : sites) {
                     site.run(grouping, half, records).forEach(credits -> counted.add(credits, half.sign()));
                 }
