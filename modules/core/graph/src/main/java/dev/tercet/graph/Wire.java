@@ -15,7 +15,7 @@ import java.util.Arrays;
  * </pre>
  *
  * With the lengths apart from the gaps, neither packing nor unpacking has to branch. A long row is unpacked once for each
- * of its new edges. So where many of its numbers lie close together, they form a <i>block</i>, which the compiler packs
+ * of its new edges. So where many of its numbers lie in one region's range, they form a <i>block</i>, which the compiler packs
  * and unpacks several numbers at a time.
  *
  * <pre>
@@ -32,6 +32,9 @@ final class Wire {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int LEAST_BLOCK = 32;
+
+    /** Numbers that lie closer together take far fewer bytes in a list. */
+    private static final long LEAST_BLOCK_GAP = 1 << 15;
 
     interface BlockFilter {
         boolean wants(long first, long last);
@@ -130,7 +133,8 @@ final class Wire {
 
         private static int nextBlock(long[] numbers, int from, int to) {
             for (int start = from; start + LEAST_BLOCK <= to; start++) {
-                if (numbers[start + LEAST_BLOCK - 1] - numbers[start] <= Integer.MAX_VALUE) {
+                long span = numbers[start + LEAST_BLOCK - 1] - numbers[start];
+                if (span >= LEAST_BLOCK * LEAST_BLOCK_GAP && span <= Integer.MAX_VALUE) {
                     return start;
                 }
             }

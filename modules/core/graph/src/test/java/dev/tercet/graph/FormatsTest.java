@@ -63,13 +63,13 @@ class FormatsTest {
     void aLongRow() {
         LongList row = new LongList();
         row.add(5);
-        LongStream.range(0, 32).forEach(i -> row.add(47_000_000_000L + i));
+        LongStream.range(0, 32).forEach(i -> row.add(47_000_000_000L + (i << 16)));
         row.add(Numbers.MAX);
         byte[] bytes = new Wire.Writer(0).field(Wire.VERSION, 1).row(row).seal();
 
         assertThat(HexFormat.of().formatHex(bytes))
-                .startsWith("02" + "01000000" + "010a" + "20000000" + "00166bf10a0000" + "00000000" + "01000000")
-                .endsWith("1f000000" + "01000000" + "07feff8c49fd1a07" + "00000000" + "00".repeat(8));
+                .startsWith("02" + "01000000" + "010a" + "20000000" + "00166bf10a0000" + "00000000" + "00000100")
+                .endsWith("00001f00" + "01000000" + "07feff8c49fd1a07" + "00000000" + "00".repeat(8));
         fuzz(bytes, damaged -> new Wire.Reader(damaged).row(row.size, (_, _) -> true, new LongList()));
     }
 

@@ -41,16 +41,16 @@ class PassTest {
 
     /** Such rows travel in blocks, which a duty may skip. The last range of numbers ends beyond its prefix. */
     @Property(tries = 8, seed = "1")
-    void soDoLongRowsOfNumbersThatLieCloseTogether(@ForAll long seed) {
+    void soDoLongRowsOfAFewRegions(@ForAll long seed) {
         Random random = new Random(seed);
-        long[] firsts = {12_000_000_000L, 34_000_000_000L, 47_999_999_000L};
-        long[] people = LongStream.generate(() -> firsts[random.nextInt(firsts.length)] + random.nextInt(1_500))
+        long[] firsts = {12_000_000_000L, 34_000_000_000L, 47_400_000_000L};
+        long[] people = LongStream.generate(() -> firsts[random.nextInt(firsts.length)] + random.nextInt(1_000_000_000))
                 .distinct()
                 .limit(180)
                 .toArray();
         int groups = 1 + random.nextInt(2);
         Grouping grouping = new Grouping(FOUR, groups, 1 << random.nextInt(5, 11), 100 + random.nextInt(100), 1 << 16);
-        assertSitesAddUp(random, grouping, 6, 3, half -> records(random, people, half.departures() ? 1_000 : 15_000));
+        assertSitesAddUp(random, grouping, 5, 3, half -> records(random, people, half.departures() ? 1_000 : 15_000));
     }
 
     private static void assertSitesAddUp(
