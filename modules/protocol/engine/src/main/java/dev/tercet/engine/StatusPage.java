@@ -14,6 +14,7 @@ import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.cluster.Usage;
+import dev.tercet.ingest.Lanes;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Scrubber;
@@ -23,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +41,7 @@ final class StatusPage {
     private final Redundancy redundancy;
     private final MoveReport moves;
     private final Leaps leaps;
-    private final Supplier<List<String>> ingestShortages;
+    private final Lanes lanes;
 
     /** Status shows every part of the membership, so it is given the whole. */
     StatusPage(
@@ -51,7 +51,7 @@ final class StatusPage {
             Redundancy redundancy,
             MoveReport moves,
             Leaps leaps,
-            Supplier<List<String>> ingestShortages) {
+            Lanes lanes) {
         this.lateMillis = lateMillis;
         this.configured = configured;
         this.atJoining = membership.state().record().topology();
@@ -63,7 +63,7 @@ final class StatusPage {
         this.redundancy = redundancy;
         this.moves = moves;
         this.leaps = leaps;
-        this.ingestShortages = ingestShortages;
+        this.lanes = lanes;
     }
 
     Status status() {
@@ -96,7 +96,8 @@ final class StatusPage {
                 sites,
                 nodes,
                 buffers,
-                siteLinks);
+                siteLinks,
+                lanes.load());
     }
 
     private Status.State freshness() {
@@ -115,7 +116,7 @@ final class StatusPage {
 
     private List<String> shortages() {
         return Stream.concat(
-                        ingestShortages.get().stream(),
+                        lanes.shortages().stream(),
                         diagnosis.stuckLanes().stream()
                                 .map(cause -> cause.name() + ": " + cause.detail() + "; " + cause.remedy()))
                 .toList();

@@ -1,30 +1,28 @@
 package dev.tercet.ingest;
 
-/**
- * A token bucket that counts in time, so that its rate may change freely. A batch of any size may overdraw it, but the
- * debt is bounded: even at a rate of zero it lets a batch through once in {@code maxDebtMillis}.
- */
+/** A token bucket whose rate and depth may change freely, and which may be overdrawn. It starts full. */
 final class TokenBucket {
-    private final long burstMillis;
-    private final long maxDebtMillis;
-    private double emptyUntilMillis = Double.NEGATIVE_INFINITY;
+    private double tokens = Double.POSITIVE_INFINITY;
+    private long filledMillis;
 
-    TokenBucket(long burstMillis, long maxDebtMillis) {
-        this.burstMillis = burstMillis;
-        this.maxDebtMillis = maxDebtMillis;
+    TokenBucket(long nowMillis, double depth) {
+        fill(nowMillis, 0, depth);
     }
 
-    boolean hasTokens(long nowMillis) {
-        return emptyUntilMillis <= nowMillis;
+    void fill(long nowMillis, double perS, double depth) {
+        tokens = Math.min(depth, tokens + perS * (nowMillis - filledMillis) / 1_000);
+        filledMillis = nowMillis;
     }
 
-    void fill() {
-        emptyUntilMillis = Double.NEGATIVE_INFINITY;
+    double tokens() {
+        return tokens;
     }
 
-    void take(long nowMillis, int records, double perS) {
-        double costMillis = records == 0 ? 0 : 1_000.0 * records / perS;
-        emptyUntilMillis =
-                Math.min(Math.max(emptyUntilMillis, nowMillis - burstMillis) + costMillis, nowMillis + maxDebtMillis);
+    void take(long count) {
+        tokens -= (double) count;
+    }
+
+    void forgiveBeyond(double owed) {
+        tokens = Math.max(tokens, -owed);
     }
 }

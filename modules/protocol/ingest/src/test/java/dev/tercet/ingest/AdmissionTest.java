@@ -3,7 +3,6 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -123,7 +122,6 @@ class AdmissionTest {
     }
 
     @Test
-    @KnownBug(page = "refusals-as-an-outage-begins", failsWith = "the outcomes as the outage begins")
     void norWithAnyOtherTimingOfTheOutage() {
         for (int seed = 1; seed <= 24; seed++) {
             try (Cluster cluster = new Cluster(seed, Topologies.of(3, 2))) {

@@ -29,7 +29,8 @@ class LinkCountersTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                links);
+                links,
+                Status.Load.NONE);
         LinkCounters counters = new LinkCounters(folder.resolve("counters.json"));
         assertThat(counters.apply(status)).isEqualTo(status);
         Files.writeString(counters.file(), "[{\"from\": \"b\", \"to\": \"a\", \"bytes\": 70}]");

@@ -49,7 +49,8 @@ class BackupStartTest {
                         List.of(),
                         List.of(),
                         List.of(),
-                        List.of()),
+                        List.of(),
+                        Status.Load.NONE),
                 () -> now += BackupStart.POLL_MILLIS,
                 notes::add);
     }

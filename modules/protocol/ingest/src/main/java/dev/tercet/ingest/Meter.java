@@ -1,0 +1,116 @@
+package dev.tercet.ingest;
+
+import dev.tercet.platform.tuning.AdmissionTuning;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * <b>The speed of one stage: the cluster's work in the epochs that it has finished, over its time with work at hand.</b>
+ * A stage that waits for input has none at hand, so its speed does not fade.
+ */
+final class Meter {
+    private record Mark(long epoch, long busyMillis) {}
+
+    private final AdmissionTuning tuning;
+    private final long epochMillis;
+    private final Debts debts;
+
+    /** The first begins the next stretch. The others wait for news of the work in their epochs. */
+    private final Deque<Mark> marks = new ArrayDeque<>();
+
+    private double perS;
+    private double atMostPerS = Double.POSITIVE_INFINITY;
+    private long lastOpenMillis;
+    private boolean hasBeenBusy;
+
+    Meter(AdmissionTuning tuning, long epochMillis, Debts debts, double firstPerS) {
+        this.tuning = tuning;
+        this.epochMillis = epochMillis;
+        this.debts = debts;
+        this.perS = firstPerS;
+    }
+
+    /**
+     * @param epoch the last that the stage has finished
+     * @param busyMillis all its time on the epochs up to that one
+     * @param openMillis its time so far on the next
+     * @param known the work is known up to this epoch
+     * @param leastPerS no stretch lowers the speed further
+     */
+    void observe(long epoch, long busyMillis, long openMillis, long known, double leastPerS) {
+        Mark last = marks.peekLast();
+        if (last != null && (epoch < last.epoch || busyMillis < last.busyMillis)) {
+            restart();
+        } else if (last != null && isOverdue() && work(last.epoch + 1, epoch) > work(last.epoch, last.epoch + 1)) {
+            // It was a pause if the epochs behind it have gone through at once, so only they are judged.
+            long millis = Math.max(1, busyMillis - last.busyMillis - lastOpenMillis);
+            perS = Math.min(perS, Math.max(leastPerS, 1_000.0 * work(last.epoch + 1, epoch) / millis));
+            restart();
+        }
+        lastOpenMillis = openMillis;
+        if (marks.isEmpty() || (epoch > marks.getLast().epoch && marks.size() < tuning.maxQueuedBatches)) {
+            marks.add(new Mark(epoch, busyMillis));
+        }
+        Mark from = marks.removeFirst();
+        while (!marks.isEmpty() && marks.getFirst().epoch <= known) {
+            Mark to = marks.removeFirst();
+            from = from.epoch < debts.knownAfter() || measure(from, to, leastPerS) ? to : from;
+        }
+        marks.addFirst(from);
+        long open = epoch < debts.knownAfter() ? 0 : debts.atMost(epoch + 1) - debts.atLeast(epoch);
+        hasBeenBusy |= open >= tuning.firstPerS && openMillis >= tuning.stalledMillis;
+        double dueMillis = 2 * 1_000 * open / perS;
+        // The epoch is not over yet, so the bound falls faster than the speed that it has shown so far.
+        atMostPerS = open > 0 && openMillis > dueMillis + tuning.hiccupMillis
+                ? 1_000 * open * dueMillis / openMillis / openMillis
+                : Double.POSITIVE_INFINITY;
+    }
+
+    /** Leaves the present stretch out, since its time has gone to something else than work. */
+    void restart() {
+        marks.clear();
+        atMostPerS = Double.POSITIVE_INFINITY;
+    }
+
+    double perS() {
+        return perS;
+    }
+
+    /** It is less while an epoch is taking much longer than its work explains. That may be a pause, or a slowdown. */
+    double presentPerS() {
+        return Math.min(perS, atMostPerS);
+    }
+
+    boolean isOverdue() {
+        return atMostPerS < perS;
+    }
+
+    /** Until then, the speed is only what the stage has been asked for. */
+    boolean hasBeenBusy() {
+        return hasBeenBusy;
+    }
+
+    private long work(long after, long through) {
+        return debts.atLeast(through) - debts.atLeast(after);
+    }
+
+    /** Returns false if the stretch must be longer, since too much of its work may lie beyond its end. */
+    private boolean measure(Mark from, Mark to, double leastPerS) {
+        long work = work(from.epoch, to.epoch);
+        if (debts.atMost(to.epoch) - debts.atLeast(to.epoch) > work / 4) {
+            return false;
+        }
+        if (work > 0) {
+            double spanMillis = (double) (to.epoch - from.epoch) * epochMillis;
+            double leastMillis = spanMillis / tuning.mostHeadroom;
+            double busyMillis = Math.max(leastMillis, (double) (to.busyMillis - from.busyMillis));
+            double shownPerS = 1_000 * work / busyMillis;
+            // A light load spends its time on each epoch's fixed work, so it weighs only as much as its records.
+            double weight = Math.max(1_000 * work / perS, Math.min(busyMillis, 2 * busyMillis - spanMillis))
+                    / tuning.speedMillis;
+            perS = Math.max(leastPerS, perS * StrictMath.pow(shownPerS / perS, Math.min(1, weight)));
+            hasBeenBusy |= busyMillis > leastMillis && 1_000 * work / spanMillis >= tuning.firstPerS;
+        }
+        return true;
+    }
+}
