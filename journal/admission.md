@@ -7,7 +7,7 @@ Nor can a limit on T's age: by the time T is 10 s old under eightfold load, 80 s
 
 ## The rule
 
-**The lanes together admit capacity × 4 s / debt, between half of the capacity and 2.5 times it.** Beyond 4 s the rate falls only with the root of that ratio. While a site is missing, the target is 7.5 s.
+**The lanes together admit capacity × 4 s / debt, between half of the capacity and 2.5 times it.** Beyond 4 s the rate falls only with the root of that ratio. While a site is missing, the target is 6 s.
 
 | Word | What it is | Class |
 |---|---|---|
@@ -34,7 +34,7 @@ All figures are T's worst age in `AdmissionTest`, on the simulated runtime. **No
 | The path is fully busy whenever T is 1.5 s old | It took a long way for a full one. With round trips of 400 ms, it measured its own admissions, and refused an easy load. Its busy share now rises from 1.5 to 3 s |
 | The root of the ratio below the target too | Teams that are saturated by each epoch's fixed cost got only 1.1 times their rate, and refused what larger epochs could count |
 | A floor of 2,000 a second under the capacity | Machines that count under 400 never caught up. Once T is 10 s old, the floor is 100 |
-| One target in an outage too | Two sites of three count at 75% load, and refused while they worked off the first 15 s |
+| One target in an outage too | Two sites of three count at 75% load, and refused while they worked off the first 15 s. With 7.5 s, a flood left T 15.4 s old after a retirement |
 
 **Narrow links were the hardest, and are still worse than before.** Feeds that queue on a full link give up and change routes, so throughput collapses once T is about 4 s old. The earlier rule happened to stay below that. With one site's links at 2 Mbit/s:
 

@@ -114,7 +114,9 @@ final class Admission {
     /** A large batch stops T for its whole time, so it does not get in on top of a large debt or of a late T. */
     boolean hasRoomForLarge(long work) {
         double ownMillis = 1_000 * work / capacityPerS;
-        double behindMillis = Math.max(debtMillis, (double) (diagnosis.lagMillis() - counted.aheadMillis()));
+        // Until a speed has been measured, every batch seems large.
+        long lagMillis = capacityPerS == tuning.firstPerS ? 0 : diagnosis.lagMillis() - counted.aheadMillis();
+        double behindMillis = Math.max(debtMillis, (double) lagMillis);
         return ownMillis < tuning.stalledMillis
                 || behindMillis < Math.max((double) tuning.targetDebtMillis, tuning.failoverMillis - ownMillis);
     }

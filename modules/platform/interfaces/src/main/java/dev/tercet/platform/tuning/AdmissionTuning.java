@@ -9,7 +9,7 @@ public final class AdmissionTuning extends DerivedSection {
     public final long burstMillis = 750;
 
     /** The same while a site is missing. */
-    public final long outageDebtMillis = deadlines.freshMillis / 2;
+    public final long outageDebtMillis = deadlines.freshMillis * 2 / 5;
 
     /** It may always save up this much, unless the cluster is slow. So a hiccup does not hold a light load up. */
     public final long leastBurst = 10_000;
