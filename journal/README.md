@@ -89,7 +89,6 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 - [layers](layers.md): a shard's changes packed and saved, so that a start need not replay them; the format, and what it costs.
 - [real size](real-size.md): the question and the machines for 900 million subscribers; not yet run.
-- [admission-by-debt](admission-by-debt.md): admission as one debt against a measured capacity, which is built and not merged yet.
 - [replicas-plan](replicas-plan.md): the invariants of those three, their checks, and five steps that can be built side by side.
 
 ## Evidence

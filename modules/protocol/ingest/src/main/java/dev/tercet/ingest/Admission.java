@@ -50,7 +50,7 @@ final class Admission {
         this.peers = peers;
         this.diagnosis = diagnosis;
         counted = new Counted(platform, state, peers);
-        capacity = new Capacity(tuning, state, peers, diagnosis, counted, debts);
+        capacity = new Capacity(tuning, state, peers, diagnosis, counted, debts, threads);
         capacityPerS = capacity.perS();
         refreshedMillis = scheduler.monotonicMillis();
         sealedMillis = refreshedMillis;

@@ -42,7 +42,8 @@ final class Capacity {
             Peers peers,
             Diagnosis diagnosis,
             Counted counted,
-            Debts debts) {
+            Debts debts,
+            int threads) {
         this.tuning = tuning;
         this.state = state;
         this.peers = peers;
@@ -50,7 +51,8 @@ final class Capacity {
         this.counted = counted;
         this.debts = debts;
         pathLoad = new PathLoad(tuning);
-        path = newMeter(tuning.firstPerS);
+        int spareThreads = Math.max(0, threads - 2) * state.record().topology().nodeNames().size();
+        path = newMeter(tuning.firstPerS + spareThreads * tuning.firstPerSPerThread);
     }
 
     /** @param sealed by every lane, as far as this node has heard */

@@ -104,7 +104,8 @@ final class Meter {
             double spanMillis = (double) (to.epoch - from.epoch) * epochMillis;
             double leastMillis = spanMillis / tuning.mostHeadroom;
             double busyMillis = Math.max(leastMillis, (double) (to.busyMillis - from.busyMillis));
-            double shownPerS = 1_000 * work / busyMillis;
+            // A stage that was all but idle has shown only what it manages at least.
+            double shownPerS = Math.max(1_000 * work / busyMillis, busyMillis > leastMillis ? 0 : perS);
             // A light load spends its time on each epoch's fixed work, so it weighs only as much as its records.
             double weight = Math.max(1_000 * work / perS, Math.min(busyMillis, 2 * busyMillis - spanMillis))
                     / tuning.speedMillis;

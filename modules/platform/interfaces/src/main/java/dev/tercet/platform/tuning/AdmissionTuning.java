@@ -26,8 +26,11 @@ public final class AdmissionTuning extends DerivedSection {
     /** No stage is believed to manage more than this many times what it was given, since the rest may not. */
     public final int mostHeadroom = 8;
 
-    /** The capacity starts here. Each epoch that is counted promptly multiplies it. */
+    /** On the smallest machines, the capacity starts here. Each epoch that is counted promptly multiplies it. */
     public final double firstPerS = 2_000;
+
+    /** Each of a node's threads beyond two adds this to the first capacity. It is about a third of what one counts. */
+    public final double firstPerSPerThread = 30_000;
 
     /** Until T is nearly stale, the links and tallies are believed to manage this much, since a late seal may have other causes. */
     public final double firstPathPerS = 10_000;

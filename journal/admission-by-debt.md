@@ -1,58 +1,0 @@
-# Admission: one debt against a measured capacity
-
-**This is built, but not merged.** [The patch](../experiments/admission/README.md) says what has been checked. "The earlier design" below is the one that runs today.
-
-T must stay within 15 s under any overload, yet a failover or a ten-minute outage should refuse nothing. A configured rate cannot do the first, since one record may cost a million times another.
-Nor can a limit on T's age: by the time T is 10 s old under eightfold load, 80 s of work has been acknowledged.
-
-**Problem.** [The earlier design](admission.md) inferred speed from T. But T stops both when machines are full and when input is missing, so 24 rules, five states and five estimates guessed which it was. They had 25 pages in `bugs/`, five of them open.
-
-## The rule
-
-**The lanes together admit capacity × 4 s / debt, between half of the capacity and 2.5 times it.** Beyond 4 s the rate falls only with the root of that ratio. While a site is missing, the target is 6 s.
-
-| Word | What it is | Class |
-|---|---|---|
-| Work | A batch's records. A [costly](costly-batches.md) one counts one more for each 100 steps beyond 1,000 a record | `CostLimit` |
-| Debt | All work that is stamped and not yet counted, in seconds at the capacity. Lanes gossip their totals by epoch | `Debts`, `Counted` |
-| Speed | The cluster's work in the epochs that a team has finished, over that team's busy time. A team that waits for input is not busy, so its speed does not fade | `Meter` |
-| Capacity | The speed of the slowest duty at its faster site, or that of the *path*, which is the links, gateways and tallies | `Capacity`, `PathLoad` |
-| A lane's part | Its max-min fair share of the debt. Its queue is fair to producers, so small batches overtake large ones | `Admission`, `LaneGate` |
-| Ticket | A batch that is worth over 2 s of an even share needs one, from one node for the whole cluster. Sites take turns | `Tickets` |
-
-The capacity starts at 2,000 records a second, and no stage is believed to manage more than eight times what it was given. In one trace, it reached 320,000 within 0.3 s.
-An epoch that takes over twice as long as its work explains holds batches back until it ends. If the epochs behind it then pass at once, it was a pause, and the speed is kept.
-A batch is held for as long as its deadline allows. Once one has been refused, those that would wait over 2 s are refused at once.
-
-## What was tried
-
-All figures are T's worst age in `AdmissionTest`, on the simulated runtime. **None is from real processes**, and the `overload` benchmark has not been run on this design.
-
-| Attempt | Result |
-|---|---|
-| Buckets that hold 2 s of the settled capacity | 37 s when counting became twelve times too slow: the rate fell in time, but the saved tokens went in. They now hold 0.75 s of the present rate: 13 to 15.3 s over eight seeds, where the earlier design had 11.7 s with one |
-| An overdue epoch bounds the speed by its work over twice its time | 17 s. The bound now falls with the square of its time |
-| Averaging a pause into the speed | Refusals after a pause of 5 s, since the speed took a second to recover |
-| The path is fully busy whenever T is 1.5 s old | It took a long way for a full one. With round trips of 400 ms, it measured its own admissions, and refused an easy load. Its busy share now rises from 1.5 to 3 s |
-| The root of the ratio below the target too | Teams that are saturated by each epoch's fixed cost got only 1.1 times their rate, and refused what larger epochs could count |
-| A floor of 2,000 a second under the capacity | Machines that count under 400 never caught up. Once T is 10 s old, the floor is 100 |
-| One target in an outage too | Two sites of three count at 75% load, and refused while they worked off the first 15 s. With 7.5 s, a flood left T 15.4 s old after a retirement |
-
-**Narrow links were the hardest, and are still worse than before.** Feeds that queue on a full link give up and change routes, so throughput collapses once T is about 4 s old. The earlier rule happened to stay below that. With one site's links at 2 Mbit/s:
-
-| Rule | T's worst age, by seed, in seconds |
-|---|---|
-| The earlier design | 5 to 10, over eight seeds |
-| The path's busy share alone, full while the wait grows | 15, 20, 39, 44 |
-| A lane with slow confirmations gives way | 31 to 45. The debt came from the *other* site's lanes |
-| Any seal over 1 s old holds T at 1.6 s | 4 to 12. Not kept: large clusters have such seals all the time |
-| Seals 0.75 s later than usual, beside idle teams, hold T near its usual age plus 0.75 s | 8 to 18 |
-| **The same, with half of that allowance** | Chosen. It was run only with the test's own seed, which passes |
-
-## What it cannot do
-
-- A cluster that has counted nothing since it started has no speed. If a fault stops it then, it is taken to count 200,000 records a second for each thread, [which slow machines do not](bugs/idle-cluster-flooded-as-an-outage-begins.md).
-- A batch that takes over a second to count [waits while counting is far behind](bugs/large-batches-as-an-outage-begins.md).
-- About a second of traffic is in before anything shows, so a sudden drop in capacity to a thirtieth can just make T stale.
-- If T is over 4 s old for a reason that no fault explains and no lighter load cures, the rate sinks towards 10,000 records a second.
-- The aim was 600 fewer lines. It has about 220 fewer, since the measuring took more than foreseen.
