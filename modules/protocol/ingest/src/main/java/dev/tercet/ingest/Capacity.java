@@ -24,17 +24,16 @@ final class Capacity {
     private final Diagnosis diagnosis;
     private final Counted counted;
     private final Debts debts;
-    private final Meter path;
-    private final PathLoad pathLoad;
+    private final PathMeter path;
+    private final double firstPerS;
 
     /** By duty, and by the node that reports for a team. A duty that has no team just now keeps its last ones. */
     private final Map<Integer, Map<String, Meter>> teams = new TreeMap<>();
 
     private Set<String> lastLive = Set.of();
     private long failoverMillisLeft;
-    private long pathEpoch;
-    private long pathBusyMillis;
-    private long pathOpenMillis;
+    private long countedWork;
+    private double leastPathPerS;
 
     Capacity(
             AdmissionTuning tuning,
@@ -50,9 +49,9 @@ final class Capacity {
         this.diagnosis = diagnosis;
         this.counted = counted;
         this.debts = debts;
-        pathLoad = new PathLoad(tuning);
+        path = new PathMeter(tuning);
         int spareThreads = Math.max(0, threads - 2) * state.record().topology().nodeNames().size();
-        path = newMeter(tuning.firstPerS + spareThreads * tuning.firstPerSPerThread);
+        firstPerS = tuning.firstPerS + spareThreads * tuning.firstPerSPerThread;
     }
 
     /** @param sealed by every lane, as far as this node has heard */
@@ -60,51 +59,43 @@ final class Capacity {
         long known = Math.max(sealed, counted.epoch() - state.record().epochs(tuning.targetDebtMillis));
         // One slow epoch of a few records says little, as long as T is far from stale.
         boolean isOnTime = diagnosis.lagMillis() < tuning.failoverMillis;
-        double leastPerS = isOnTime ? tuning.firstPerS : tuning.leastPerS;
-        refreshTeams(known, leastPerS);
+        refreshTeams(known, isOnTime ? tuning.firstPerS : tuning.leastPerS);
+        leastPathPerS = isOnTime ? tuning.firstPathPerS : tuning.leastPerS;
+        refreshPath(elapsedMillis, Math.max(sealed, counted.epoch()), admittedPerS);
+    }
+
+    private void refreshPath(long elapsedMillis, long sealed, double admittedPerS) {
         boolean hearsAll = peers.liveReports().stream()
                 .allMatch(report -> peers.silentMillis(report.node()) < tuning.stalledMillis);
         // Seals are late if their lanes' links are narrow. But a node that has just fallen silent explains that too.
         Settings settings = state.record().settings();
-        long due = hearsAll
-                ? settings.epochAt(state.watermarkMillis() + diagnosis.lagMillis())
-                : Math.max(sealed, counted.epoch());
-        if (!hearsAll) {
-            pathLoad.excuse();
-        }
-        double pressure = pathLoad.observe(
-                elapsedMillis,
-                (due - Math.max(sealed, counted.epoch())) * settings.epochMs(),
-                (due - counted.epoch()) * settings.epochMs(),
-                failoverMillisLeft <= 0 && 2 * admittedPerS < slowestDuty(Meter::perS));
-        pathOpenMillis += (long) (elapsedMillis * pressure);
-        boolean isExcused = isHeldByAFault(elapsedMillis) || isADutyOverdue() || (!hearsAll && pressure == 0);
-        if (counted.epoch() > pathEpoch || isExcused) {
-            pathEpoch = counted.epoch();
-            pathBusyMillis += pathOpenMillis;
-            pathOpenMillis = 0;
-        }
+        long due = hearsAll ? settings.epochAt(state.watermarkMillis() + diagnosis.lagMillis()) : sealed;
+        long waitMillis = (due - counted.epoch()) * settings.epochMs();
+        boolean areTeamsIdle = failoverMillisLeft <= 0 && 2 * admittedPerS < slowestDuty(Meter::perS);
+        double pressure = path.pressure(elapsedMillis, (due - sealed) * settings.epochMs(), waitMillis, areTeamsIdle);
+        long through = debts.atLeast(counted.epoch());
+        boolean isExcused = isHeldByAFault(elapsedMillis) || isADutyOverdue() || (!hearsAll && waitMillis <= tuning.transitMillis);
         if (isExcused) {
-            path.restart();
-            pathLoad.excuse();
+            path.excuse();
+        } else if (debts.total() > countedWork) {
+            path.observe(elapsedMillis, pressure, through - countedWork);
         }
-        path.observe(pathEpoch, pathBusyMillis, pathOpenMillis, known, isOnTime ? tuning.firstPathPerS : leastPerS);
+        countedWork = through;
     }
 
     double perS() {
-        return slowest(Meter::perS);
+        return Math.min(Math.max(leastPathPerS, path.perS()), slowestDuty(Meter::perS));
     }
 
     /** See {@link Meter#presentPerS}. */
     double presentPerS() {
-        return Math.max(tuning.leastPerS, slowest(Meter::presentPerS));
+        return Math.min(Math.max(leastPathPerS, path.presentPerS()), Math.max(tuning.leastPerS, slowestDuty(Meter::presentPerS)));
     }
 
     /** Whether no stage has ever had enough work to show its speed, and none is being held up by work now. */
     boolean isUntried() {
-        return pathOpenMillis == 0
+        return Double.isInfinite(path.presentPerS())
                 && !isADutyOverdue()
-                && !path.hasBeenBusy()
                 && teams.values().stream()
                         .flatMap(duty -> duty.values().stream())
                         .noneMatch(Meter::hasBeenBusy);
@@ -119,7 +110,7 @@ final class Capacity {
         for (Report report : peers.liveReports()) {
             for (Usage.Effort effort : report.usage().efforts()) {
                 Meter before = teams.getOrDefault(effort.duty(), Map.of()).get(report.node());
-                Meter meter = before == null ? newMeter(perS()) : before;
+                Meter meter = before == null ? new Meter(tuning, state.record().settings().epochMs(), debts, slowestDuty(Meter::perS)) : before;
                 // After a death, a team waits in the middle of its epoch for its new member.
                 long openMillis = failoverMillisLeft > 0 ? 0 : effort.openMillis();
                 meter.observe(effort.epoch(), effort.busyMillis(), openMillis, known, leastPerS);
@@ -147,18 +138,10 @@ final class Capacity {
                                 && (!counted.isPastFrozenT() || counted.stillMillis() >= tuning.failoverMillis)));
     }
 
-    private double slowest(ToDoubleFunction<Meter> speed) {
-        return Math.min(speed.applyAsDouble(path), slowestDuty(speed));
-    }
-
     private double slowestDuty(ToDoubleFunction<Meter> speed) {
         return teams.values().stream()
                 .mapToDouble(
                         duty -> duty.values().stream().mapToDouble(speed).max().orElseThrow())
-                .reduce(Double.POSITIVE_INFINITY, Math::min);
-    }
-
-    private Meter newMeter(double firstPerS) {
-        return new Meter(tuning, state.record().settings().epochMs(), debts, firstPerS);
+                .min().orElse(firstPerS);
     }
 }

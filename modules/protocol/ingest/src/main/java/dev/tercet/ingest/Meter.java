@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import dev.tercet.platform.tuning.AdmissionTuning;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 
 /**
  * <b>The speed of one stage: the cluster's work in the epochs that it has finished, over its time with work at hand.</b>
@@ -20,6 +21,7 @@ final class Meter {
 
     private double perS;
     private double atMostPerS = Double.POSITIVE_INFINITY;
+    private double usualMillis;
     private long lastOpenMillis;
     private boolean hasBeenBusy;
 
@@ -46,23 +48,25 @@ final class Meter {
             long millis = Math.max(1, busyMillis - last.busyMillis - lastOpenMillis);
             perS = Math.min(perS, Math.max(leastPerS, 1_000.0 * work(last.epoch + 1, epoch) / millis));
             restart();
+        } else if (last != null && busyMillis - last.busyMillis >= tuning.speedMillis) {
+            // So long an epoch is judged alone, or the quick ones before it would hide a slowdown.
+            marks.retainAll(Set.of(last));
         }
         lastOpenMillis = openMillis;
         if (marks.isEmpty() || (epoch > marks.getLast().epoch && marks.size() < tuning.maxQueuedBatches)) {
             marks.add(new Mark(epoch, busyMillis));
         }
-        Mark from = marks.removeFirst();
-        while (!marks.isEmpty() && marks.getFirst().epoch <= known) {
-            Mark to = marks.removeFirst();
-            from = from.epoch < debts.knownAfter() || measure(from, to, leastPerS) ? to : from;
+        for (Mark to : marks.stream().skip(1).filter(mark -> mark.epoch <= known).toList()) {
+            if (marks.getFirst().epoch < debts.knownAfter() || measure(marks.getFirst(), to, leastPerS)) {
+                marks.removeIf(mark -> mark.epoch < to.epoch);
+            }
         }
-        marks.addFirst(from);
         long open = epoch < debts.knownAfter() ? 0 : debts.atMost(epoch + 1) - debts.atLeast(epoch);
         hasBeenBusy |= open >= tuning.firstPerS && openMillis >= tuning.stalledMillis;
-        double dueMillis = 2 * 1_000 * open / perS;
+        double dueMillis = 2 * Math.max(1_000 * open / perS, usualMillis);
         // The epoch is not over yet, so the bound falls faster than the speed that it has shown so far.
         atMostPerS = open > 0 && openMillis > dueMillis + tuning.hiccupMillis
-                ? 1_000 * open * dueMillis / openMillis / openMillis
+                ? perS * dueMillis * dueMillis / openMillis / openMillis / 2
                 : Double.POSITIVE_INFINITY;
     }
 
@@ -94,16 +98,22 @@ final class Meter {
         return debts.atLeast(through) - debts.atLeast(after);
     }
 
-    /** Returns false if the stretch must be longer, since too much of its work may lie beyond its end. */
+    /** Returns false if the stretch must be longer. */
     private boolean measure(Mark from, Mark to, double leastPerS) {
         long work = work(from.epoch, to.epoch);
-        if (debts.atMost(to.epoch) - debts.atLeast(to.epoch) > work / 4) {
+        double spanMillis = (double) (to.epoch - from.epoch) * epochMillis;
+        double leastMillis = spanMillis / tuning.mostHeadroom;
+        double busyMillis = Math.max(leastMillis, (double) (to.busyMillis - from.busyMillis));
+        boolean endsUnclearly = debts.atMost(to.epoch) - debts.atLeast(to.epoch) > work / 4;
+        // An epoch takes time even with few records, so it is judged together with the fuller ones beside it.
+        boolean isSlight = busyMillis > leastMillis
+                && spanMillis < tuning.speedMillis
+                && Math.max(4 * 1_000 * work / perS, busyMillis) < tuning.speedMillis;
+        if (endsUnclearly || isSlight) {
             return false;
         }
+        usualMillis = epochMillis * Math.min(1, busyMillis / spanMillis);
         if (work > 0) {
-            double spanMillis = (double) (to.epoch - from.epoch) * epochMillis;
-            double leastMillis = spanMillis / tuning.mostHeadroom;
-            double busyMillis = Math.max(leastMillis, (double) (to.busyMillis - from.busyMillis));
             // A stage that was all but idle has shown only what it manages at least.
             double shownPerS = Math.max(1_000 * work / busyMillis, busyMillis > leastMillis ? 0 : perS);
             // A light load spends its time on each epoch's fixed work, so it weighs only as much as its records.

@@ -89,6 +89,22 @@ class AdmissionTest {
         }
     }
 
+    @Test
+    void aClusterThatHasJustStartedTakesTwoMillionRecordsASecondAtOnce() {
+        try (Cluster cluster = new Cluster(17, Topologies.of(3, 2))) {
+            cluster.world.machines().forEach(machine -> machine.setThreads(8));
+            cluster.world.machines().forEach(cluster::boot);
+            cluster.awaitFresh();
+            cluster.millisPerBatch = 6;
+            Senders senders = new Senders(cluster, 20_000, 1);
+            for (int second = 0; second < 6; second++) {
+                senders.offer(1, "a-1", 50, "b-1", 50);
+                assertThat(senders.saved("a-1") + senders.saved("b-1")).isGreaterThan(80);
+                assertThat(senders.refused()).isZero();
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {5, 8, 12})
     void theWatermarkStaysFreshWhenCountingSuddenlySlows(int timesTooSlow) {
