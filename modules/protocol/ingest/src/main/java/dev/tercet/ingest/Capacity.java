@@ -50,7 +50,8 @@ final class Capacity {
         this.counted = counted;
         this.debts = debts;
         path = new PathMeter(tuning);
-        int spareThreads = Math.max(0, threads - 2) * state.record().topology().nodeNames().size();
+        int spareThreads =
+                Math.max(0, threads - 2) * state.record().topology().nodeNames().size();
         firstPerS = tuning.firstPerS + spareThreads * tuning.firstPerSPerThread;
     }
 
@@ -74,7 +75,8 @@ final class Capacity {
         boolean areTeamsIdle = failoverMillisLeft <= 0 && 2 * admittedPerS < slowestDuty(Meter::perS);
         double pressure = path.pressure(elapsedMillis, (due - sealed) * settings.epochMs(), waitMillis, areTeamsIdle);
         long through = debts.atLeast(counted.epoch());
-        boolean isExcused = isHeldByAFault(elapsedMillis) || isADutyOverdue() || (!hearsAll && waitMillis <= tuning.transitMillis);
+        boolean isExcused =
+                isHeldByAFault(elapsedMillis) || isADutyOverdue() || (!hearsAll && waitMillis <= tuning.transitMillis);
         if (isExcused) {
             path.excuse();
         } else if (debts.total() > countedWork) {
@@ -89,7 +91,9 @@ final class Capacity {
 
     /** See {@link Meter#presentPerS}. */
     double presentPerS() {
-        return Math.min(Math.max(leastPathPerS, path.presentPerS()), Math.max(tuning.leastPerS, slowestDuty(Meter::presentPerS)));
+        return Math.min(
+                Math.max(leastPathPerS, path.presentPerS()),
+                Math.max(tuning.leastPerS, slowestDuty(Meter::presentPerS)));
     }
 
     /** Whether no stage has ever had enough work to show its speed, and none is being held up by work now. */
@@ -110,7 +114,9 @@ final class Capacity {
         for (Report report : peers.liveReports()) {
             for (Usage.Effort effort : report.usage().efforts()) {
                 Meter before = teams.getOrDefault(effort.duty(), Map.of()).get(report.node());
-                Meter meter = before == null ? new Meter(tuning, state.record().settings().epochMs(), debts, slowestDuty(Meter::perS)) : before;
+                Meter meter = before == null
+                        ? new Meter(tuning, state.record().settings().epochMs(), debts, slowestDuty(Meter::perS))
+                        : before;
                 // After a death, a team waits in the middle of its epoch for its new member.
                 long openMillis = failoverMillisLeft > 0 ? 0 : effort.openMillis();
                 meter.observe(effort.epoch(), effort.busyMillis(), openMillis, known, leastPerS);
@@ -142,6 +148,7 @@ final class Capacity {
         return teams.values().stream()
                 .mapToDouble(
                         duty -> duty.values().stream().mapToDouble(speed).max().orElseThrow())
-                .min().orElse(firstPerS);
+                .min()
+                .orElse(firstPerS);
     }
 }

@@ -56,7 +56,8 @@ final class Meter {
         if (marks.isEmpty() || (epoch > marks.getLast().epoch && marks.size() < tuning.maxQueuedBatches)) {
             marks.add(new Mark(epoch, busyMillis));
         }
-        for (Mark to : marks.stream().skip(1).filter(mark -> mark.epoch <= known).toList()) {
+        for (Mark to :
+                marks.stream().skip(1).filter(mark -> mark.epoch <= known).toList()) {
             if (marks.getFirst().epoch < debts.knownAfter() || measure(marks.getFirst(), to, leastPerS)) {
                 marks.removeIf(mark -> mark.epoch < to.epoch);
             }

@@ -70,9 +70,11 @@ final class PathMeter {
         return speed(work, busyMillis);
     }
 
-    /** It falls while nothing is counted. */
+    /** It falls while nothing is counted for longer than usual. */
     double presentPerS() {
-        return Math.min(perS(), speed(faded(work), faded(busyMillis) + openBusyMillis));
+        return openMillis < tuning.stalledMillis
+                ? perS()
+                : Math.min(perS(), speed(faded(work), faded(busyMillis) + openBusyMillis));
     }
 
     private double speed(double done, double millis) {
