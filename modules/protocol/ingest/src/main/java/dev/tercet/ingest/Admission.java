@@ -106,9 +106,9 @@ final class Admission {
         return left == 0 ? 0 : admittedPerS * left / sharers / debt();
     }
 
-    /** A batch with more work than this needs one of the {@link Tickets}. */
+    /** A batch with more work than this needs one of the {@link Tickets}. Small ones do not, even in a new cluster. */
     double largeWork() {
-        return capacityPerS * tuning.queueMillis / 1_000 / lanes();
+        return Math.max(Math.min(capacityPerS, tuning.firstPerS), capacityPerS * tuning.queueMillis / 1_000 / lanes());
     }
 
     /** A large batch stops T for its whole time, so it does not get in on top of a large debt or of a late T. */
