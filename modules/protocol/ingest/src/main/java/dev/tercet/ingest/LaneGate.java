@@ -49,6 +49,7 @@ final class LaneGate {
     private long arrivals;
     private long lastWork;
     private long servedPlace;
+    private long servedMillis;
     private long queuedBytes;
     private double perS;
     private long windowBytes;
@@ -77,6 +78,7 @@ final class LaneGate {
         newUntilMillis = scheduler.monotonicMillis() + platform.tuning().deadlines().lateMillis;
         safeBytes = platform.tuning().ingest().safeUplinkBytes;
         windowBytes = tuning.minWindowBytes;
+        servedMillis = scheduler.monotonicMillis();
         workByEpoch.put(Long.MIN_VALUE, 0L);
     }
 
@@ -103,7 +105,7 @@ final class LaneGate {
             if (!own.turn.await(
                     () -> closed
                             || (own.equals(queue.first())
-                                    && bucket.tokens() >= tokensFor(work)
+                                    && (bucket.tokens() >= tokensFor(work) || isStarved(work))
                                     && logHasRoom()
                                     && findsEpoch(records)),
                     deadline.remainingMillis())) {
@@ -112,7 +114,8 @@ final class LaneGate {
                         ? new TercetException(ErrorCode.NOT_READY, "the lane's leader was not ready in time")
                         : refusal(records);
             }
-            bucket.take(work);
+            bucket.take(isStarved(work) ? 0 : work);
+            servedMillis = scheduler.monotonicMillis();
             servedPlace = Math.max(servedPlace, own.place);
             return epochWithRoom;
         } finally {
@@ -187,6 +190,11 @@ final class LaneGate {
 
     private static long producerOf(@Nullable BatchId batch) {
         return batch == null ? 0 : batch.producer();
+    }
+
+    /** However long one epoch takes, a lane must go on acknowledging. So one batch that is not large is free in each period. */
+    private boolean isStarved(long work) {
+        return work <= admission.largeWork() && scheduler.monotonicMillis() - servedMillis >= tuning.periodMillis;
     }
 
     /** A large batch that comes without a ticket overdraws the bucket. */

@@ -330,6 +330,18 @@ class AdmissionTest {
         }
     }
 
+    @Test
+    void smallBatchesAreStillAcknowledgedWhileOneEpochTakesVeryLong() {
+        try (Cluster cluster = new Cluster(18, Topologies.of(3, 2))) {
+            Senders senders = new Senders(cluster, 500, 1);
+            senders.offer(10, "a-1", 20, "b-1", 20);
+            cluster.millisPerBatch = 5_000;
+            senders.offer(10, "a-1", 20, "b-1", 20);
+            senders.offer(10, "a-1", 20, "b-1", 20);
+            assertThat(senders.saved("a-1")).isBetween(2, 10);
+        }
+    }
+
     private ErrorCode outcomeSoon(Cluster cluster) {
         cluster.world.runFor(2_000);
         return Cluster.failureOf(() -> cluster.save("a-1", Cluster.batch(null, ++batches, 1)));
