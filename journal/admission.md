@@ -14,17 +14,18 @@ Nor can a limit on T's age: by the time T is 10 s old under eightfold load, 80 s
 | Work | A batch's records. A [costly](costly-batches.md) one counts one more for each 100 steps beyond 1,000 a record | `CostLimit` |
 | Debt | All work that is stamped and not yet counted, in seconds at the capacity. Lanes gossip their totals by epoch | `Debts`, `Counted` |
 | Speed | The cluster's work in the epochs that a team has finished, over that team's busy time. A team that waits for input is not busy, so its speed does not fade | `Meter` |
-| Capacity | The speed of the slowest duty at its faster site, or that of the *path*, which is the links, gateways and tallies | `Capacity`, `PathLoad` |
+| Capacity | The speed of the slowest duty at its faster site, or that of the *path*, which is the links, gateways and tallies | `Capacity`, `PathMeter` |
 | A lane's part | Its max-min fair share of the debt. Its queue is fair to producers, so small batches overtake large ones | `Admission`, `LaneGate` |
 | Ticket | A batch that is worth over 2 s of an even share needs one, from one node for the whole cluster. Sites take turns | `Tickets` |
 
-The capacity starts at 2,000 records a second, and no stage is believed to manage more than eight times what it was given. In one trace, it reached 320,000 within 0.3 s.
+The capacity starts at 2,000 records a second, and 30,000 more for each thread that a node has beyond two. So ten nodes of eight cores let in 4.5M/s at once. No team is believed to manage more than eight times what it was given.
 An epoch that takes over twice as long as its work explains holds batches back until it ends. If the epochs behind it then pass at once, it was a pause, and the speed is kept.
 A batch is held for as long as its deadline allows. Once one has been refused, those that would wait over 2 s are refused at once.
+Whatever the debt, a lane takes one batch that needs no ticket every 5 s ([why](bugs/long-epoch-shut-every-lane.md)).
 
 ## What was tried
 
-All figures are T's worst age in `AdmissionTest`, on the simulated runtime. **None is from real processes**, and the `overload` benchmark has not been run on this design.
+The figures here are T's worst age in `AdmissionTest`, on the simulated runtime.
 
 | Attempt | Result |
 |---|---|
@@ -34,9 +35,10 @@ All figures are T's worst age in `AdmissionTest`, on the simulated runtime. **No
 | The path is fully busy whenever T is 1.5 s old | It took a long way for a full one. With round trips of 400 ms, it measured its own admissions, and refused an easy load. Its busy share now rises from 1.5 to 3 s |
 | The root of the ratio below the target too | Teams that are saturated by each epoch's fixed cost got only 1.1 times their rate, and refused what larger epochs could count |
 | A floor of 2,000 a second under the capacity | Machines that count under 400 never caught up. Once T is 10 s old, the floor is 100 |
+| A first capacity of 2,000 on all machines | By arithmetic, 2M/s took three rounds of measuring, which is about as long as a batch can be held |
 | One target in an outage too | Two sites of three count at 75% load, and refused while they worked off the first 15 s. With 7.5 s, a flood left T 15.4 s old after a retirement |
 
-**Narrow links were the hardest, and are still worse than before.** Feeds that queue on a full link give up and change routes, so throughput collapses once T is about 4 s old. The earlier rule happened to stay below that. With one site's links at 2 Mbit/s:
+**Narrow links were the hardest.** Feeds that queue on a full link give up and change routes, so throughput collapses once T is about 4 s old. The earlier rule happened to stay below that. With one site's links at 2 Mbit/s:
 
 | Rule | T's worst age, by seed, in seconds |
 |---|---|
@@ -45,7 +47,12 @@ All figures are T's worst age in `AdmissionTest`, on the simulated runtime. **No
 | A lane with slow confirmations gives way | 31 to 45. The debt came from the *other* site's lanes |
 | Any seal over 1 s old holds T at 1.6 s | 4 to 12. Not kept: large clusters have such seals all the time |
 | Seals 0.75 s later than usual, beside idle teams, hold T near its usual age plus 0.75 s | 8 to 18 |
-| **The same, with half of that allowance** | Chosen. It was run only with the test's own seed, which passes |
+| The same, with half of that allowance | 4.5 to 17, over ten seeds |
+| Also, late gossip does not end that state, and a leap after a stop is left out | 4.5 to 36, over fifteen |
+| **The path has a meter of its own, which divides two fading sums** | **3.8 to 5.3**, over fifteen |
+
+We had taken the fault to be in noticing a full link, and tuned that four times. A trace of one bad seed showed that it was noticed every time.
+The path had used a team's meter, which judges each stretch of epochs alone, and forgives one that was a pause. But a link holds several epochs at once, so a leap of T seemed to have taken no time, and the capacity jumped to twice the truth.
 
 ## What it cannot do
 
@@ -53,7 +60,7 @@ All figures are T's worst age in `AdmissionTest`, on the simulated runtime. **No
 - A batch that takes over a second to count [waits while counting is far behind](bugs/large-batches-as-an-outage-begins.md).
 - About a second of traffic is in before anything shows, so a sudden drop in capacity to a thirtieth can just make T stale.
 - If T is over 4 s old for a reason that no fault explains and no lighter load cures, the rate sinks towards 10,000 records a second.
-- The aim was 600 fewer lines. It has about 220 fewer, since the measuring took more than foreseen.
+- The aim was 600 fewer lines. It has about 200 fewer, since the measuring took more than foreseen.
 
 ## Which lane
 

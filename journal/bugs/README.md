@@ -146,6 +146,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The end of a log lay in a file that was set aside, and nobody looked](set-aside-end-not-sought.md)
 - [A small node passed its memory budget after a start](small-node-passed-its-budget.md)
 - [In an overload with very large batches, a producer of small ones was starved](small-producer-starved.md)
+- [One long epoch shut every lane](long-epoch-shut-every-lane.md)
 - [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
 - [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
