@@ -50,7 +50,7 @@ We later repeated both commands with `789b7753` and `f7a6685a`, which has furthe
 - If only one of five voters has kept running, those that have restarted [wait until four are up](bugs/lagging-voter-spoke-for-an-old-disk.md). A voter takes two or three more rounds of the registry to join it.
 - A restarted voter votes at once only on the word of voters that [have seen it run since their own start](bugs/waiting-voter-forgot-a-move.md). Otherwise it waits as after a restart of its machine.
 - A voter that [fails as it begins to join](bugs/rejoining-voter-on-a-full-disk.md) then waits as after a restart of its machine.
-- A restored site's voter [helps to make a quorum](bugs/restored-seat-without-its-voter.md) only once it has caught up. A retired node that is still needed as a voter [does no work after a restore](bugs/restored-node-only-votes.md) until the dead voter is back.
+- A restored site's voter [helps to make a quorum](bugs/restored-seat-without-its-voter.md) only once it has caught up.
 - With three voters left, [a write is on two disks](bugs/retired-sites-keep-their-seats.md), so a start needs two of them intact.
 - A lane whose new leader dies in the middle of a slow, contested takeover [waits up to 15 s longer](bugs/slow-neighbours-fenced-each-other.md). One whose first candidate is stuck waits 2 s longer after a start, and up to 10 s longer if its site started while it was cut off. After a cut, such a lane took 13.8 s on real processes, which leaves little of the 15 s.
 - Reading or editing alerts takes [one more round trip to the quorum](bugs/t-went-back-in-alerts.md), and a default watch cannot begin at a site that is cut off.

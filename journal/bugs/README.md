@@ -79,9 +79,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A voter that restarted beside an absent one formed no quorum](restart-beside-an-absent-voter.md)
 - [A voter that crashed while it rejoined counted as empty](restart-emptied-a-voter.md)
 - [An abandoned retirement was carried out after a restore had succeeded](restore-did-not-call-off-a-retirement.md)
-- [A site that is restored beside a dead voter does no work](restored-node-only-votes.md) (**open**)
+- [A site that was restored beside a dead voter did no work](restored-node-only-votes.md)
 - [A site that was restored before its nodes had started cost the quorum its slack](restored-seat-without-its-voter.md)
-- [A needed voter exits when another node of its restored site joins](restored-voter-exits-while-needed.md) (**open**)
+- [A needed voter exited when another node of its restored site joined](restored-voter-exits-while-needed.md)
 - [Retiring a live site beside a dead voter stopped the cluster](retired-site-took-a-needed-vote.md) (**open**)
 - [With retired sites, one voter's death stopped the cluster](retired-sites-keep-their-seats.md)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)

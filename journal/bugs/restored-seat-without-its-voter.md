@@ -2,7 +2,7 @@
 
 One of four sites was retired, and then restored while its nodes were still down. Status said `redundant`, but one more death left no quorum. Status offered a retirement, which needs a quorum.
 
-A restore could also end a quorum by itself. A retired node that [kept voting beside a dead voter](retired-site-took-a-needed-vote.md) exited as soon as its site was restored, although its vote was still needed. It [still does](restored-voter-exits-while-needed.md) once another node of its site has joined.
+A restore could also end a quorum by itself. A retired node that [kept voting beside a dead voter](retired-site-took-a-needed-vote.md) exited as soon as its site was restored, although its vote was still needed. It [also did](restored-voter-exits-while-needed.md) once another node of its site had joined.
 
 **Found by** a tester, on real processes. The second case was found by a code review, and seen only in a test with real voters.
 

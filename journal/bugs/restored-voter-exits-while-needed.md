@@ -1,13 +1,12 @@
-# A needed voter exits when another node of its restored site joins
+# A needed voter exited when another node of its restored site joined
 
-Four sites have two nodes each. A voter dies just before a live site is retired, so that site's voter [keeps voting](retired-site-took-a-needed-vote.md). The site is restored, and its other node is started and joins.
-The voter then exits, and there is no quorum until it or the dead voter is started again. Nothing is lost.
+Four sites had two nodes each. A voter died just before a live site was retired, so that site's voter [kept voting](retired-site-took-a-needed-vote.md). The site was restored, and its other node was started and joined.
+The voter then exited, and there was no quorum until it or the dead voter was started again. Nothing was lost.
 
 **Found by** a tester, on real processes.
 
-**Cause.** A retired node has stopped all its work, and must restart to take any up again. It exits for that as soon as [a node of its site has joined](restored-seat-without-its-voter.md), whether or not the others are a quorum without it (`Storage.canSpareVote`).
+**Cause.** A retired node had stopped all its work, and had to restart to take any up again. It exited for that as soon as [a node of its site had joined](restored-seat-without-its-voter.md), whether or not the others were a quorum without it.
 
-**Still open.** No fix has been tried. The node could stay until the others are a quorum, but it would do no work meanwhile, at a site that counts again.
-Start the node that has exited. A supervisor that restarts nodes does that by itself.
+**Fix.** A retired voter exits only once the registry does not count its vote (`Storage.awaitRestore`). If its site is restored before that, it [starts a new engine](restored-node-only-votes.md) in the same process.
 
-**Test.** `RetiredVoterTest.norDoesTheJoiningOfAnotherNodeOfItsSite`, with real voters, is expected to fail.
+**Test.** `RetiredVoterTest.norDoesTheJoiningOfAnotherNodeOfItsSite`, with real voters.

@@ -9,7 +9,7 @@ Of four sites, one had a dead voter. Another, which was alive, was retired, and 
 **Fix.** A vote is not given up while the quorum needs it.
 
 - The retirement is refused unless enough of the other voters are up, and the refusal names those to start or remove (`Copies`).
-- A voter may have died too recently for that. So a retired node stops all its work at once, but keeps its voter running until the registry counts it no more (`Storage.awaitEndOfVote`). Its log says so.
+- A voter may have died too recently for that. So a retired node stops all its work at once, but keeps its voter running until the registry counts it no more (`Storage.awaitRestore`). Its log says so.
 - If the retired site is switched off before that, status names the voter to start.
 
 Taking the seat away without the third voter would be unsafe. That voter would not know of it, and could form a quorum with the retired one and an old disk.

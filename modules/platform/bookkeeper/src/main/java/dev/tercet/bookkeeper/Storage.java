@@ -228,11 +228,29 @@ public final class Storage implements AutoCloseable {
     }
 
     /**
-     * For a node whose site has been retired. Blocks until the registry counts its voter no more, or the site has joined again.
-     * If too few of the other voters run, they have no quorum without this one.
+     * For a node whose site has been retired. If too few of the other voters run, they have no quorum without this one. So
+     * it returns false only once the registry does not count this node's vote, and true if the site is restored first.
      */
-    public void awaitEndOfVote() throws InterruptedException {
-        for (int round = 1; voter.isPresent() && voters.includes(nodeName) && !canSpareVote(); round++) {
+    public boolean awaitRestore() throws InterruptedException {
+        record Head(List<Integer> retired, @Nullable Topology topology) {}
+        for (int round = 1; voter.isPresent() && voters.includes(nodeName); round++) {
+            long id = voters.id(nodeName);
+            try {
+                Head record =
+                        Json.read(registry.read(Registry.CLUSTER_RECORD).get().bytes(), Head.class);
+                // Nothing else tells this node any more that a voter has been replaced.
+                Optional.ofNullable(record.topology).ifPresent(this::learn);
+                if (!voters.includes(nodeName)
+                        || RetiredVoters.of(registry.read(RetiredVoters.KEY).get())
+                                .ignored()
+                                .contains(id)) {
+                    return false;
+                } else if (!voters.idsAt(record.retired).contains(id)) {
+                    return true;
+                }
+            } catch (ExecutionException noQuorum) {
+                // The vote is needed all the more.
+            }
             if (round % 100 == 20) {
                 LOG.warn(
                         "{} is retired, but keeps voting until the others can do without it. Start or remove the"
@@ -241,22 +259,7 @@ public final class Storage implements AutoCloseable {
             }
             Thread.sleep(RETIREMENT_POLL_MILLIS);
         }
-    }
-
-    private boolean canSpareVote() throws InterruptedException {
-        record Head(@Nullable Topology topology) {}
-        try {
-            Registry.Document record = registry.read(Registry.CLUSTER_RECORD).get();
-            // Nothing else tells this node any more that a voter has been replaced.
-            Optional.ofNullable(Json.read(record.bytes(), Head.class).topology).ifPresent(this::learn);
-            long id = voters.id(nodeName);
-            return !voters.idsAt(RetiredVoters.retiredSitesIn(record)).contains(id)
-                    || RetiredVoters.of(registry.read(RetiredVoters.KEY).get())
-                            .ignored()
-                            .contains(id);
-        } catch (ExecutionException noQuorum) {
-            return false;
-        }
+        return false;
     }
 
     /** Makes new nodes and new addresses reachable. Returns whether this node has just become a voter. */

@@ -128,12 +128,7 @@ class RetiredVoterTest {
         cluster.stop(2);
         cluster.awaitMissed(2);
         put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of(3), "topology", cluster.topology)));
-        Storage retired = cluster.node(3);
-        FutureTask<Boolean> leaving = new FutureTask<>(() -> {
-            retired.awaitEndOfVote();
-            return true;
-        });
-        Thread.ofPlatform().daemon().start(leaving);
+        FutureTask<Boolean> leaving = leaving(cluster.node(3));
         Thread.sleep(2000);
         assertThat(leaving).isNotDone();
         put("key", new byte[] {7});
@@ -182,24 +177,19 @@ class RetiredVoterTest {
         cluster.stop(2);
         cluster.awaitMissed(2);
         put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of(3))));
-        Storage retired = cluster.node(3);
-        FutureTask<Boolean> leaving = new FutureTask<>(() -> {
-            retired.awaitEndOfVote();
-            return true;
-        });
-        Thread.ofPlatform().daemon().start(leaving);
+        FutureTask<Boolean> leaving = leaving(cluster.node(3));
         put(
                 Registry.CLUSTER_RECORD,
                 Json.write(Map.of("retired", List.of(), "pending", Map.of("invited", List.of(3)))));
         Thread.sleep(2000);
         assertThat(leaving).isNotDone();
+        assertThat(cluster.node(3).awaitRestore()).as("it is to work again").isTrue();
 
         cluster.start(2);
         leaving.get(60, TimeUnit.SECONDS);
     }
 
     @Test
-    @KnownBug(page = "restored-voter-exits-while-needed", failsWith = "the needed voter stays")
     void norDoesTheJoiningOfAnotherNodeOfItsSite(@TempDir Path root) throws Exception {
         cluster = new TestCluster(4, root, null);
         cluster.start(0, 1, 2, 3);
@@ -209,16 +199,12 @@ class RetiredVoterTest {
         cluster.stop(2);
         cluster.awaitMissed(2);
         put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of(3))));
-        Storage retired = cluster.node(3);
-        FutureTask<Boolean> leaving = new FutureTask<>(() -> {
-            retired.awaitEndOfVote();
-            return true;
-        });
-        Thread.ofPlatform().daemon().start(leaving);
+        FutureTask<Boolean> leaving = leaving(cluster.node(3));
         put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", List.of())));
         assertThat(catchThrowable(() -> leaving.get(60, TimeUnit.SECONDS)))
                 .as("the needed voter stays")
                 .isInstanceOf(TimeoutException.class);
+        leaving.cancel(true);
     }
 
     @Test
@@ -295,6 +281,18 @@ class RetiredVoterTest {
         retire(List.of());
         cluster.stop(1);
         assertThat(read(0, "key").bytes()).containsExactly(7);
+    }
+
+    /** Done once the retired node would exit. A restored one stays. */
+    private static FutureTask<Boolean> leaving(Storage retired) {
+        FutureTask<Boolean> leaving = new FutureTask<>(() -> {
+            while (retired.awaitRestore()) {
+                Thread.sleep(250);
+            }
+            return true;
+        });
+        Thread.ofPlatform().daemon().start(leaving);
+        return leaving;
     }
 
     private void awaitVacant(int seats) throws Exception {

@@ -5,7 +5,6 @@ import dev.tercet.bookkeeper.Storage;
 import dev.tercet.engine.Engine;
 import dev.tercet.engine.Witness;
 import dev.tercet.http.ApiServer;
-import dev.tercet.http.Backend;
 import dev.tercet.http.Limits;
 import dev.tercet.jvm.DirectMemoryWatch;
 import dev.tercet.jvm.HostScheduler;
@@ -22,6 +21,7 @@ import dev.tercet.platform.Counters;
 import dev.tercet.platform.FolderCheck;
 import dev.tercet.platform.Listening;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scope;
 import dev.tercet.platform.Scrubber;
 import dev.tercet.platform.tuning.Tuning;
 import java.io.IOException;
@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -160,9 +161,10 @@ public final class Node {
                 HostScheduler _ = scheduler) {
             storage.failure().thenAccept(scheduler::halt);
             warmUp.get();
-            Platform platform = new Platform(
+            server.expose(counters);
+            Function<Scope, Platform> platforms = scope -> new Platform(
                     scheduler,
-                    scheduler.scope(),
+                    scope,
                     new SharedTopology(network, learned -> learn(storage, learned)),
                     storage.registry(),
                     storage.ledgers(),
@@ -173,44 +175,35 @@ public final class Node {
                     () -> sum(sum(network.bytesSent(), storage.bytesSent()), tunnels.resentBytes()),
                     Tuning.SHIPPED,
                     counters);
-            server.expose(platform.counters());
-            Engine engine = new Engine(platform, topology, self.name());
-            String reason = platform.scope()
-                    .async(() -> {
-                        engine.startChecked(founded ->
-                                requireHeapForFoundedParts(topology, founded, self.name(), platform.heapBytes()));
-                        storageScrub = engine.scrubber()
-                                .register(
-                                        platform.scope(),
-                                        Engine.STORAGE,
-                                        throttle -> throttle.accept(
-                                                scheduler.offload(() -> storage.scrub(PageCache::dropIfPossible))));
-                        bridge.open(
-                                platform.scheduler(),
-                                platform.scope(),
-                                new Backend(
-                                        engine.ingest(),
-                                        engine.answers(),
-                                        engine.operations(),
-                                        engine.alerts(),
-                                        engine.privacy()));
-                        engine.watchForRings(new HttpPoster());
-                        network.dialAhead();
-                        handOver = () -> handOver(platform, engine);
-                        return scheduler.await(engine.retired());
-                    })
-                    .get();
-            if (!engine.isRemoved()) {
-                bridge.close();
-                platform.scope().close();
-                storage.awaitEndOfVote();
-            }
+            String reason = Engines.run(
+                    scheduler,
+                    network,
+                    bridge,
+                    scope -> join(platforms.apply(scope), storage, network),
+                    storage::awaitRestore);
             throw new TercetException(ErrorCode.CONFLICT, reason);
         } catch (ExecutionException e) {
             throw e.getCause() instanceof TercetException known
                     ? known
                     : new IllegalStateException("the engine did not start", e.getCause());
         }
+    }
+
+    private Engine join(Platform platform, Storage storage, HostNetwork network) {
+        storageScrub = null;
+        Engine engine = new Engine(platform, topology, self.name());
+        engine.startChecked(
+                founded -> requireHeapForFoundedParts(topology, founded, self.name(), platform.heapBytes()));
+        storageScrub = engine.scrubber()
+                .register(
+                        platform.scope(),
+                        Engine.STORAGE,
+                        throttle -> throttle.accept(
+                                platform.scheduler().offload(() -> storage.scrub(PageCache::dropIfPossible))));
+        engine.watchForRings(new HttpPoster());
+        network.dialAhead();
+        handOver = () -> handOver(platform, engine);
+        return engine;
     }
 
     /** Without this the node's stop is a death, which costs time but nothing else. So its failure is ignored. */

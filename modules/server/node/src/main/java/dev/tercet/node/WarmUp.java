@@ -152,16 +152,12 @@ final class WarmUp implements AutoCloseable {
         Bridge bridge = new Bridge(UnaryOperator.identity());
         platform.scope().spawn("start", () -> {
             engine.start();
-            bridge.open(
-                    platform.scheduler(),
-                    platform.scope(),
-                    new Backend(
-                            engine.ingest(), engine.answers(), engine.operations(), engine.alerts(), engine.privacy()));
+            bridge.open(platform.scheduler(), platform.scope(), Engines.backendOf(engine));
         });
         return bridge.outside();
     }
 
-    private static Topology topology() throws IOException {
+    static Topology topology() throws IOException {
         List<Topology.Site> sites = new ArrayList<>();
         List<Topology.Link> links = new ArrayList<>();
         for (int site = 0; site < SITES; site++) {

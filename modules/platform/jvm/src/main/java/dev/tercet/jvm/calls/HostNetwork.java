@@ -7,6 +7,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scope;
 import dev.tercet.platform.Wire;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,11 +36,13 @@ public final class HostNetwork implements Network, AutoCloseable {
     private final Map<String, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<String, LongAdder> bytesBySite = new ConcurrentHashMap<>();
+    private volatile Scope serving;
 
     private HostNetwork(HostScheduler scheduler, Greeting greeting, Sockets sockets) {
         this.scheduler = scheduler;
         this.greeting = greeting;
         this.sockets = sockets;
+        this.serving = scheduler.scope();
     }
 
     /**
@@ -97,16 +100,21 @@ public final class HostNetwork implements Network, AutoCloseable {
         return parts;
     }
 
+    /** The handlers that are added from now on run in this scope, and their calls are refused once it is closed. */
+    public void serveIn(Scope scope) {
+        serving = scope;
+    }
+
     @Override
     public <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, R> handler) {
         handlers.put(
                 rpc.name(),
-                new Handler<>(scheduler.scope(), rpc, false, (request, out) -> out.accept(handler.apply(request))));
+                new Handler<>(serving, rpc, false, (request, out) -> out.accept(handler.apply(request))));
     }
 
     @Override
     public <Q, R> void serveStream(Rpc<Q, R> rpc, BiConsumer<Q, Consumer<R>> handler) {
-        handlers.put(rpc.name(), new Handler<>(scheduler.scope(), rpc, true, handler));
+        handlers.put(rpc.name(), new Handler<>(serving, rpc, true, handler));
     }
 
     Handler<?, ?> handlerOf(String name) {
