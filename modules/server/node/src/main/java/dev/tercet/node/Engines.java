@@ -2,8 +2,8 @@ package dev.tercet.node;
 
 import dev.tercet.engine.Engine;
 import dev.tercet.http.Backend;
-import dev.tercet.jvm.calls.HostNetwork;
 import dev.tercet.jvm.HostScheduler;
+import dev.tercet.jvm.calls.HostNetwork;
 import dev.tercet.platform.Scope;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;

@@ -108,8 +108,7 @@ public final class HostNetwork implements Network, AutoCloseable {
     @Override
     public <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, R> handler) {
         handlers.put(
-                rpc.name(),
-                new Handler<>(serving, rpc, false, (request, out) -> out.accept(handler.apply(request))));
+                rpc.name(), new Handler<>(serving, rpc, false, (request, out) -> out.accept(handler.apply(request))));
     }
 
     @Override
