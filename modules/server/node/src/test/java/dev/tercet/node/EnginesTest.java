@@ -76,7 +76,7 @@ class EnginesTest {
         assertThatThrownBy(() -> staying.network
                         .call(leaving.name, ECHO, "hello", 60_000)
                         .get())
-                .hasMessageContaining("has stopped");
+                .hasMessageContaining("does not serve");
         assertThat(trianglesAfter(staying, 2, 3)).isZero();
 
         succeed(staying, backend -> {
