@@ -1,52 +1,49 @@
 package dev.tercet.alerts;
 
 import dev.tercet.graph.Clue;
-import dev.tercet.model.Dates;
 import dev.tercet.platform.tuning.AlertTuning;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Chooses the edges that a scan starts from. A pass knows the dates of only some sides of a {@link Clue}'s triangles, so
- * the others are looked up here, which costs far less than reading the contacts of its ends.
+ * Chooses the edges that a scan starts from. Each step costs more than the one before, and is taken for fewer edges: a
+ * pass gives a {@link Clue}, its group is not {@link Resting}, and the dates among its corners make it a {@link Lead}.
  */
 final class Clues {
-    private record Checked(Link.Ends ends, double promise) {}
-
-    private record SecondLook(long due, Link.Ends ends) {}
-
-    /** What a scan has no room for waits for up to this many scans' worth of others, as it does after a large file. */
-    private static final int WAITING_SCANS = 20;
+    private record SecondLook(long due, Lead lead) {}
 
     /** It fetches this many times the clues that it can check. */
     private static final int FETCHED_SCANS = 2;
 
+    /** These take about 40 MB. */
+    private static final int MOST_SECOND_LOOKS = 200_000;
+
     private final Graph graph;
     private final AlertTuning tuning;
     private final Detector.Offload offload;
-    /** By each group's lowest member, so that it has one at a time. */
-    private final Map<Long, SecondLook> secondLooks = new LinkedHashMap<>();
+    private final double mostDoubt;
+    private final Resting resting = new Resting();
+    private final Queue<SecondLook> secondLooks = new PriorityQueue<>(Comparator.comparingLong(SecondLook::due));
 
     private List<Clue> unchecked = List.of();
-    private List<Checked> checked = List.of();
+    /** What a scan has no room for waits here, as it does after a large file. The least doubtful come first. */
+    private List<Lead> leads = List.of();
 
-    Clues(Graph graph, AlertTuning tuning, Detector.Offload offload) {
+    Clues(Graph graph, AlertTuning tuning, Detector.Offload offload, double mostDoubt) {
         this.graph = graph;
         this.tuning = tuning;
         this.offload = offload;
+        this.mostDoubt = mostDoubt;
     }
 
     /** Each duty sees only some triangles of an edge whose ring spans regions. */
@@ -59,116 +56,102 @@ final class Clues {
     }
 
     /** Takes in the clues of the edges that arrived between the stamps, and returns whether any edge is waiting. */
-    boolean fetch(long after, long stamp) {
+    boolean fetch(long after, long stamp, long edges) {
         List<Clue> fresh = graph.clues(after, stamp, FETCHED_SCANS * tuning.clues);
-        unchecked = offload.run(() ->
-                Clue.strongest(Stream.concat(fresh.stream(), unchecked.stream()), 2 * FETCHED_SCANS * tuning.clues));
-        keep(offload
-                .run(() -> {
-                    List<Checked> due = secondLooks.values().stream()
-                            .filter(look -> look.due <= stamp)
-                            .map(look -> new Checked(look.ends, Double.MAX_VALUE))
-                            .toList();
-                    secondLooks.values().removeIf(look -> look.due <= stamp);
-                    return due;
-                })
-                .stream());
-        return !unchecked.isEmpty() || !checked.isEmpty();
+        return offload.run(() -> {
+            resting.fit(edges);
+            List<Lead> more = new ArrayList<>();
+            List<Clue> others = new ArrayList<>();
+            Stream.concat(fresh.stream(), unchecked.stream()).forEach(clue -> {
+                if (resting.has(Lead.endsOf(clue), stamp)) {
+                    more.add(Lead.resting(Lead.endsOf(clue), Lead.cornersOf(clue)));
+                } else {
+                    others.add(clue);
+                }
+            });
+            unchecked = Clue.strongest(others.stream(), 2 * FETCHED_SCANS * tuning.clues);
+            while (!secondLooks.isEmpty() && secondLooks.element().due <= stamp) {
+                Lead lead = secondLooks.remove().lead;
+                more.add(resting.has(lead.ends(), stamp) ? Lead.resting(lead.ends(), lead.corners()) : lead);
+            }
+            keep(more);
+            return !unchecked.isEmpty() || !leads.isEmpty();
+        });
     }
 
-    /** Checks the strongest clues, and returns as many of the most promising edges as one scan can start from. */
-    SequencedSet<Link.Ends> best(long stamp, Pace pace) {
-        List<Clue> clues = unchecked.stream().limit(tuning.clues).toList();
+    /** Checks the strongest clues, and returns as many of the best leads as one scan can start from. */
+    List<Lead> best(long stamp, Pace pace, int mostRows) {
+        List<List<Link>> pairs = offload.run(
+                () -> unchecked.stream().limit(tuning.clues).map(Lead::pairsOf).toList());
         Iterator<Link> dated = graph.dated(
-                        stamp, clues.stream().flatMap(Clues::sides).toList())
+                        stamp, pairs.stream().flatMap(List::stream).toList())
                 .iterator();
-        List<Group> groups = offload.run(() -> clues.stream()
-                .flatMap(clue ->
-                        youngPart(
-                                Stream.generate(dated::next)
-                                        .limit(1 + 2L * clue.thirds().length)
-                                        .toList(),
-                                pace)
-                                .stream())
-                .toList());
-        keep(groups.stream()
-                .filter(group -> group.promise() >= 1)
-                .map(group -> new Checked(group.links().getFirst().ends(), group.promise())));
-        lookAgain(
-                groups.stream()
-                        .filter(group -> group.promise() < 1 && group.isQuick())
-                        .toList(),
-                stamp);
-        unchecked = unchecked.subList(clues.size(), unchecked.size());
-        return checked.stream()
-                .map(Checked::ends)
-                .limit(tuning.suspects / 2)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+        return offload.run(() -> {
+            List<Lead> found = pairs.stream()
+                    .flatMap(some -> Lead.of(
+                            Stream.generate(dated::next).limit(some.size()).toList(), pace)
+                            .stream())
+                    .toList();
+            found.stream().filter(Lead::isEarly).forEach(lead -> lookAgain(lead, stamp + tuning.secondLookMillis));
+            keep(found.stream().filter(lead -> !lead.isEarly()).toList());
+            unchecked = unchecked.subList(pairs.size(), unchecked.size());
+            Set<Long> rows = new HashSet<>();
+            int taken = 0;
+            while (taken < leads.size() && rows.size() < mostRows) {
+                rows.addAll(leads.get(taken++).corners());
+            }
+            return leads.subList(0, taken);
+        });
     }
 
-    /** Whether more edges are waiting than it can hold, so that the least promising are dropped. */
+    /** Whether more leads are waiting than it can hold, so that the most doubtful are dropped. */
     boolean isFull() {
-        return checked.size() == WAITING_SCANS * tuning.suspects / 2;
+        return leads.size() == tuning.clues;
     }
 
     /** Only once their rings are saved, so that the scan after a failure starts from the same edges. */
     void done(Set<Link.Ends> searched) {
-        checked = checked.stream().filter(clue -> !searched.contains(clue.ends)).toList();
+        leads = leads.stream().filter(lead -> !searched.contains(lead.ends())).toList();
     }
 
-    /** For groups that are still short of a ring, since their last edges may give no clue. Slower ones are given longer. */
-    void lookAgain(List<Group> groups, long stamp) {
-        groups.stream()
-                .limit(tuning.suspects / 8)
-                .forEach(group -> secondLooks.putIfAbsent(
-                        group.members().getFirst(),
-                        new SecondLook(
-                                stamp + Math.max(tuning.secondLookMillis, group.spanMillis() / 3),
-                                group.surprise().sudden().getLast().ends())));
+    /** Lets a group that has been read rest. One that may yet become a ring is then looked at again, since its last edges may give no clue. */
+    void rest(Group group, boolean isUnfinished, long windowStart, long stamp) {
+        Lead lead = Lead.backTo(group);
+        long due = group.nextLook(isUnfinished);
+        boolean isGrowing = due > stamp || group.links().stream().anyMatch(link -> link.stamp() > windowStart);
+        if (isGrowing
+                && !group.members().stream()
+                        .allMatch(member ->
+                                resting.has(Link.Ends.of(member, lead.ends().low()), stamp))) {
+            long until = Math.max(due, stamp + tuning.secondLookMillis);
+            resting.add(group.members(), until);
+            if (isUnfinished) {
+                lookAgain(lead, until);
+            }
+        }
     }
 
     void forget(Set<Long> erased) {
-        Predicate<Link.Ends> isErased = ends -> erased.contains(ends.low()) || erased.contains(ends.high());
-        secondLooks.entrySet().removeIf(look -> erased.contains(look.getKey()) || isErased.test(look.getValue().ends));
-        checked = checked.stream().filter(clue -> !isErased.test(clue.ends)).toList();
+        secondLooks.removeIf(look -> !Collections.disjoint(look.lead.corners(), erased));
+        leads = leads.stream()
+                .filter(lead -> Collections.disjoint(lead.corners(), erased))
+                .toList();
         unchecked = unchecked.stream()
-                .filter(clue -> sides(clue).map(Link::ends).noneMatch(isErased))
+                .filter(clue -> Collections.disjoint(Lead.cornersOf(clue), erased))
                 .toList();
     }
 
-    private void keep(Stream<Checked> more) {
-        checked = Stream.concat(more, checked.stream())
-                .sorted(Comparator.comparingDouble(clue -> -clue.promise))
-                .limit((long) WAITING_SCANS * tuning.suspects / 2)
-                .toList();
-    }
-
-    /** The edge itself, and then the two other sides of each triangle. */
-    private static Stream<Link> sides(Clue clue) {
-        return Stream.concat(
-                Stream.of(Link.between(clue.one(), clue.other())),
-                Arrays.stream(clue.thirds())
-                        .boxed()
-                        .flatMap(third ->
-                                Stream.of(Link.between(clue.one(), third), Link.between(clue.other(), third))));
-    }
-
-    /** An old triangle is a sign that the two ends are no strangers, so it cancels a young one. */
-    private static Optional<Group> youngPart(List<Link> sides, Pace pace) {
-        Link edge = sides.getFirst();
-        List<Link> young = new ArrayList<>(List.of(edge));
-        for (int at = 1; at < sides.size(); at += 2) {
-            if (Stream.of(edge, sides.get(at), sides.get(at + 1)).allMatch(side -> Dates.isLive(side.date()))) {
-                young.addAll(sides.subList(at, at + 2));
-            }
+    private void lookAgain(Lead lead, long due) {
+        if (secondLooks.size() < MOST_SECOND_LOOKS) {
+            secondLooks.add(new SecondLook(due, lead));
         }
-        List<Long> corners = young.stream()
-                .flatMap(link -> Stream.of(link.low(), link.high()))
-                .distinct()
-                .sorted()
+    }
+
+    private void keep(List<Lead> more) {
+        leads = Stream.concat(more.stream(), leads.stream())
+                .filter(lead -> lead.doubt() <= mostDoubt)
+                .sorted(Comparator.comparingDouble(Lead::doubt))
+                .limit(tuning.clues)
                 .toList();
-        return 2 * young.size() > sides.size()
-                ? Optional.of(new Group(corners, young, Surprise.of(young, pace)))
-                : Optional.empty();
     }
 }

@@ -76,15 +76,11 @@ final class CountedGraph implements Graph {
         Settings settings = state.record().settings();
         long[] asked = numbers.stream().mapToLong(number -> number).toArray();
         List<Contacts.Contact[]> rows =
-                answerer.contacts().of(asked, settings.epochAt(stamp), settings.epochAt(since), 0, limit);
-        Dates kept = Dates.keptAt(stamp);
+                answerer.contacts().undated(asked, settings.epochAt(stamp), settings.epochAt(since), limit);
         return scheduler.offload(() -> IntStream.range(0, asked.length)
                 .mapToObj(i -> Stream.of(rows.get(i))
-                        .map(contact -> Link.between(
-                                asked[i],
-                                contact.number(),
-                                settings.stampOf(contact.epoch()),
-                                kept.fade(contact.date())))
+                        .map(contact ->
+                                Link.between(asked[i], contact.number(), settings.stampOf(contact.epoch()), Dates.NONE))
                         .toList())
                 .toList());
     }
@@ -131,8 +127,10 @@ final class CountedGraph implements Graph {
     public List<Link> dated(long stamp, List<Link> links) {
         Edges edges = new Edges(links.size());
         links.forEach(link -> edges.add(link.low(), link.high()));
+        // A date stays as it is, and the later the moment, the less of the logs has to be read to get there.
+        long at = isLongAgo(stamp) ? stamp : Math.max(stamp, state.watermarkMillis());
         int[] dates =
-                answerer.contacts().datesOf(edges, state.record().settings().epochAt(stamp));
+                answerer.contacts().datesOf(edges, state.record().settings().epochAt(at));
         return IntStream.range(0, dates.length)
                 .mapToObj(i -> links.get(i).withDate(Dates.keptAt(stamp).fade(dates[i])))
                 .toList();

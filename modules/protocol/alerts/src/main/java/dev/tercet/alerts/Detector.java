@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rings that gained edges in one window. It reads a bounded part of the graph, and uses no randomness. What it
@@ -50,18 +50,21 @@ final class Detector {
     private final Clues clues;
     private Set<Link.Ends> searched = Set.of();
     private long searchedAt;
+    private @Nullable Pace lastPace;
+    private long pacedAt;
     private boolean wasCutShort;
 
     Detector(Graph graph, AlertTuning tuning, Offload offload) {
-        this(graph, tuning, tuning.windowS, offload);
+        this(graph, tuning, tuning.windowS, offload, Double.MAX_VALUE);
     }
 
-    Detector(Graph graph, AlertTuning tuning, int windowS, Offload offload) {
+    /** @param mostDoubt lets a trial on a small network do without the leads that a large one has no room for */
+    Detector(Graph graph, AlertTuning tuning, int windowS, Offload offload, double mostDoubt) {
         this.windowS = windowS;
         this.graph = graph;
         this.tuning = tuning;
         this.offload = offload;
-        this.clues = new Clues(graph, tuning, offload);
+        this.clues = new Clues(graph, tuning, offload, mostDoubt);
     }
 
     /**
@@ -82,16 +85,19 @@ final class Detector {
         wasCutShort = false;
         clues.done(scanned >= searchedAt ? searched : Set.of());
         searched = Set.of();
-        boolean hasClues = clues.fetch(scanned, stamp);
+        boolean hasClues = clues.fetch(scanned, stamp, inflow.size());
         List<Answers.Subscriber> suspects =
                 new Suspects(graph, tuning, windowS, offload).at(stamp, inflow, leftOut, watched);
         if (!hasClues && suspects.isEmpty()) {
             return List.of();
         }
-        Pace pace = Pace.of(graph, inflow, stamp);
-        Set<Link.Ends> seeds = clues.best(stamp, pace);
-        List<Long> ends = seeds.stream()
-                .flatMap(seed -> Stream.of(seed.low(), seed.high()))
+        Pace pace = paceAt(stamp);
+        int rows = tuning.rowsPerScan(inflow.size());
+        // The other half is for the rest of their groups.
+        List<Lead> leads = clues.best(stamp, pace, rows / 2);
+        Set<Link.Ends> seeds = leads.stream().map(Lead::ends).collect(Collectors.toSet());
+        List<Long> ends = leads.stream()
+                .flatMap(lead -> lead.corners().stream())
                 .filter(number -> !leftOut.contains(number))
                 .distinct()
                 .toList();
@@ -101,9 +107,10 @@ final class Detector {
                 .toList();
 
         Neighbourhood neighbourhood = new Neighbourhood(leftOut);
+        Reading reading = new Reading(graph, tuning, offload, neighbourhood, stamp, since);
         List<Group> groups = List.of();
         for (int reads = 1; !unread.isEmpty(); reads++) {
-            read(neighbourhood, unread, stamp, since);
+            reading.read(unread, rows);
             GroupSearch search = new GroupSearch(neighbourhood, pace);
             List<Group> found = offload.run(() -> search.groups(windowStart, seeds).stream()
                     .filter(group -> group.promise() >= 1
@@ -117,7 +124,13 @@ final class Detector {
                     ? List.of()
                     : counts(stamp, offload.run(() -> toRead(found, watched, neighbourhood)));
         }
-        List<Ring> rings = judge(groups, neighbourhood, pace, lists.thresholds(), stamp);
+        List<Group> all = groups;
+        List<Group> sudden = offload.run(() -> all.stream()
+                .filter(group -> group.isMostlySudden() && neighbourhood.read().containsAll(group.members()))
+                .toList());
+        reading.sample(offload.run(() -> toSample(sudden, watched, neighbourhood)));
+        wasCutShort |= reading.wasCutShort();
+        List<Ring> rings = judge(sudden, neighbourhood, pace, lists.thresholds(), stamp);
         searched = seeds;
         searchedAt = stamp;
         return rings;
@@ -137,33 +150,19 @@ final class Detector {
         }
     }
 
+    /** A sample shows nothing of the last thousandth of the edges, which at the real size take a quarter of an hour. */
+    private Pace paceAt(long stamp) {
+        if (lastPace == null || inflow.share(pacedAt, stamp) > 0.001 || stamp - pacedAt > tuning.lookBackS * 1000L) {
+            lastPace = Pace.of(graph, inflow, stamp);
+            pacedAt = stamp;
+        }
+        return lastPace;
+    }
+
     private List<Answers.Subscriber> counts(long stamp, List<Long> numbers) {
         return numbers.isEmpty()
                 ? List.of()
                 : graph.isLongAgo(stamp) ? graph.latestCounts(numbers) : graph.counts(stamp, numbers);
-    }
-
-    private void read(Neighbourhood neighbourhood, List<Answers.Subscriber> wanted, long stamp, long since) {
-        List<Long> numbers = new ArrayList<>();
-        long room = tuning.contactsPerRead;
-        for (Answers.Subscriber one : wanted) {
-            if (one.contacts() > tuning.hubContacts) {
-                neighbourhood.leaveOut(one.subscriber());
-            } else if (one.contacts() <= room) {
-                room -= one.contacts();
-                numbers.add(one.subscriber());
-            } else if (one.contacts() <= tuning.contactsPerRead / (2 * tuning.suspects)) {
-                // Each suspect is sure of an even share, so that busy ones cannot hide the others.
-                numbers.add(one.subscriber());
-            } else {
-                wasCutShort = true;
-            }
-        }
-        List<List<Link>> rows = graph.contacts(stamp, since, numbers, tuning.hubContacts);
-        offload.run(() -> {
-            IntStream.range(0, rows.size()).forEach(i -> neighbourhood.add(numbers.get(i), rows.get(i)));
-            return true;
-        });
     }
 
     /** The other members of promising groups, the contacts of watched numbers, and the fringes of groups that may be rings. */
@@ -178,27 +177,38 @@ final class Detector {
                 .flatMap(Function.identity())
                 .filter(number -> !neighbourhood.read().contains(number))
                 .distinct()
-                .limit(2L * tuning.suspects)
+                .limit(tuning.rowsPerScan(inflow.size()) / 3)
+                .toList();
+    }
+
+    /** The members of the groups that may raise an alert, and the others that were read and are tied to them. */
+    private static List<Long> toSample(List<Group> groups, Set<Long> watched, Neighbourhood neighbourhood) {
+        return groups.stream()
+                .filter(group -> group.isKnitEnough() || isWatched(group, watched))
+                .flatMap(group -> group.members().stream())
+                .flatMap(member -> Stream.concat(Stream.of(member), neighbourhood.recentOf(member).keySet().stream()))
+                .filter(neighbourhood.read()::contains)
+                .distinct()
                 .toList();
     }
 
     private List<Ring> judge(
-            List<Group> groups, Neighbourhood neighbourhood, Pace pace, Map<Long, Integer> watched, long stamp) {
+            List<Group> sudden, Neighbourhood neighbourhood, Pace pace, Map<Long, Integer> watched, long stamp) {
         long windowStart = stamp - windowS * 1000L;
-        List<Group> sudden = offload.run(() -> groups.stream()
-                .filter(group -> group.isMostlySudden() && neighbourhood.read().containsAll(group.members()))
-                .toList());
-        clues.lookAgain(
-                offload.run(() -> sudden.stream()
-                        .filter(group -> !group.isKnitEnough())
-                        .filter(group -> group.links().stream().anyMatch(link -> link.stamp() > windowStart))
-                        .toList()),
-                stamp);
+        List<Group> whole = offload.run(() -> {
+            List<Group> finished = new ArrayList<>();
+            for (Group group : sudden) {
+                boolean isWhole = group.isKnitEnough() && !group.isACorner(neighbourhood);
+                clues.rest(group, !isWhole, windowStart, stamp);
+                if (isWhole) {
+                    finished.add(group);
+                }
+            }
+            return finished;
+        });
         List<Group> ofStrangers = ofStrangers(
-                offload.run(() -> sudden.stream()
-                        .filter(group -> score(group) >= MIN_SCORE + group.choice(neighbourhood)
-                                && group.isKnitEnough()
-                                && !group.isACorner(neighbourhood))
+                offload.run(() -> whole.stream()
+                        .filter(group -> score(group) >= MIN_SCORE + group.choice(neighbourhood))
                         .map(group -> Acquaintance.of(group, neighbourhood))
                         .toList()),
                 stamp);

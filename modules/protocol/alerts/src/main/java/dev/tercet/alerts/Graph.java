@@ -24,7 +24,7 @@ interface Graph {
     /** Whether the stamp is so far behind T that counts there cost much more than those of a scan on time. */
     boolean isLongAgo(long stamp);
 
-    /** Each number's links, by their other ends. Only those that arrived after {@code since} have stamps. */
+    /** Each number's links, by their other ends, without dates. Only those that arrived after {@code since} have stamps. */
     List<List<Link>> contacts(long stamp, long since, List<Long> numbers, int limit);
 
     /** The strongest of those that are still known, among the edges that arrived between the two stamps. */
@@ -33,6 +33,6 @@ interface Graph {
     /** The links from some random numbers to larger ones, without stamps or dates. */
     List<Link> sample(long stamp);
 
-    /** The same links, in the same order, with the dates of their first calls. */
+    /** The same links, in the same order, with the dates of their first calls. One that is not there gets none. */
     List<Link> dated(long stamp, List<Link> links);
 }

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,6 +34,9 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
     /** A class or a group chat has many new links, but many of its pairs have none. */
     private static final double SLOW_DENSITY = 0.74;
 
+    /** Links come unevenly, so a second look waits for this share of the group's age more than its pace suggests. */
+    private static final double SPARE_SPANS = 0.25;
+
     /** From 1 on, the rest of this group is worth reading: its members could have half of the links that a ring needs. */
     double promise() {
         return surprise.digits() < PROMISING_DIGITS ? 0 : 2 * pairs() / linksNeeded();
@@ -45,13 +49,26 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
 
     /** Whether it has enough sudden links for the time that they took, and for its size. */
     boolean isKnitEnough() {
-        return surprise.sudden().size() >= linksNeeded()
-                && links.size() >= pairs() * (QUICK_DENSITY + (SLOW_DENSITY - QUICK_DENSITY) * Math.min(1, slowness()));
+        return missingLinks() <= 0;
+    }
+
+    /** The stamp by which it will have enough links at its pace so far or, if it is finished, be twice as old. */
+    long nextLook(boolean isUnfinished) {
+        List<Link> sudden = surprise.sudden();
+        double spans = isUnfinished ? Math.min(1, SPARE_SPANS + Math.max(0, missingLinks()) / sudden.size()) : 1;
+        return sudden.getLast().minute() + (long) (spans * spanMillis());
+    }
+
+    private double missingLinks() {
+        double density = QUICK_DENSITY + (SLOW_DENSITY - QUICK_DENSITY) * Math.min(1, slowness());
+        return Math.max(linksNeeded() - surprise.sudden().size(), pairs() * density - links.size());
     }
 
     /** The other numbers that several members were linked to while it formed. */
     Stream<Long> fringe(Neighbourhood neighbourhood) {
-        return tiesOut(neighbourhood).entrySet().stream()
+        return tiesOut(neighbourhood, member -> neighbourhood.recentOf(member).size() < Ring.MAX_MEMBERS)
+                .entrySet()
+                .stream()
                 .filter(other -> other.getValue() > 1)
                 .map(Map.Entry::getKey);
     }
@@ -61,7 +78,7 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
      * Victims whom the members share are no such thing, since they do not call each other.
      */
     boolean isACorner(Neighbourhood neighbourhood) {
-        Map<Long, Integer> ties = tiesOut(neighbourhood);
+        Map<Long, Integer> ties = tiesOut(neighbourhood, neighbourhood::isQuiet);
         int knit = ties.entrySet().stream()
                 .filter(other -> other.getValue() > 1
                         && !Collections.disjoint(
@@ -75,22 +92,22 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
     /** The digits of surprise that a search gains by picking each member's links from among all its recent ones. */
     double choice(Neighbourhood neighbourhood) {
         return members.stream()
-                .mapToDouble(member -> StrictMath.log10(
-                        Math.max(1, (double) neighbourhood.recentOf(member).size() / members.size())))
+                .mapToDouble(
+                        member -> StrictMath.log10(Math.max(1, neighbourhood.recentCount(member) / members.size())))
                 .sum();
     }
 
-    long spanMillis() {
+    private long spanMillis() {
         List<Link> sudden = surprise.sudden();
         return sudden.getLast().minute() - sudden.getFirst().minute();
     }
 
     /** By other number, how many members were linked to it while the group formed. Busy ones coincide by chance, so they are left out. */
-    private Map<Long, Integer> tiesOut(Neighbourhood neighbourhood) {
+    private Map<Long, Integer> tiesOut(Neighbourhood neighbourhood, Predicate<Long> isQuiet) {
         long from = surprise.sudden().getFirst().minute() - spanMillis() - Dates.stampOf(Dates.MINUTE);
         Map<Long, Integer> ties = new TreeMap<>();
         members.stream()
-                .filter(neighbourhood::isQuiet)
+                .filter(isQuiet)
                 .forEach(member -> neighbourhood.recentOf(member).forEach((other, link) -> {
                     if (link.minute() >= from) {
                         ties.merge(other, 1, Integer::sum);
@@ -100,7 +117,7 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
         return ties;
     }
 
-    private double linksNeeded() {
+    double linksNeeded() {
         return QUICK_LINKS + MORE_LINKS_PER_TENFOLD * slowness();
     }
 

@@ -2,6 +2,7 @@ package dev.tercet.alerts;
 
 import dev.tercet.model.Dates;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,15 +11,26 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
-/** The part of the graph that one scan has read: all contacts of some numbers, and which of those links are <i>recent</i>: live, and young enough to have their minutes. */
+/** The part of the graph that one scan has read: all contacts of some numbers, and which of those links are <i>recent</i>: live, and young enough to have their minutes. A link that was not dated counts as old. */
 final class Neighbourhood {
+    /** So many of a number's other links are dated to tell how many are recent. */
+    private static final int SAMPLED = 16;
+
     private final SequencedMap<Long, List<Link>> contacts = new LinkedHashMap<>();
     private final Map<Long, Map<Long, Link>> recent = new HashMap<>();
+    private final Set<Link.Ends> dated = new HashSet<>();
+    private final Map<Long, Sample> samples = new HashMap<>();
     private final Set<Long> leftOut;
+
+    /** @param among how many links were without a date when these were picked */
+    private record Sample(List<Long> others, int among) {}
 
     Neighbourhood(Set<Long> leftOut) {
         this.leftOut = new HashSet<>(leftOut);
@@ -26,12 +38,62 @@ final class Neighbourhood {
 
     /** @param row ascending */
     void add(long number, List<Link> row) {
-        contacts.put(number, row);
-        for (Link link : row) {
-            long other = link.otherThan(number);
-            if (Dates.isLive(link.date()) && !leftOut.contains(other)) {
-                recent.computeIfAbsent(number, _ -> new HashMap<>()).put(other, link);
-                recent.computeIfAbsent(other, _ -> new HashMap<>()).put(number, link);
+        List<Link> links = new ArrayList<>(row);
+        // The other end's row may have the date already.
+        links.replaceAll(
+                link -> find(link.otherThan(number), /* other= */ number).orElse(link));
+        contacts.put(number, links);
+    }
+
+    /** The links that have just arrived, and those to a number that was read or is shared. No other can be in a triangle. */
+    List<Link> toDate() {
+        long[] named = contacts.entrySet().stream()
+                .flatMapToLong(row -> LongStream.concat(
+                        LongStream.of(row.getKey()),
+                        row.getValue().stream().mapToLong(link -> link.otherThan(row.getKey()))))
+                .sorted()
+                .toArray();
+        long[] twice = IntStream.range(1, named.length)
+                .filter(i -> named[i] == named[i - 1])
+                .mapToLong(i -> named[i])
+                .toArray();
+        return contacts.entrySet().stream()
+                .flatMap(row -> row.getValue().stream()
+                        .filter(link -> link.stamp() != Link.OLD
+                                || Arrays.binarySearch(twice, link.otherThan(row.getKey())) >= 0))
+                .filter(link -> dated.add(link.ends()))
+                .toList();
+    }
+
+    /** Picks links at even distances among the undated ones of each number. */
+    List<Link> toSample(List<Long> numbers) {
+        List<Link> links = new ArrayList<>();
+        for (long number : numbers) {
+            List<Link> rest = linksOf(number).stream()
+                    .filter(link -> !dated.contains(link.ends()))
+                    .toList();
+            int size = Math.min(SAMPLED, rest.size());
+            List<Link> picked = IntStream.range(0, size)
+                    .mapToObj(i -> rest.get(i * rest.size() / size))
+                    .toList();
+            samples.put(
+                    number,
+                    new Sample(
+                            picked.stream().map(link -> link.otherThan(number)).toList(), rest.size()));
+            links.addAll(picked);
+        }
+        return links;
+    }
+
+    void date(Link link) {
+        for (long number : List.of(link.low(), link.high())) {
+            List<Link> row = contacts.getOrDefault(number, List.of());
+            int at = placeOf(number, link.otherThan(number));
+            if (at >= 0) {
+                row.set(at, link);
+            }
+            if (Dates.isLive(link.date()) && !leftOut.contains(link.low()) && !leftOut.contains(link.high())) {
+                recent.computeIfAbsent(number, _ -> new HashMap<>()).put(link.otherThan(number), link);
             }
         }
     }
@@ -71,7 +133,14 @@ final class Neighbourhood {
     }
 
     boolean isQuiet(long number) {
-        return contacts.containsKey(number) && recentOf(number).size() < Ring.MAX_MEMBERS;
+        return samples.containsKey(number) && recentCount(number) < Ring.MAX_MEMBERS;
+    }
+
+    /** An estimate, for a number that was sampled. */
+    double recentCount(long number) {
+        Sample sample = Objects.requireNonNull(samples.get(number));
+        long hits = sample.others.stream().filter(recentOf(number)::containsKey).count();
+        return recentOf(number).size() + (hits == 0 ? 0 : hits * ((double) sample.among / sample.others.size() - 1));
     }
 
     /** Those of a number that was read, apart from any that are left out. */
@@ -99,9 +168,16 @@ final class Neighbourhood {
 
     /** In the first number's row, if that was read. */
     Optional<Link> find(long number, long other) {
-        List<Link> row = contacts.getOrDefault(number, List.of());
-        int at = Collections.binarySearch(
-                row, Link.between(number, other), Comparator.comparingLong(link -> link.otherThan(number)));
-        return at < 0 ? Optional.empty() : Optional.of(row.get(at));
+        int at = contacts.containsKey(number) ? placeOf(number, other) : -1;
+        return at < 0
+                ? Optional.empty()
+                : Optional.of(contacts.getOrDefault(number, List.of()).get(at));
+    }
+
+    private int placeOf(long number, long other) {
+        return Collections.binarySearch(
+                contacts.getOrDefault(number, List.of()),
+                Link.between(number, other),
+                Comparator.comparingLong(link -> link.otherThan(number)));
     }
 }

@@ -60,7 +60,7 @@ final class Scanner {
             state.changed().await(isInCharge);
             // A node that is no longer in charge drops the edges that it meant to look at again, since it would miss
             // erasures.
-            Detector detector = new Detector(graph, tuning, timetable.windowS(), scheduler::offload);
+            Detector detector = new Detector(graph, tuning, timetable.windowS(), scheduler::offload, Double.MAX_VALUE);
             while (isInCharge.getAsBoolean()) {
                 try {
                     if (state.changed().await(this::isDue, timetable.stepMillis())) {

@@ -237,6 +237,17 @@ class DetectorTest {
         assertThat(trial.recall()).as("%s", trial).isGreaterThanOrEqualTo(0.8);
     }
 
+    @Test
+    void theLeadsThatAScanHasRoomForAtTheRealRateFindMostRings() {
+        Trial trial = new Trial(0, 2.5, 0.5).run(Province.generate(2, 30_000, 100));
+
+        assertThat(trial.reads.perScan(trial.reads.rows))
+                .as("%s", trial)
+                .isLessThan(TUNING.rowsPerScan(100_000_000_000L));
+        assertThat(trial.reads.datedRows).as("%s", trial).isLessThan(trial.reads.contacts / 5);
+        assertThat(trial.recall()).as("%s", trial).isGreaterThanOrEqualTo(0.8);
+    }
+
     /** Strangers call each other 50 times a second, and have done so for ten minutes. */
     private Traffic strangers(int seconds) {
         Traffic traffic = new Traffic(seconds);

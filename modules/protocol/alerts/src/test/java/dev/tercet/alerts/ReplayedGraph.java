@@ -44,9 +44,9 @@ final class ReplayedGraph implements Graph {
     private final NavigableSet<Long> inRandomOrder =
             new TreeSet<>(Comparator.comparingLong(number -> Numbers.hash(number, 1)));
     private long edges;
-    long liveEdges;
-    long contactsRead;
-    long cluesGiven;
+    Reads reads = new Reads();
+    /** The pace is sampled as often in a network of any size, so that is not counted. */
+    private boolean isSampling;
     /** Whether every scan is long after its window, so that past counts cost too much. */
     boolean isLate;
     /** Above 0 this is a corner of a far larger network, whose stronger clues and surges crowd out the others here. */
@@ -141,16 +141,12 @@ final class ReplayedGraph implements Graph {
 
     @Override
     public List<List<Link>> contacts(long stamp, long since, List<Long> numbers, int limit) {
-        numbers.forEach(number -> contactsRead += rowOf(number).size());
-        Dates kept = Dates.keptAt(stamp);
+        reads.rows += numbers.size();
+        numbers.forEach(number -> reads.contacts += rowOf(number).size());
         return numbers.stream()
                 .map(number -> rowOf(number).stream()
                         .limit(limit)
-                        .map(link -> new Link(
-                                link.low(),
-                                link.high(),
-                                link.stamp() > since ? link.stamp() : Link.OLD,
-                                kept.fade(link.date())))
+                        .map(link -> new Link(link.low(), link.high(), link.stamp() > since ? link.stamp() : Link.OLD))
                         .toList())
                 .toList();
     }
@@ -159,12 +155,13 @@ final class ReplayedGraph implements Graph {
     public List<Clue> clues(long after, long stamp, int limit) {
         List<Clue> strongest = Clue.strongest(clues.stream(), limit);
         clues.clear();
-        cluesGiven += strongest.size();
+        reads.clues += strongest.size();
         return strongest;
     }
 
     @Override
     public List<Link> sample(long stamp) {
+        isSampling = true;
         return inRandomOrder.stream()
                 .flatMap(number -> rowOf(number).stream().filter(link -> link.low() == number))
                 .limit(5_000)
@@ -173,10 +170,18 @@ final class ReplayedGraph implements Graph {
 
     @Override
     public List<Link> dated(long stamp, List<Link> links) {
+        reads.datedRows +=
+                isSampling ? 0 : links.stream().mapToLong(Link::low).distinct().count();
+        isSampling = false;
         Dates kept = Dates.keptAt(stamp);
         return links.stream()
                 .map(link -> link.withDate(kept.fade(dateOf(link.low(), link.high()))))
                 .toList();
+    }
+
+    private int dateOf(long number, long other) {
+        int place = placeOf(number, other);
+        return place < 0 ? Dates.NONE : rowOf(number).get(place).date();
     }
 
     private Map<Long, Long> closedAfter(long stamp) {
@@ -199,7 +204,7 @@ final class ReplayedGraph implements Graph {
                 .filter(third -> placeOf(edge.otherThan(quieter), third) >= 0)
                 .toArray();
         boolean isScanned = edge.stamp() > Traffic.START - 10_000;
-        liveEdges += isScanned ? 1 : 0;
+        reads.newEdges += isScanned ? 1 : 0;
         float strength = 0;
         for (long third : thirds) {
             strength += third > edge.high() ? Clue.strengthOf(edge.date(), dateOf(edge.high(), third)) : 0;
@@ -235,10 +240,6 @@ final class ReplayedGraph implements Graph {
         }
         sizes.put(edge.stamp(), ++edges);
         return true;
-    }
-
-    private int dateOf(long number, long other) {
-        return rowOf(number).get(placeOf(number, other)).date();
     }
 
     private int placeOf(long number, long other) {

@@ -4,6 +4,7 @@ import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,14 +26,14 @@ final class Trial {
     /** The members of each alert that is listed at the end. */
     final List<List<Long>> raised = new ArrayList<>();
 
+    private final Map<List<Long>, String> reasons = new HashMap<>();
     private final List<Summary> falseAlerts = new ArrayList<>();
     private final Map<String, Integer> falseByKind = new TreeMap<>();
     private final Map<String, Integer> innocentsByKind = new TreeMap<>();
     private final long fileMillis;
     private final double leastStrength;
-    private long edges;
-    private long contactsRead;
-    private long clues;
+    private final double mostDoubt;
+    final Reads reads = new Reads();
 
     Trial() {
         this(0, 0);
@@ -40,13 +41,18 @@ final class Trial {
 
     /** See {@link ReplayedGraph} for both. */
     Trial(long fileMillis, double leastStrength) {
+        this(fileMillis, leastStrength, Double.MAX_VALUE);
+    }
+
+    Trial(long fileMillis, double leastStrength, double mostDoubt) {
+        this.mostDoubt = mostDoubt;
         this.fileMillis = fileMillis;
         this.leastStrength = leastStrength;
     }
 
     /**
      * The arguments are a generator, its people, their contacts (province, country) or its age in seconds (town, city), the
-     * first and the last seed, and any number of ways to run, each as SECONDS_BETWEEN_FILES/LEAST_STRENGTH.
+     * first and the last seed, and any number of ways to run, each as SECONDS_BETWEEN_FILES/LEAST_STRENGTH/MOST_DOUBT.
      */
     public static void main(String[] arguments) {
         int people = Integer.parseInt(arguments[1]);
@@ -54,7 +60,8 @@ final class Trial {
         List<Trial> trials = Stream.of(arguments)
                 .skip(5)
                 .map(way -> way.split("/", -1))
-                .map(way -> new Trial(1_000 * Long.parseLong(way[0]), Double.parseDouble(way[1])))
+                .map(way -> new Trial(
+                        1_000 * Long.parseLong(way[0]), Double.parseDouble(way[1]), Double.parseDouble(way[2])))
                 .toList();
         for (long seed = Long.parseLong(arguments[3]); seed <= Long.parseLong(arguments[4]); seed++) {
             Traffic traffic = switch (arguments[0]) {
@@ -66,17 +73,26 @@ final class Trial {
             trials.parallelStream().forEach(trial -> trial.run(traffic));
         }
         for (Trial trial : trials) {
-            System.out.println(trial.fileMillis / 1_000 + "/" + trial.leastStrength + ": " + trial + "\n  "
-                    + trial.raised.stream()
-                            .filter(trials.getFirst().raised::contains)
-                            .count() + " of " + trial.raised.size()
-                    + " alerts have exactly the members of one of the first way's");
+            System.out.println(
+                    trial.fileMillis / 1_000 + "/" + trial.leastStrength + "/" + trial.mostDoubt + ": " + trial + "\n  "
+                            + trial.raised.stream()
+                                    .filter(trials.getFirst().raised::contains)
+                                    .count() + " of " + trial.raised.size()
+                            + " alerts have exactly the members of one of the first way's");
+            trial.raised.stream()
+                    .filter(members -> !trials.getFirst().raised.contains(members))
+                    .forEach(members -> System.out.println("  only here: " + trial.reasons.get(members) + members));
+            trials.getFirst().raised.stream()
+                    .filter(members -> !trial.raised.contains(members))
+                    .forEach(members -> System.out.println(
+                            "  only there: " + trials.getFirst().reasons.get(members) + members));
         }
     }
 
     Trial run(Traffic traffic) {
         List<Summary> unmatched = new ArrayList<>(alerts(traffic));
         unmatched.stream().filter(Summary::isListed).forEach(alert -> raised.add(alert.members()));
+        unmatched.forEach(alert -> reasons.put(alert.members(), kindOf(alert, traffic) + ", " + alert.reason()));
         for (Traffic.Planted ring : traffic.rings) {
             var match = unmatched.stream()
                     .filter(alert -> matches(alert.members(), ring.members()))
@@ -113,13 +129,12 @@ final class Trial {
         }
         StringBuilder text = new StringBuilder(String.format(
                 Locale.ROOT,
-                "recall %.1f%% of %d, precision %.1f%% (%d false), %d clues and %d contacts read for 500,000 new edges%n",
+                "recall %.1f%% of %d, precision %.1f%% (%d false), %s%n",
                 100 * recall(),
                 count(outcome -> size(outcome) >= 5),
                 100 * precision(),
                 falseAlerts.size(),
-                500_000 * clues / edges,
-                500_000 * contactsRead / edges));
+                reads));
         groups.forEach((name, some) -> text.append(
                 "  " + name + " " + some.stream().filter(Outcome::isFound).count() + "/" + some.size() + ";"));
         Map<Integer, Integer> falseBySize = new TreeMap<>();
@@ -129,35 +144,39 @@ final class Trial {
 
     /** All that were raised, and so were sent to the webhook, also those that a larger one has taken in. */
     List<Summary> alerts(Traffic traffic) {
-        ReplayedGraph graph = new ReplayedGraph(traffic, fileMillis);
-        graph.leastStrength = leastStrength;
-        Detector detector = new Detector(graph, TUNING, Supplier::get);
         List<StoredAlert> alerts = new ArrayList<>();
+        for (Ring ring : replay(traffic)) {
+            List<StoredAlert> related = alerts.stream()
+                    .filter(alert -> Growth.belongsTo(ring, alert.summary()))
+                    .toList();
+            if (related.isEmpty()) {
+                alerts.add(StoredAlert.raise(alerts.size() + 1, ring));
+            } else {
+                Growth.of(related, ring)
+                        .forEach(alert -> alerts.set((int) alert.summary().id() - 1, alert));
+            }
+        }
+        return alerts.stream()
+                .map(StoredAlert::summary)
+                .sorted(Comparator.comparingDouble(Summary::score).reversed())
+                .toList();
+    }
+
+    private List<Ring> replay(Traffic traffic) {
+        ReplayedGraph graph = new ReplayedGraph(traffic, fileMillis);
+        graph.reads = reads;
+        graph.leastStrength = leastStrength;
+        Detector detector = new Detector(graph, TUNING, TUNING.windowS, Supplier::get, mostDoubt);
+        List<Ring> rings = new ArrayList<>();
         long lastCall = Traffic.START;
         for (long stamp = Traffic.START;
                 graph.nextStamp() < Long.MAX_VALUE || stamp <= lastCall + 60_000;
                 stamp += TUNING.stepMillis) {
             lastCall = graph.nextStamp() <= stamp ? stamp : lastCall;
-            long oldest = stamp - TUNING.lookBackS * 1000L;
-            for (Ring ring : detector.scan(stamp - TUNING.stepMillis, stamp, oldest, Lists.EMPTY)) {
-                List<StoredAlert> related = alerts.stream()
-                        .filter(alert -> Growth.belongsTo(ring, alert.summary()))
-                        .toList();
-                if (related.isEmpty()) {
-                    alerts.add(StoredAlert.raise(alerts.size() + 1, ring));
-                } else {
-                    Growth.of(related, ring)
-                            .forEach(alert -> alerts.set((int) alert.summary().id() - 1, alert));
-                }
-            }
+            rings.addAll(
+                    detector.scan(stamp - TUNING.stepMillis, stamp, stamp - TUNING.lookBackS * 1000L, Lists.EMPTY));
         }
-        contactsRead += graph.contactsRead;
-        clues += graph.cluesGiven;
-        edges += graph.liveEdges;
-        return alerts.stream()
-                .map(StoredAlert::summary)
-                .sorted(Comparator.comparingDouble(Summary::score).reversed())
-                .toList();
+        return rings;
     }
 
     private static String kindOf(Summary alert, Traffic traffic) {

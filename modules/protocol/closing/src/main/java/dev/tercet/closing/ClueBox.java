@@ -33,6 +33,9 @@ public final class ClueBox {
     private final Scheduler scheduler;
     private final ClusterState state;
     private List<Clue> held = new ArrayList<>();
+    /** Until the next scan makes room, a clue that is no stronger would only be dropped. */
+    private float floor;
+
     private int looks = MOST_LOOKS;
 
     ClueBox(Scheduler scheduler, ClusterState state) {
@@ -52,17 +55,19 @@ public final class ClueBox {
 
     void add(List<Clue> clues, int looksTaken) {
         looks -= looksTaken;
-        held.addAll(clues);
+        clues.stream().filter(clue -> clue.strength() > floor).forEach(held::add);
         if (held.size() > 2 * KEPT) {
             List<Clue> all = held;
             held = new ArrayList<>();
             List<Clue> kept = strongest(
                     all, new Ask(state.progress().watermark() - state.record().historyEpochs(), Long.MAX_VALUE, KEPT));
             held.addAll(kept);
+            floor = kept.size() == KEPT ? kept.getLast().strength() : 0;
         }
     }
 
     Found take(Ask ask) {
+        floor = 0;
         held.removeIf(clue -> clue.epoch() <= ask.after);
         return new Found(held.isEmpty() ? List.of() : strongest(List.copyOf(held), ask));
     }

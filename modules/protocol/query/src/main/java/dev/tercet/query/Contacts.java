@@ -101,12 +101,22 @@ public final class Contacts {
 
     /** For each number, its first {@code limit} contacts above {@code after}, in ascending order. */
     public List<Contact[]> of(long[] numbers, long epoch, long sinceEpoch, long after, int limit) {
+        return list(numbers, epoch, sinceEpoch, after, limit, true);
+    }
+
+    /** The same from the first contact on, without the dates, which take a look-up each. */
+    public List<Contact[]> undated(long[] numbers, long epoch, long sinceEpoch, int limit) {
+        return list(numbers, epoch, sinceEpoch, 0, limit, false);
+    }
+
+    private List<Contact[]> list(
+            long[] numbers, long epoch, long sinceEpoch, long after, int limit, boolean withDates) {
         watermarks.requireAgreement();
         Map<Integer, List<Integer>> byDuty = indexesByDuty(numbers, epoch);
         List<GraphCalls.ContactLists> replies = fanOut.each(byDuty.entrySet(), duty -> {
             long[] asked = duty.getValue().stream().mapToLong(i -> numbers[i]).toArray();
             return graphs.contacts(
-                    new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit, true));
+                    new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit, withDates));
         });
         return budget.begin(timeoutMillis).offload(() -> {
             List<List<Contact>> found = Stream.<List<Contact>>generate(ArrayList::new)

@@ -80,6 +80,14 @@ final class LoadCommand implements Callable<Integer> {
     private @Nullable Long startMs;
 
     @Option(
+            names = "--replay",
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
+            description =
+                    "Date the calls as if this much time passed during the run, and ended with it. It needs a rate.")
+    private @Nullable Integer replayS;
+
+    @Option(
             names = "--history",
             paramLabel = "FILE",
             description = "Keep what was sent and answered, for verify and --report. Name it *" + History.SUFFIX + ".")
@@ -140,7 +148,18 @@ final class LoadCommand implements Callable<Integer> {
         if (historyFile == null) {
             file.toFile().deleteOnExit();
         }
-        return load.drive(nodes, file, LoadText.progress(output));
+        return load.drive(replayS == null ? nodes : replaying(nodes, load, replayS), file, LoadText.progress(output));
+    }
+
+    private static List<NodeClient> replaying(List<NodeClient> nodes, Load load, int seconds) {
+        if (load.recordsPerS() == 0) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "--replay needs a --rate other than max");
+        }
+        double runS = (double) (load.untilRecord() - load.fromRecord()) / load.recordsPerS();
+        long end = load.startMs() + Math.round(1_000 * runS);
+        return nodes.stream()
+                .map(node -> node.datedBy(() -> end - Math.round((end - System.currentTimeMillis()) * seconds / runS)))
+                .toList();
     }
 
     private int report(List<History> histories) {

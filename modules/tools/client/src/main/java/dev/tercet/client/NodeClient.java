@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +42,17 @@ public final class NodeClient extends Requests {
     private final URI url;
     private final @Nullable String site;
     private final boolean isBackfill;
+    private final LongSupplier callTimes;
     private final PauseDetector pauses;
 
     /** @param site null if not known */
     public NodeClient(Transport transport, URI url, @Nullable String site) {
-        this(transport, url, site, false);
+        this(transport, url, site, false, () -> Ingest.ANY_TIME);
     }
 
-    private NodeClient(Transport transport, URI url, @Nullable String site, boolean isBackfill) {
+    private NodeClient(
+            Transport transport, URI url, @Nullable String site, boolean isBackfill, LongSupplier callTimes) {
+        this.callTimes = callTimes;
         this.isBackfill = isBackfill;
         this.transport = transport;
         this.url = url;
@@ -57,7 +61,12 @@ public final class NodeClient extends Requests {
     }
 
     NodeClient forBackfill() {
-        return new NodeClient(transport, url, site, true);
+        return new NodeClient(transport, url, site, true, callTimes);
+    }
+
+    /** The same node, for a sender whose calls were made at the stamps that this clock shows. */
+    public NodeClient datedBy(LongSupplier clock) {
+        return new NodeClient(transport, url, site, isBackfill, clock);
     }
 
     public URI url() {
@@ -88,7 +97,7 @@ public final class NodeClient extends Requests {
 
     /** The same, but the batch is refused with TOO_LATE rather than stamped later than {@code notAfter}. */
     public Attempt send(@Nullable String producer, long sequence, byte[] packed, long notAfter) {
-        return send(producer, sequence, packed, notAfter, Ingest.ANY_TIME);
+        return send(producer, sequence, packed, notAfter, callTimes.getAsLong());
     }
 
     Attempt send(@Nullable String producer, long sequence, byte[] packed, long notAfter, long calledAt) {

@@ -25,7 +25,7 @@ import org.openqa.selenium.Keys;
 /** An analyst clears a long inbox from the keyboard, and follows a number. */
 @EnabledIf(value = "dev.tercet.e2e.Browser#isInstalled", disabledReason = "chromium or chromedriver is not on the PATH")
 class ConsoleCasesTest {
-    private static final int RINGS = 120;
+    private static final int RINGS = 500;
     private static final long FIRST = 4_790_000_000L;
 
     @TempDir
@@ -47,7 +47,7 @@ class ConsoleCasesTest {
                     .save(
                             null,
                             0,
-                            Edges.wrap(LongStream.range(34_100_000_000L, 34_100_200_000L)
+                            Edges.wrap(LongStream.range(34_100_000_000L, 34_101_000_000L)
                                     .toArray()));
             Edges rings = new Edges(0);
             LongStream.range(0, RINGS).forEach(ring -> rings.addAll(clique(FIRST + 100 * ring, 8)));

@@ -19,6 +19,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,14 +98,27 @@ class KafkaSourceTest {
 
     private void jsonIsMappedAndNormalisedAndItsRejectsAreCounted(Broker broker, LocalCluster cluster)
             throws Exception {
+        Instant calledAt = Instant.now().minus(Duration.ofHours(3)).truncatedTo(ChronoUnit.MINUTES);
         try (var producer = new KafkaProducer<>(broker.settings(), new StringSerializer(), new StringSerializer())) {
             for (String callee : List.of("\"912 34 568\"", "4791234569", "null")) {
-                producer.send(new ProducerRecord<>("json", "{\"from\": \"+47 91234567\", \"to\": " + callee + "}"));
+                producer.send(new ProducerRecord<>(
+                        "json",
+                        "{\"from\": \"+47 91234567\", \"to\": " + callee + ", \"at\": \""
+                                + calledAt.atOffset(ZoneOffset.ofHours(2)) + "\"}"));
             }
+            producer.send(new ProducerRecord<>(
+                    "json", "{\"from\": 4791234567, \"to\": 4791234570, \"at\": \"01/02/2027 10:00 UTC\"}"));
         }
         try (Program source = source(
-                broker, cluster, "--topic=json", "--group=json", "--format=json", "--fields=from,to", "--region=NO")) {
-            source.awaitOutput("2 records acknowledged, 1 dead letters");
+                broker,
+                cluster,
+                "--topic=json",
+                "--group=json",
+                "--format=json",
+                "--fields=from,to",
+                "--region=NO",
+                "--time-field=at")) {
+            source.awaitOutput("2 records acknowledged, 2 dead letters");
             source.awaitOutput("the field to is missing");
         }
         Moment soon = Moment.atLeast(System.currentTimeMillis() + 2_000);
@@ -113,6 +128,12 @@ class KafkaSourceTest {
                         .subscribers())
                 .extracting(Answers.Subscriber::contacts)
                 .containsExactly(2L, 1L);
+        assertThat(cluster.client()
+                        .withPatience(TIMEOUT)
+                        .contacts(4791234567L, 10, null, soon)
+                        .contacts())
+                .extracting(Answers.Contact::firstSeen)
+                .containsOnly(calledAt.toEpochMilli());
     }
 
     private void aMistypedOrMisreadTopicEndsTheSourceAndChangesNothing(Broker broker, LocalCluster cluster, Admin admin)

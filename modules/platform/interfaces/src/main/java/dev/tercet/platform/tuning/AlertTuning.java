@@ -43,14 +43,17 @@ public final class AlertTuning extends DerivedSection {
     /** A scan ranks this many of the top surgers against their own past. With 2,000, busy people crowded rings out. */
     public final int surgers = 10_000;
 
-    /** It reads the contacts of this many of them, and of as many ends of clues. Two members show a whole ring. */
+    /** It reads the contacts of this many of them. Two members show a whole ring. */
     public final int suspects = 200;
 
     /** A number with more contacts is a hub, and never a member of a ring. */
     public final int hubContacts = 4_096;
 
-    /** One read of contacts has room for this many, which is enough for several rings whose members call widely. */
-    public final int contactsPerRead = 100_000;
+    /** Each number is sure of room for this many contacts, so that busy ones cannot hide the others. */
+    public final int usualContacts = 250;
+
+    /** One read has room for this many more, which is enough for several rings whose members call widely. */
+    public final int extraContacts = 100_000;
 
     /** An alert that has been quiet for this long takes nothing more in. */
     public final long quietMillis = DAY_MILLIS;
@@ -90,6 +93,11 @@ public final class AlertTuning extends DerivedSection {
 
     /** Its longest pause, which bounds how late alerts are once the receiver is back. */
     public final long webhookMaxPauseMillis = 60_000;
+
+    /** How many numbers' contacts a scan reads in all. The most take about 50 MB, which a small network's nodes may lack. */
+    public int rowsPerScan(long edges) {
+        return Math.clamp(edges / 50_000, 1_600, 4_000);
+    }
 
     AlertTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);

@@ -1,0 +1,78 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Answers;
+import dev.tercet.platform.tuning.AlertTuning;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Fills the {@link Neighbourhood} of one scan, within its limits. A date lies in the row of its link's smaller end, so
+ * dating all contacts of a number would read a hundred rows. Only the few that can matter are dated.
+ */
+final class Reading {
+    private final Graph graph;
+    private final AlertTuning tuning;
+    private final Detector.Offload offload;
+    private final Neighbourhood neighbourhood;
+    private final long stamp;
+    private final long since;
+    private boolean wasCutShort;
+
+    /** @param since links that arrived after this get their stamps */
+    Reading(
+            Graph graph,
+            AlertTuning tuning,
+            Detector.Offload offload,
+            Neighbourhood neighbourhood,
+            long stamp,
+            long since) {
+        this.graph = graph;
+        this.tuning = tuning;
+        this.offload = offload;
+        this.neighbourhood = neighbourhood;
+        this.stamp = stamp;
+        this.since = since;
+    }
+
+    /** @param wanted the most important first */
+    void read(List<Answers.Subscriber> wanted, int mostRows) {
+        List<Long> numbers = new ArrayList<>();
+        long room = tuning.extraContacts;
+        for (Answers.Subscriber one : wanted) {
+            long extra = Math.max(0, one.contacts() - tuning.usualContacts);
+            if (one.contacts() > tuning.hubContacts) {
+                neighbourhood.leaveOut(one.subscriber());
+            } else if (extra <= room && neighbourhood.read().size() + numbers.size() < mostRows) {
+                room -= extra;
+                numbers.add(one.subscriber());
+            } else {
+                wasCutShort = true;
+            }
+        }
+        List<List<Link>> rows = graph.contacts(stamp, since, numbers, tuning.hubContacts);
+        date(offload.run(() -> {
+            IntStream.range(0, rows.size()).forEach(i -> neighbourhood.add(numbers.get(i), rows.get(i)));
+            return neighbourhood.toDate();
+        }));
+    }
+
+    /** Finds out about how many recent links these numbers have. */
+    void sample(List<Long> numbers) {
+        date(offload.run(() -> neighbourhood.toSample(numbers)));
+    }
+
+    boolean wasCutShort() {
+        return wasCutShort;
+    }
+
+    private void date(List<Link> links) {
+        if (!links.isEmpty()) {
+            List<Link> dated = graph.dated(stamp, links);
+            offload.run(() -> {
+                dated.forEach(neighbourhood::date);
+                return true;
+            });
+        }
+    }
+}
