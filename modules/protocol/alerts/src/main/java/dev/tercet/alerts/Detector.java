@@ -3,12 +3,9 @@ package dev.tercet.alerts;
 import dev.tercet.api.Alerts.ListName;
 import dev.tercet.api.Answers;
 import dev.tercet.platform.tuning.AlertTuning;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -23,17 +20,10 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>It starts from {@link Clues}, and from {@link Suspects} among those who closed the most triangles.
  *   <li>Their contacts are read and searched for groups. A promising group's other members are then read too.
- *   <li>A {@link Group} must be sudden, tightly knit and whole, and have no {@link Acquaintance}. Its score is its {@link
- *       Surprise}, less what chance gives in a network of this size.
+ *   <li>The {@link Judge} says which of them are rings.
  * </ol>
  */
 final class Detector {
-    /** Such a group has one chance in a thousand to appear anywhere by coincidence. */
-    private static final double MIN_SCORE = 3;
-
-    /** About this many edges of a network make one group in which a coincidence could happen just now. */
-    private static final int EDGES_PER_CHANCE = 10_000;
-
     /** The ends of an edge, its triangles, the rest of their group, and that group's fringe. */
     private static final int MAX_READS = 4;
 
@@ -102,19 +92,19 @@ final class Detector {
                 .distinct()
                 .toList();
         wasCutShort = clues.isFull();
-        List<Answers.Subscriber> unread = Stream.concat(suspects.stream(), counts(stamp, ends).stream())
+        Neighbourhood neighbourhood = new Neighbourhood(leftOut);
+        Reading reading = new Reading(graph, tuning, offload, neighbourhood, stamp, since);
+        List<Answers.Subscriber> unread = Stream.concat(suspects.stream(), reading.counts(ends).stream())
                 .distinct()
                 .toList();
 
-        Neighbourhood neighbourhood = new Neighbourhood(leftOut);
-        Reading reading = new Reading(graph, tuning, offload, neighbourhood, stamp, since);
         List<Group> groups = List.of();
         for (int reads = 1; !unread.isEmpty(); reads++) {
             reading.read(unread, rows);
             GroupSearch search = new GroupSearch(neighbourhood, pace);
             List<Group> found = offload.run(() -> search.groups(windowStart, seeds).stream()
                     .filter(group -> group.promise() >= 1
-                            || (isWatched(group, watched) && group.surprise().digits() >= Group.PROMISING_DIGITS))
+                            || (group.hasAnyOf(watched) && group.surprise().digits() >= Group.PROMISING_DIGITS))
                     .sorted(Comparator.comparingDouble(
                             group -> -group.surprise().digits()))
                     .toList());
@@ -122,15 +112,11 @@ final class Detector {
             groups = found;
             unread = reads == MAX_READS
                     ? List.of()
-                    : counts(stamp, offload.run(() -> toRead(found, watched, neighbourhood)));
+                    : reading.counts(offload.run(() -> toRead(found, watched, neighbourhood)));
         }
-        List<Group> all = groups;
-        List<Group> sudden = offload.run(() -> all.stream()
-                .filter(group -> group.isMostlySudden() && neighbourhood.read().containsAll(group.members()))
-                .toList());
-        reading.sample(offload.run(() -> toSample(sudden, watched, neighbourhood)));
         wasCutShort |= reading.wasCutShort();
-        List<Ring> rings = judge(sudden, neighbourhood, pace, lists.thresholds(), stamp);
+        List<Ring> rings = new Judge(offload, reading, neighbourhood, pace, windowStart, stamp)
+                .rings(groups, lists.thresholds(), clues);
         searched = seeds;
         searchedAt = stamp;
         return rings;
@@ -159,12 +145,6 @@ final class Detector {
         return lastPace;
     }
 
-    private List<Answers.Subscriber> counts(long stamp, List<Long> numbers) {
-        return numbers.isEmpty()
-                ? List.of()
-                : graph.isLongAgo(stamp) ? graph.latestCounts(numbers) : graph.counts(stamp, numbers);
-    }
-
     /** The other members of promising groups, the contacts of watched numbers, and the fringes of groups that may be rings. */
     private List<Long> toRead(List<Group> groups, Set<Long> watched, Neighbourhood neighbourhood) {
         List<Long> reached =
@@ -179,95 +159,5 @@ final class Detector {
                 .distinct()
                 .limit(tuning.rowsPerScan(inflow.size()) / 3)
                 .toList();
-    }
-
-    /** The members of the groups that may raise an alert, and the others that were read and are tied to them. */
-    private static List<Long> toSample(List<Group> groups, Set<Long> watched, Neighbourhood neighbourhood) {
-        return groups.stream()
-                .filter(group -> group.isKnitEnough() || isWatched(group, watched))
-                .flatMap(group -> group.members().stream())
-                .flatMap(member -> Stream.concat(Stream.of(member), neighbourhood.recentOf(member).keySet().stream()))
-                .filter(neighbourhood.read()::contains)
-                .distinct()
-                .toList();
-    }
-
-    private List<Ring> judge(
-            List<Group> sudden, Neighbourhood neighbourhood, Pace pace, Map<Long, Integer> watched, long stamp) {
-        long windowStart = stamp - windowS * 1000L;
-        List<Group> whole = offload.run(() -> {
-            List<Group> finished = new ArrayList<>();
-            for (Group group : sudden) {
-                boolean isWhole = group.isKnitEnough() && !group.isACorner(neighbourhood);
-                clues.rest(group, !isWhole, windowStart, stamp);
-                if (isWhole) {
-                    finished.add(group);
-                }
-            }
-            return finished;
-        });
-        List<Group> ofStrangers = ofStrangers(
-                offload.run(() -> whole.stream()
-                        .filter(group -> score(group) >= MIN_SCORE + group.choice(neighbourhood))
-                        .map(group -> Acquaintance.of(group, neighbourhood))
-                        .toList()),
-                stamp);
-        return offload.run(() -> {
-            List<Ring> rings = sudden.stream()
-                    .filter(group -> isWatched(group, watched.keySet()) || ofStrangers.contains(group))
-                    .map(group -> new Ring(
-                            group.members(),
-                            group.links(),
-                            neighbourhood.linksOutOf(group.members()),
-                            group.surprise().sudden().stream()
-                                    .mapToLong(Link::stamp)
-                                    .filter(known -> known != Link.OLD)
-                                    .max()
-                                    .orElse(stamp),
-                            Math.round(10 * Math.max(score(group), MIN_SCORE)) / 10.0,
-                            group.closed(),
-                            group.reason(neighbourhood, pace)
-                                    + (isWatched(group, watched.keySet()) ? " A member is on the watch-list." : "")))
-                    .collect(Collectors.toCollection(ArrayList::new));
-            for (long number : neighbourhood.read()) {
-                Integer threshold = watched.get(number);
-                if (threshold != null
-                        && rings.stream().noneMatch(ring -> ring.members().contains(number))) {
-                    WatchedTriangles closed = WatchedTriangles.of(number, neighbourhood, windowStart);
-                    if (closed.triangles().size() >= threshold) {
-                        rings.add(closed.ring(neighbourhood, MIN_SCORE));
-                    }
-                }
-            }
-            rings.sort(Comparator.comparingDouble(Ring::score).reversed());
-            return rings;
-        });
-    }
-
-    /** One question serves all groups, so a scan that has found many does not fall behind. */
-    private List<Group> ofStrangers(List<Acquaintance> pasts, long stamp) {
-        List<Long> friends = offload.run(() -> pasts.stream()
-                .flatMap(past -> past.friends().entrySet().stream()
-                        .sorted(Comparator.comparingInt(
-                                friend -> -friend.getValue().size()))
-                        .limit(tuning.surgers / pasts.size()))
-                .map(Map.Entry::getKey)
-                .distinct()
-                .toList());
-        Map<Long, Long> contacts = counts(stamp, friends).stream()
-                .filter(friend -> friend.contacts() <= tuning.hubContacts)
-                .collect(Collectors.toMap(Answers.Subscriber::subscriber, Answers.Subscriber::contacts));
-        return offload.run(() -> pasts.stream()
-                .filter(past -> past.areStrangers(contacts, inflow.size()))
-                .map(Acquaintance::group)
-                .toList());
-    }
-
-    private double score(Group group) {
-        return group.surprise().digits() - StrictMath.log10(Math.max(1_000, (double) inflow.size() / EDGES_PER_CHANCE));
-    }
-
-    private static boolean isWatched(Group group, Set<Long> watched) {
-        return !Collections.disjoint(group.members(), watched);
     }
 }

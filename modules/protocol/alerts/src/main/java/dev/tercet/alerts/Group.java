@@ -52,6 +52,19 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
         return missingLinks() <= 0;
     }
 
+    /** Its members must have been sampled, unless it has too few links anyway. */
+    boolean isWhole(Neighbourhood neighbourhood) {
+        return isKnitEnough() && !isACorner(neighbourhood);
+    }
+
+    boolean hasAnyOf(Set<Long> numbers) {
+        return !Collections.disjoint(members, numbers);
+    }
+
+    int lastDate() {
+        return links.stream().mapToInt(Link::date).max().orElseThrow();
+    }
+
     /** The stamp by which it will have enough links at its pace so far or, if it is finished, be twice as old. */
     long nextLook(boolean isUnfinished) {
         List<Link> sudden = surprise.sudden();
@@ -77,7 +90,7 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
      * Whether it is only the densest corner of something larger and looser: a class, or a ring that is not whole yet.
      * Victims whom the members share are no such thing, since they do not call each other.
      */
-    boolean isACorner(Neighbourhood neighbourhood) {
+    private boolean isACorner(Neighbourhood neighbourhood) {
         Map<Long, Integer> ties = tiesOut(neighbourhood, neighbourhood::isQuiet);
         int knit = ties.entrySet().stream()
                 .filter(other -> other.getValue() > 1

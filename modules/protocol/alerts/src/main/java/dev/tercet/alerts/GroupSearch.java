@@ -7,7 +7,9 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Finds the groups in a {@link Neighbourhood}. Each starts as a new edge and the recent contacts that its ends share.
@@ -96,6 +99,29 @@ final class GroupSearch {
             }
         }
         return groups;
+    }
+
+    /**
+     * What a live scan would have found at each link that has come late, so that a file hides no group which was a ring
+     * only for a time. The smallest groups come first, and each one's latest stage.
+     */
+    static List<Group> stagesOf(List<Group> groups, Neighbourhood neighbourhood, Pace pace) {
+        Stream<Link> late = groups.stream()
+                .sorted(Comparator.comparingInt(group -> group.links().size()))
+                .flatMap(group -> group.surprise().sudden().reversed().stream())
+                .filter(link -> link.stamp() != Link.OLD && !link.arrivedAtOnce())
+                .distinct();
+        Set<Group> stages = new LinkedHashSet<>();
+        long stepsLeft = MAX_STEPS;
+        for (Iterator<Link> links = late.iterator(); links.hasNext() && stepsLeft > 0; ) {
+            Link link = links.next();
+            GroupSearch search = new GroupSearch(neighbourhood.until(link.date()), pace);
+            search.lastStep = stepsLeft;
+            search.search(link.low(), new ArrayDeque<>(List.of(link.high())), stepsLeft);
+            stages.addAll(search.groups);
+            stepsLeft -= search.steps;
+        }
+        return List.copyOf(stages);
     }
 
     /** Whether some new edges were left unsearched. */

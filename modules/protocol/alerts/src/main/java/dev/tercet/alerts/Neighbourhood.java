@@ -23,10 +23,12 @@ final class Neighbourhood {
     /** So many of a number's other links are dated to tell how many are recent. */
     private static final int SAMPLED = 16;
 
-    private final SequencedMap<Long, List<Link>> contacts = new LinkedHashMap<>();
-    private final Map<Long, Map<Long, Link>> recent = new HashMap<>();
+    private final SequencedMap<Long, List<Link>> contacts;
+    private final Map<Long, Map<Long, Link>> recent;
     private final Set<Link.Ends> dated = new HashSet<>();
-    private final Map<Long, Sample> samples = new HashMap<>();
+    private final Map<Long, Sample> samples;
+    private final int lastDate;
+    private final Map<Long, Map<Long, Link>> recentByThen = new HashMap<>();
     private final Set<Long> leftOut;
 
     /** @param among how many links were without a date when these were picked */
@@ -34,6 +36,23 @@ final class Neighbourhood {
 
     Neighbourhood(Set<Long> leftOut) {
         this.leftOut = new HashSet<>(leftOut);
+        contacts = new LinkedHashMap<>();
+        recent = new HashMap<>();
+        samples = new HashMap<>();
+        lastDate = Integer.MAX_VALUE;
+    }
+
+    private Neighbourhood(Neighbourhood whole, int lastDate) {
+        leftOut = whole.leftOut;
+        contacts = whole.contacts;
+        recent = whole.recent;
+        samples = whole.samples;
+        this.lastDate = lastDate;
+    }
+
+    /** A view for reading, in which later links are not recent, and are in no group. */
+    Neighbourhood until(int date) {
+        return new Neighbourhood(this, date);
     }
 
     /** @param row ascending */
@@ -116,7 +135,14 @@ final class Neighbourhood {
 
     /** A number's recent links, by their other end. Of one that was not read, only some are known. */
     Map<Long, Link> recentOf(long number) {
-        return recent.getOrDefault(number, Map.of());
+        Map<Long, Link> all = recent.getOrDefault(number, Map.of());
+        return lastDate == Integer.MAX_VALUE
+                ? all
+                : recentByThen.computeIfAbsent(number, _ -> {
+                    Map<Long, Link> earlier = new HashMap<>(all);
+                    earlier.values().removeIf(link -> link.date() > lastDate);
+                    return earlier;
+                });
     }
 
     /** The recent links from these numbers to others. Those of a busy number are left out, since it is linked to any group by chance. */
@@ -159,7 +185,10 @@ final class Neighbourhood {
         for (long low : members) {
             for (long high : members) {
                 if (low < high) {
-                    find(low, high).or(() -> find(high, low)).ifPresent(links::add);
+                    find(low, high)
+                            .or(() -> find(high, low))
+                            .filter(link -> link.date() <= lastDate)
+                            .ifPresent(links::add);
                 }
             }
         }

@@ -3,7 +3,10 @@ package dev.tercet.alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.platform.tuning.AlertTuning;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -60,6 +63,27 @@ final class Reading {
     /** Finds out about how many recent links these numbers have. */
     void sample(List<Long> numbers) {
         date(offload.run(() -> neighbourhood.toSample(numbers)));
+    }
+
+    List<Answers.Subscriber> counts(List<Long> numbers) {
+        return numbers.isEmpty()
+                ? List.of()
+                : graph.isLongAgo(stamp) ? graph.latestCounts(numbers) : graph.counts(stamp, numbers);
+    }
+
+    /** The counts of the friends that are shared the most. One question serves all groups, so a scan that has found many does not fall behind. */
+    Map<Long, Long> contactsOfFriends(List<Acquaintance> pasts) {
+        List<Long> friends = offload.run(() -> pasts.stream()
+                .flatMap(past -> past.friends().entrySet().stream()
+                        .sorted(Comparator.comparingInt(
+                                friend -> -friend.getValue().size()))
+                        .limit(tuning.surgers / pasts.size()))
+                .map(Map.Entry::getKey)
+                .distinct()
+                .toList());
+        return counts(friends).stream()
+                .filter(friend -> friend.contacts() <= tuning.hubContacts)
+                .collect(Collectors.toMap(Answers.Subscriber::subscriber, Answers.Subscriber::contacts));
     }
 
     boolean wasCutShort() {

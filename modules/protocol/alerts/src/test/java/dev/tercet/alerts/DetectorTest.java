@@ -222,6 +222,20 @@ class DetectorTest {
                 .containsExactlyInAnyOrder(numbers(1, 5), numbers(11, 18), numbers(21, 28));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 86_400_000})
+    void aRingThatLaterMeltsIntoALooseGroupIsRaisedFromAFileToo(long fileMillis) {
+        Traffic traffic = new Traffic(86_400);
+        LongStream.range(0, 100_000).forEach(_ -> traffic.backfill(stranger(), stranger()));
+        connect(traffic, SIX, START + 30_000, 60_000);
+        traffic.connect(
+                numbers(1, 14), () -> random.nextInt(5) < 2, () -> START + random.nextDouble(600_000, 7_200_000));
+
+        assertThat(new Trial(fileMillis, 0).alerts(traffic))
+                .singleElement()
+                .matches(alert -> alert.members().containsAll(SIX));
+    }
+
     @Test
     void victimsWhomAllItsMembersCallDoNotHideARing() {
         Traffic traffic = strangers(120);

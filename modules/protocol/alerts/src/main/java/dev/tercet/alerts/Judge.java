@@ -1,0 +1,116 @@
+package dev.tercet.alerts;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Says which of one scan's groups are rings. A {@link Group} must be sudden, tightly knit and whole, and have no {@link
+ * Acquaintance}. Its score is its {@link Surprise}, less what chance gives in a network of this size.
+ */
+record Judge(
+        Detector.Offload offload,
+        Reading reading,
+        Neighbourhood neighbourhood,
+        Pace pace,
+        long windowStart,
+        long stamp) {
+    /** Such a group has one chance in a thousand to appear anywhere by coincidence. */
+    private static final double MIN_SCORE = 3;
+
+    /** About this many edges of a network make one group in which a coincidence could happen just now. */
+    private static final int EDGES_PER_CHANCE = 10_000;
+
+    /**
+     * @param watched the threshold of each number on the watch-list
+     * @param clues learn which groups can rest
+     */
+    List<Ring> rings(List<Group> groups, Map<Long, Integer> watched, Clues clues) {
+        List<Group> sudden =
+                offload.run(() -> groups.stream().filter(this::canBeJudged).toList());
+        List<Group> stages = offload.run(() -> GroupSearch.stagesOf(sudden, neighbourhood, pace).stream()
+                .filter(stage -> canBeJudged(stage) && stage.isKnitEnough())
+                .toList());
+        reading.sample(offload.run(() -> toSample(Stream.concat(sudden.stream(), stages.stream())
+                .filter(group -> group.isKnitEnough() || group.hasAnyOf(watched.keySet())))));
+        List<Acquaintance> pasts = offload.run(() -> {
+            sudden.forEach(group -> clues.rest(group, !group.isWhole(neighbourhood), windowStart, stamp));
+            return Stream.concat(
+                            sudden.stream().filter(group -> standsOut(group, neighbourhood)),
+                            stages.stream().filter(stage -> standsOut(stage, neighbourhood.until(stage.lastDate()))))
+                    .map(group -> Acquaintance.of(group, neighbourhood))
+                    .toList();
+        });
+        Map<Long, Long> contacts = reading.contactsOfFriends(pasts);
+        return offload.run(() -> {
+            Set<Group> ofStrangers = pasts.stream()
+                    .filter(past -> past.areStrangers(contacts, pace.inflow().size()))
+                    .map(Acquaintance::group)
+                    .collect(Collectors.toSet());
+            List<Ring> rings = sudden.stream()
+                    .filter(group -> group.hasAnyOf(watched.keySet()) || ofStrangers.contains(group))
+                    .map(group -> ringOf(group, watched.keySet()))
+                    .collect(Collectors.toCollection(ArrayList::new));
+            for (Group stage : stages) {
+                if (ofStrangers.contains(stage)
+                        && rings.stream().noneMatch(ring -> ring.members().containsAll(stage.members()))) {
+                    rings.add(ringOf(stage, watched.keySet()));
+                }
+            }
+            for (long number : neighbourhood.read()) {
+                Integer threshold = watched.get(number);
+                if (threshold != null
+                        && rings.stream().noneMatch(ring -> ring.members().contains(number))) {
+                    WatchedTriangles closed = WatchedTriangles.of(number, neighbourhood, windowStart);
+                    if (closed.triangles().size() >= threshold) {
+                        rings.add(closed.ring(neighbourhood, MIN_SCORE));
+                    }
+                }
+            }
+            rings.sort(Comparator.comparingDouble(Ring::score).reversed());
+            return rings;
+        });
+    }
+
+    private boolean canBeJudged(Group group) {
+        return group.isMostlySudden() && neighbourhood.read().containsAll(group.members());
+    }
+
+    private boolean standsOut(Group group, Neighbourhood around) {
+        return group.isWhole(around) && score(group) >= MIN_SCORE + group.choice(around);
+    }
+
+    /** Their members, and the others that were read and are tied to those. */
+    private List<Long> toSample(Stream<Group> groups) {
+        return groups.flatMap(group -> group.members().stream())
+                .distinct()
+                .flatMap(member -> Stream.concat(Stream.of(member), neighbourhood.recentOf(member).keySet().stream()))
+                .filter(neighbourhood.read()::contains)
+                .distinct()
+                .toList();
+    }
+
+    private Ring ringOf(Group group, Set<Long> watched) {
+        return new Ring(
+                group.members(),
+                group.links(),
+                neighbourhood.linksOutOf(group.members()),
+                group.surprise().sudden().stream()
+                        .mapToLong(Link::stamp)
+                        .filter(known -> known != Link.OLD)
+                        .max()
+                        .orElse(stamp),
+                Math.round(10 * Math.max(score(group), MIN_SCORE)) / 10.0,
+                group.closed(),
+                group.reason(neighbourhood, pace) + (group.hasAnyOf(watched) ? " A member is on the watch-list." : ""));
+    }
+
+    private double score(Group group) {
+        return group.surprise().digits()
+                - StrictMath.log10(Math.max(1_000, (double) pace.inflow().size() / EDGES_PER_CHANCE));
+    }
+}
