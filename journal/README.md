@@ -75,6 +75,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [rings](rings.md): finding dense groups without searching the whole graph.
 - [alert-ranking](alert-ranking.md): ranking groups by surprise, and how many rings that finds.
 - [dated-alerts](dated-alerts.md): rings of an hour or a day at the full rate, by clues from the passes and the dates of calls.
+- [scans-at-the-real-rate](scans-at-the-real-rate.md): ranked leads, resting groups and few dates, so that a scan gets through 500,000 new edges.
 - [call-times](call-times.md): reading the time of a call from files and Kafka, and sending it in order.
 - [alert-store](alert-store.md): keeping alerts at two sites with no leader, and knowing a backfill.
 - [console](console.md): a console built round the inbox, and how forty analysts share it.
