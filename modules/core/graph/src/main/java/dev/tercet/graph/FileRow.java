@@ -53,19 +53,6 @@ final class FileRow {
         }
     }
 
-    /** After {@link #prefetchRuns}: first the table that says where the row's ages lie, and in a second call the ages. */
-    void prefetchAges(Prefetch prefetch, boolean hasTable) {
-        long page = file.peek(before);
-        if (page != 0 && place >= 0) {
-            if (hasTable) {
-                long start = page + Page.agesAt(page, place);
-                prefetch.add(start, Math.max(start, page + Page.agesAt(page, place + 1)));
-            } else {
-                prefetch.add(page + Page.runsAt(page, Page.rows(page)) - Long.BYTES);
-            }
-        }
-    }
-
     /** Asks the cache for the pages that could hold these ascending neighbours. */
     void want(long[] neighbours, int from, int to) {
         for (int i = from; i < to; ) {
@@ -152,7 +139,7 @@ final class FileRow {
     }
 
     /** Values are counted from the row's end. So a state first holds 1 + its entry's place, until that end is known. */
-    private static void readStatesInPage(
+    static void readStatesInPage(
             long page, int row, long[] neighbours, int from, int to, boolean withDates, Probe scratch, long[] states) {
         RunReader runs = scratch.runs;
         Page.loadRuns(page, row, runs);

@@ -60,6 +60,10 @@ final class FileRows {
     /** Wants the page in which the key's row may begin, and returns whether the next read has room for more. */
     boolean wantAhead(long key) {
         want(fences.pageBefore(key));
+        return hasRoomAhead();
+    }
+
+    boolean hasRoomAhead() {
         return cache.hasRoomAhead();
     }
 

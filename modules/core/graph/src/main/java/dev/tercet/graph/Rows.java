@@ -70,7 +70,8 @@ final class Rows {
         return take(group, entries, start, true);
     }
 
-    private int take(ShardGroup group, Entries entries, int start, boolean isLookup) {
+    /** Leaves out the file. */
+    private int takeAboveFile(ShardGroup group, Entries entries, int start, boolean isLookup) {
         long[] all = entries.keys.values;
         long nextShard = group.sharding.firstKey(group.sharding.shardOfKey(all[start]) + 1);
         int end = start;
@@ -85,6 +86,11 @@ final class Rows {
         starts[count] = end;
         locate(group.shardOf(all[start]), count);
         shard().lookups += isLookup ? size : 0;
+        return end;
+    }
+
+    private int take(ShardGroup group, Entries entries, int start, boolean isLookup) {
+        int end = takeAboveFile(group, entries, start, isLookup);
         for (int row = 0; row < rowsInFile; row++) {
             FileRows file = fileOf(shard(), entries, starts[row], isLookup);
             hasHalfPages |= file != shard().stored();
@@ -214,19 +220,13 @@ final class Rows {
      * @param withDates otherwise their dates mean nothing, and {@link HalfPages} may do
      */
     long[] states(ShardGroup group, Entries entries, boolean withDates) {
-        long[] states = new long[entries.size()];
+        long[] states = FileLookup.states(group, entries, withDates, probe);
         for (int start = 0, end; start < entries.size(); start = end) {
-            end = take(group, entries, start, !withDates);
+            end = takeAboveFile(group, entries, start, !withDates);
             shard().active().prefetchRows(activeSlots, size, prefetch);
             shard().frozen().prefetchRows(frozenSlots, size, prefetch);
-            for (int row = 0; row < rowsInFile; row++) {
-                stored[row].want(entries.neighbours.values, from(row), to(row));
-            }
-            prefetchPages();
-            prefetchAges(false);
-            prefetchAges(true);
             for (int row = 0; row < size; row++) {
-                readStates(row, entries.neighbours.values, from(row), to(row), withDates, states);
+                editStates(row, entries.neighbours.values, from(row), to(row), states);
             }
         }
         return states;
@@ -237,6 +237,10 @@ final class Rows {
         if (hasFile()) {
             stored[row].readStates(neighbours, from, to, withDates, probe, states);
         }
+        editStates(row, neighbours, from, to, states);
+    }
+
+    private void editStates(int row, long[] neighbours, int from, int to, long[] states) {
         shard().layer().edit(packedRows[row], neighbours, from, to, states);
         shard().frozen().edit(frozenSlots[row], neighbours, from, to, states);
         shard().active().edit(activeSlots[row], neighbours, from, to, states);
@@ -404,13 +408,6 @@ final class Rows {
         } else {
             stored[row].aim(file, keys[row]);
         }
-    }
-
-    private void prefetchAges(boolean hasTables) {
-        for (int row = 0; row < rowsInFile; row++) {
-            stored[row].prefetchAges(prefetch, hasTables);
-        }
-        prefetch.run();
     }
 
     /** First the directories of the pages that are in the cache, and then the rows to which they point. */

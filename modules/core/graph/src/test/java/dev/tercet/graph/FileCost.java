@@ -58,10 +58,10 @@ final class FileCost {
                 long[] hash = {0};
                 double rewriting = nanos(() -> MemoryDisk.complete(shard.rewrite(
                         reader, page -> hash[0] += ByteBuffer.wrap(page).getInt(), kept)));
-                double looking = LongStream.range(0, 10)
-                                .map(_ -> nanos(() -> new Rows().states(group, asked, false)))
-                                .sum()
-                        / 10.0;
+                double looking = LongStream.range(0, 60)
+                        .map(_ -> nanos(() -> new Rows().states(group, asked, false)))
+                        .sorted()
+                        .toArray()[30];
                 System.out.printf(
                         "rewriting %.1f ns an entry, a lookup %.0f ns, the file's hash %x%n",
                         rewriting / entries, looking / asked.size(), hash[0]);
