@@ -16,16 +16,15 @@ import java.util.List;
  * Decides whether a shadow site <i>stands by</i>: it copies the home site's changes and credits, and leaves its processors,
  * memory and disks to the duties whose home it is. A home leader asks for that while it is {@linkplain DiskLoad
  * disk-bound}, or while copies are {@linkplain CopyCost cheap}. The site computes again as soon as the home site lacks a
- * part, or the duty has lost a few seconds.
+ * part, or the duty has {@linkplain LostGround lost a few seconds}.
  *
  * <p>It also computes one <i>sample</i> epoch now and then, which the usual comparisons of replicas check against the home
  * site's. The samples are fixed by their numbers, so a team needs no agreement: each of its replicas stops copying just
  * before one, and leads until all have passed it.
  */
 final class Standby {
-    private final ClusterState state;
     private final Scheduler scheduler;
-    private final ClosingTuning tuning;
+    private final LostGround lost;
     private final Backoff helping;
     private final Counters counters;
     /** A whole number of steps, so that a sample is not among the epochs that coarse stamps leave empty. */
@@ -33,18 +32,13 @@ final class Standby {
 
     private boolean standsBy;
     private boolean samples;
-    private long slowestEpoch;
-
-    /** The duty has lost as much ground as this is in the past. */
-    private long keptUpMillis;
 
     Standby(Platform platform, ClusterState state) {
-        this.state = state;
         this.scheduler = platform.scheduler();
         this.counters = platform.counters();
-        this.tuning = platform.tuning().closing();
+        ClosingTuning tuning = platform.tuning().closing();
         this.helping = new Backoff(scheduler, tuning.helpMillis, tuning.maxComputingAnywayMillis, tuning.helpMillis);
-        this.keptUpMillis = scheduler.monotonicMillis();
+        this.lost = new LostGround(tuning, state.record().settings().epochMs(), scheduler.monotonicMillis());
         long step = state.record().settings().stepEpochs();
         this.samplePeriod = step * Math.ceilDiv(state.record().epochs(tuning.sampleMillis), step);
     }
@@ -87,18 +81,12 @@ final class Standby {
         long now = scheduler.monotonicMillis();
         if (here.isEmpty()
                 || atHome.stream().noneMatch(leader -> leader.report().lead().role() == Lead.Role.BOTH_SITES)) {
-            keptUpMillis = now;
+            lost.forget(now);
             return false;
         }
         // A sample on a cold cache is slow, which is no reason to compute more.
         long slowest = samples ? slowest(atHome) : Math.min(slowest(here), slowest(atHome));
-        // An epoch makes up only for the time that it covers, and a millisecond more, so that no drift of the clocks
-        // adds up.
-        long madeUpMillis =
-                Math.max(0, slowest - slowestEpoch) * (state.record().settings().epochMs() + 1);
-        keptUpMillis = Math.min(now, keptUpMillis + madeUpMillis);
-        slowestEpoch = slowest;
-        if (now - keptUpMillis > tuning.stalledMillis && !helping.isWaiting()) {
+        if (lost.isTooMuch(now, slowest, slowest(atHome)) && !helping.isWaiting()) {
             helping.fail();
         }
         return !helping.isWaiting();
