@@ -45,18 +45,18 @@ final class FileCopy {
         String path = replica.files.path(target.shard(), target.epoch(), suffix);
         int handle = scheduler.offload(() -> replica.pages.open(path));
         try {
-            Disk.File draft = replica.pages.file(handle);
+            Draft draft = new Draft(replica.pages.file(handle));
             for (int done = resume(handle); done < target.pages(); ) {
                 progress.accept((long) (target.pages() - done) * PAGE_BYTES);
                 Piece piece = new Piece(done, Math.min(node.tuning.copyPages, target.pages() - done));
                 int gathered = piece.gather();
-                scheduler.offload(() -> draft.append(piece.bytes, 0, gathered * PAGE_BYTES));
+                scheduler.offload(() -> draft.write(piece.bytes, gathered * PAGE_BYTES));
                 if (gathered < piece.count) {
                     return false;
                 }
                 done += gathered;
             }
-            scheduler.offload(draft::sync);
+            scheduler.offload(draft.file::sync);
         } finally {
             scheduler.offload(() -> replica.pages.close(handle));
         }
