@@ -35,6 +35,9 @@ final class LoadedShards implements AutoCloseable {
     /** A layer holds less than 2 GiB. */
     private static final long MOST_PACKED_BYTES = 1L << 30;
 
+    /** Each takes some shards through many epochs, since one epoch has too few changes to share among threads. */
+    private static final int REPLAY_JOBS = 16;
+
     private final Scheduler scheduler;
     private final Workers workers;
     private final Grouping grouping;
@@ -218,7 +221,14 @@ final class LoadedShards implements AutoCloseable {
     void replay(List<LoadedShard> moving, List<Chunk.Item> items) {
         shards.values().forEach(LoadedShard::finishPacking);
         try {
-            scheduler.offload(() -> items.forEach(item -> replay(moving, item)));
+            Workers some = workers.forInput(
+                    items.stream().mapToLong(item -> item.payload().length).sum());
+            scheduler.offload(() -> some.forEach(REPLAY_JOBS, job -> {
+                List<LoadedShard> own = moving.stream()
+                        .filter(loaded -> loaded.number % REPLAY_JOBS == job)
+                        .toList();
+                items.forEach(item -> replay(own, item));
+            }));
         } finally {
             shards.values().forEach(LoadedShard::measure);
             announceRewrites();
@@ -329,17 +339,24 @@ final class LoadedShards implements AutoCloseable {
     private void replay(List<LoadedShard> moving, Chunk.Item item) {
         List<LoadedShard> behind =
                 moving.stream().filter(loaded -> loaded.isBefore(item.epoch())).toList();
+        if (behind.isEmpty()) {
+            return;
+        }
         List<Changes> changes = ChangeCodec.decode(
-                item.payload(), behind.stream().map(loaded -> loaded.number).toList(), looseEntries);
+                item.payload(), behind.stream().map(loaded -> loaded.number).toList(), looseEntries / REPLAY_JOBS);
         behind.forEach(loaded -> freezeIfScheduled(loaded, item.epoch() - 1));
         try {
-            apply(changes, new boolean[changes.size()]);
+            changes.forEach(this::apply);
         } catch (Mismatch mismatch) {
             // Some of them are now halfway through the epoch.
             behind.forEach(loaded -> loaded.isSuspect = true);
             throw mismatch;
         }
         reach(behind, changes, item.epoch());
+    }
+
+    private void apply(Changes changes) {
+        Mismatch.guard(changes, () -> shard(changes.shard()).apply(changes));
     }
 
     /** Shards take their changes side by side, each in the order given. */
@@ -351,7 +368,7 @@ final class LoadedShards implements AutoCloseable {
             for (int i = 0; i < changes.size(); i++) {
                 Changes ofShard = changes.get(i);
                 if (ofShard.shard() % jobs == job) {
-                    Mismatch.guard(ofShard, () -> shard(ofShard.shard()).apply(ofShard));
+                    apply(ofShard);
                     applied[i] = true;
                 }
             }

@@ -360,12 +360,15 @@ public final class PartStore implements AutoCloseable {
         scheduler.offload(() -> ChangeLog.cut(node.platform.disk(), folder + Replica.CHANGES, epoch));
     }
 
-    /** The log may have been trimmed while the shards were rewound. Their files stand within it, so they are loaded again. */
+    /**
+     * The log may have been trimmed while the shards were rewound. Their files stand within it, so they are loaded again.
+     * So they are after a record that cannot be decoded, which leaves them at different epochs.
+     */
     private void redoOrReload(Replica replica, Replayer replayer, long epoch) {
         try {
             replayer.redo(List.copyOf(replica.shards.all()), epoch);
         } catch (TercetException e) {
-            throw e.code() == ErrorCode.TRIMMED ? incomplete(replica, e) : e;
+            throw e.code() == ErrorCode.TRIMMED || e.code() == ErrorCode.CORRUPT ? incomplete(replica, e) : e;
         }
     }
 

@@ -35,13 +35,17 @@ class ParallelApplyTest {
         rig.start();
         store = rig.store("a-1");
         rig.await("a-1 is whole", store::isWhole);
+        changes = machine.call(() -> Rig.changesOf(store, clique(0)));
+    }
+
+    private static Edges clique(int first) {
         Edges clique = new Edges(0);
-        for (int one = 0; one < PEOPLE; one++) {
-            for (int other = one + 1; other < PEOPLE; other++) {
+        for (int one = first; one < first + PEOPLE; one++) {
+            for (int other = one + 1; other < first + PEOPLE; other++) {
                 clique.add(Rig.number(one), Rig.number(other));
             }
         }
-        changes = machine.call(() -> Rig.changesOf(store, clique));
+        return clique;
     }
 
     @AfterEach
@@ -55,6 +59,25 @@ class ParallelApplyTest {
         assertThat(machine.call(() -> Rig.readRows(store)).value().values())
                 .hasSize(PEOPLE)
                 .allMatch(row -> row.size() == PEOPLE - 1);
+    }
+
+    @Test
+    void andSoItDoesInAReplay() {
+        machine.run(() -> {
+            long before = store.position();
+            store.stage(changes);
+            store.stage(Rig.changesOf(store, clique(PEOPLE)));
+            store.stage(Rig.changesOf(store, clique(2 * PEOPLE)));
+            assertThat(new Workers(4).forInput(store.commit(before + 1)).threads())
+                    .isEqualTo(4);
+            var rows = Rig.readRows(store).value();
+            store.seek(before);
+            assertThat(Rig.readRows(store).value()).isNotEqualTo(rows);
+
+            store.seek(before + 1);
+
+            assertThat(Rig.readRows(store).value()).isEqualTo(rows);
+        });
     }
 
     @Test
