@@ -80,8 +80,8 @@ public final class StoreTuning extends DerivedSection {
     /** It keeps from half of this to all of it for whole pages, if it can, so that every strand can read ahead. */
     public final long wholePageBytes = shrink(16 << 20, 16 << 10);
 
-    /** When memory is short, a follower's files get this fraction of the cache that a leader's do. */
-    public final double followerCacheWeight = 0.005;
+    /** When memory is short, a follower's files get this fraction of the cache that a leader's do. A sample must read ahead in it. */
+    public final double followerCacheWeight = 0.03;
 
     /** A replica gives up its cache only once it has followed for this long, which outlasts a team's new start. */
     public final long settledFollowerMillis = deadlines.refusalMillis;
