@@ -14,7 +14,7 @@ Each home leader measures its last 5 s (`closing.CopyCost`). It asks the shadow 
 | The duty's records a second | 20,000 | 13,000 | Below that, a check of every epoch is worth more than the time |
 | The load of the link, which must also be up and not slow | 47% | 70% | The lanes need the rest |
 
-The shadow computes again when the home site lacks a part or has a new team, or when the duty has lost 5 s (`closing.Standby`).
+The shadow computes again when the home site lacks a part or has a new team, or when the duty has lost 5 s (`closing.Standby`). A home site that is merely overloaded [may lose 10 s](settled-speed.md#the-shadow-that-helped-too-soon).
 
 **Our first rule would have missed the case that it was made for.** It went by bytes alone, with a limit of 6 that was guessed from `warm`. A log line in a small `settled` cluster (100,000 subscribers, 60,000 records/s, one part)
 then showed 8.8 to 11.3 bytes for each of a duty's records. We did not divide those among arrivals, departures, renewed ages and credits. A young graph's changes may be nearly as small, so bytes cannot tell the two apart, and the share of changed edges was added.

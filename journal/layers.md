@@ -194,7 +194,7 @@ A second comparison, on a quiet host, gave **1.25 times**: 1.20, 1.78 and 1.38M 
 It also had the later division of memory, whose effect on the rate is therefore still unknown.
 
 In these runs the nodes kept 21 to 26 cores busy, whatever the rate (M). Much of that goes by the second, and not by the record, so a saving for each record shows only in what is left.
-This account is reasoned from profiles of three nodes and of `paced`, for 1.4M records/s and 105,000 departures a second. No profile of `settled` on 32 cores exists.
+This account is reasoned from profiles of three nodes and of `paced`, for 1.4M records/s and 105,000 departures a second. No profile of `settled` on 32 cores existed yet.
 
 | Work | Cores | It grows with |
 |---|--:|---|
@@ -207,7 +207,7 @@ This account is reasoned from profiles of three nodes and of `paced`, for 1.4M r
 | Rewriting, taking files and halving pages | 1.3 | Changes |
 | Lookups; applying and packing; reading batches that are then refused | 1 each | Records, or the overload |
 
-That explains 21 of 25 cores. The cures below are in the order in which to try them. None is built, and their gains are guesses.
+That explains 21 of 25 cores. The cures below are in the order in which to try them. Their gains were guesses, and [a later page](settled-speed.md) says what became of them.
 
 | | Cure | Why | Gain |
 |--:|---|---|---|
