@@ -297,3 +297,28 @@ The counts of the whole graph and of the watched subscribers were checked, depar
 | M edges that arrived | 6.2, 6.0, 6.7 | 10.0, 7.2, 7.1 |
 | M edges that departed | 5.8, 5.9, 5.9 | 5.9, 5.8, 5.9 |
 | `pace changes` | 0, 0, 0 | 0, 0, 0 |
+
+## Settled, before the passes had strands
+
+The builds took turns at `TMPDIR=/dev/shm bin/suite settled`, with `--capacity 750k` for the baseline and `2M` for `5d066eac`.
+The median rate is 1.25 times the baseline's, and the newer build won each pair, but **the ranges overlap, so these runs do not settle the gain**. [An earlier turn](layers.md) on a busier host gave more.
+The builds did not do the same work. The baseline had more arrivals than departures, and its graph has no dates or preloaded deltas. Two runs of `5d066eac` had twice as many departures as arrivals, and the second was not steady.
+The counts of the whole graph and of the watched subscribers were checked, departures included, but surges and other lists were not. All of those 37,735 to 42,856 checks a run were right.
+
+| Figure | `7af7dd32` | `5d066eac` |
+|---|--:|--:|
+| M records/s | 1.10, 1.43, 0.98 | 1.20, 1.78, 1.38 |
+| The same in the worst 15 s | 0.97, 1.20, 0.57 | 0.85, 1.14, 0.95 |
+| µs a record | 22.3, 17.1, 24.5 | 20.5, 14.3, 18.1 |
+| Seconds that the cores waited for the host, in all | 10, 2, 2 | 2, 13, 3 |
+| p99 in seconds, while more is offered than is let in | 24.4, 19.1, 28.5 | 21.0, 16.3, 18.5 |
+| Copies of a record between sites | 6.07, 5.63, 5.82 | 3.76, 3.58, 3.70 |
+| Bytes a record between sites | 32.4, 29.5, 30.2 | 20.2, 18.7, 19.8 |
+| Bytes a record rewritten | 318, 302, 324 | 167, 145, 157 |
+| Bytes of memory for an edge | 10.6, 10.8, 10.6 | 10.7, 10.8, 10.9 |
+| Bytes of shard files for an edge | 50.7, 50.8, 50.8 | 54.8, 56.1, 55.1 |
+| Bytes of disk for an edge | 103, 119, 101 | 130, 136, 136 |
+| Deltas, MB | 1,067, 1,072, 1,059 | 439, 533, 461 |
+| M edges that arrived | 6.9, 8.7, 6.7 | 7.5, 10.1, 8.6 |
+| M edges that departed | 5.9, 5.9, 5.9 | 15.7, 9.5, 15.6 |
+| `pace changes` | 0, 0, 0 | 0, 1, 0 |
