@@ -296,6 +296,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Clients, files and Kafka
 
+- [The Kafka source read the times of calls, and did not send them](kafka-dropped-the-call-times.md)
 - [Any server that said 200 acknowledged a batch](any-200-was-an-acknowledgement.md)
 - [Clients stayed at an isolated node, and showed its old counts](clients-stayed-at-an-isolated-node.md)
 - [Clients waited for a paused node, and a failed erasure was carried out later](clients-waited-for-a-paused-node.md)

@@ -223,7 +223,7 @@ final class ClusterDestination implements Destination {
 
     private Optional<Receipt> sendUnlessTaken(Name name, Edges records, Consumer<String> onRetry, Splitting splitting) {
         try {
-            return Optional.of(client.save(name.producer, name.sequence, records, onRetry, splitting));
+            return Optional.of(client.save(name.producer, name.sequence, records, name.calledAt, onRetry, splitting));
         } catch (TercetException e) {
             if (e.code() != ErrorCode.CONFLICT) {
                 throw e;

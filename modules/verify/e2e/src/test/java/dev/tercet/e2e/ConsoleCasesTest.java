@@ -56,6 +56,9 @@ class ConsoleCasesTest {
                     + TokenIssuer.load(cluster.directory().resolve("secrets"))
                             .issue("kari", Role.ANALYST)
                             .token());
+            // The list grows to keep the open alert in view, so it is opened again once all have come.
+            browser.awaitText("#folders .new", Integer.toString(RINGS));
+            browser.open(node + "/#order=newest");
             browser.awaitText("#alerts .more", "100 of " + RINGS);
 
             aVerdictByKeyLeadsToTheNextRow();
