@@ -24,7 +24,7 @@ final class Delta implements AutoCloseable {
 
     private static final int WORD_BYTES = Integer.BYTES;
     private static final int SLOT_BYTES = 16;
-    private static final int LINE_SLOTS = 4;
+    private static final int LINE_SLOTS = Prefetch.LINE_BYTES / SLOT_BYTES;
     private static final int MIN_SLOTS = 8;
     private static final int MAX_PLAIN_ROW = 512;
     private static final int MAX_TAIL = (int) (Long.MAX_VALUE >>> Sharding.KEY_BITS);
@@ -36,7 +36,11 @@ final class Delta implements AutoCloseable {
     private final Memory memory = new Memory();
     private Palette palette = new Palette();
     private int cellBytes = Long.BYTES;
+    private long slotBlock = NOTHING;
+
+    /** The block's first whole cache line. */
     private long slots = NOTHING;
+
     private int slotCount = 1;
     private int rowCount;
     private long rows = NOTHING;
@@ -310,9 +314,9 @@ final class Delta implements AutoCloseable {
 
     @Override
     public void close() {
-        free(slots, (long) slotCount * SLOT_BYTES);
+        free(slotBlock, blockBytes(slotCount));
         free(rows, (long) rowWords * WORD_BYTES);
-        slots = rows = NOTHING;
+        slotBlock = slots = rows = NOTHING;
         slotCount = rowWords = usedWords = 1;
         rowCount = 0;
         forgetVacancies();
@@ -537,10 +541,12 @@ final class Delta implements AutoCloseable {
     }
 
     private void growSlots() {
+        long oldBlock = slotBlock;
         long old = slots;
         int oldCount = slotCount;
         int count = Math.max(MIN_SLOTS, Math.multiplyExact(slotCount, 2));
-        slots = memory.allocate((long) count * SLOT_BYTES);
+        slotBlock = memory.allocate(blockBytes(count));
+        slots = slotBlock + (-slotBlock & Prefetch.LINE_BYTES - 1);
         slotCount = count;
         for (long slot = old; slot < old + (long) oldCount * SLOT_BYTES; slot += SLOT_BYTES) {
             if (offset(slot) != 0) {
@@ -549,7 +555,13 @@ final class Delta implements AutoCloseable {
                 place(target, offset(slot), size(slot));
             }
         }
-        free(old, (long) oldCount * SLOT_BYTES);
+        free(oldBlock, blockBytes(oldCount));
+    }
+
+    /** Only a mapped block is sure to begin with a line. */
+    private static long blockBytes(int slotCount) {
+        long bytes = (long) slotCount * SLOT_BYTES;
+        return Memory.isMapped(bytes) ? bytes : bytes + Prefetch.LINE_BYTES;
     }
 
     /** Adds room at the end, unless the block would be copied anyway, or over a third of it is vacant. */
