@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Credits;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -47,7 +48,13 @@ class CreditSumsTest {
         Credits roomy = departures(1 << 20);
         assertThat(rowsOf(cramped)).isLessThan(60_000);
         assertThat(rowsOf(roomy)).isGreaterThan(150_000);
-        assertThat(codec.split(Credits.NONE, cramped)).containsExactlyElementsOf(codec.split(Credits.NONE, roomy));
+        assertThat(sums(codec, cramped)).containsExactlyElementsOf(sums(codec, roomy));
+    }
+
+    private static List<byte[]> sums(CreditCodec codec, Credits departures) {
+        return codec.split(Credits.NONE, departures).stream()
+                .map(share -> codec.sum(List.of(share)))
+                .toList();
     }
 
     private static int rowsOf(Credits credits) {

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * Packs credits into {@link Sections}, one for each region. Each part of a duty {@link #split}s its credits by the
- * index of the subscribers' tallies, and the part with that index {@link #sum}s the shares that it is sent. A share and
- * a sum have the same format. Thread-safe.
+ * index of the subscribers' tallies, and the part with that index {@link #sum}s the shares that it is sent. The only
+ * part's share is the sum already. Thread-safe.
  *
  * <pre>
  * body = version | erased | triangles | edges | bytes of arrivals | arrivals | departures
@@ -23,12 +23,15 @@ import java.util.stream.Stream;
  *
  * The last two are {@link CreditRows}. The rest are varints, and the totals are zigzag-coded. Arrivals and departures
  * are kept apart, because surges count only the triangles that were closed.
+ *
+ * <p>Version 4 occurs only in shares. Its rows are loose words in any order, so that they are sorted only once.
  */
 public final class CreditCodec {
     private static final int VERSION = 2;
     private static final int VERSION_WITH_ERASED = 3;
+    private static final int VERSION_WITH_WORDS = 4;
 
-    /** For each region, which is 4 MB. Few epochs credit more subscribers in one part. */
+    /** For each region, which is 4 MB. Few epochs credit more subscribers in one part, and those pack their shares. */
     private static final int LOOSE_ROWS = 1 << 19;
 
     /** A subscriber may have several rows, which add up. */
@@ -75,10 +78,17 @@ public final class CreditCodec {
             head.addTotals(arrivals.triangles() + departures.triangles(), arrivals.edges() + departures.edges());
         }
         erased.forEach(subscriber -> heads[tallyOf(subscriber)].erased.add(subscriber));
+        long words = Stream.of(gained, lost)
+                .flatMap(Arrays::stream)
+                .mapToLong(CreditRows::wordCount)
+                .sum();
+        boolean staysLoose = parts > 1 && erased.isEmpty() && words <= LOOSE_ROWS;
         return IntStream.range(0, parts)
                 .mapToObj(part -> share(region -> {
                     int tally = part * homes.regions() + region;
-                    return heads[tally].body(gained[tally].pack(), lost[tally].pack());
+                    return staysLoose
+                            ? heads[tally].body(VERSION_WITH_WORDS, gained[tally].words(), lost[tally].words())
+                            : heads[tally].body(gained[tally].pack(), lost[tally].pack());
                 }))
                 .toList();
     }
@@ -88,7 +98,7 @@ public final class CreditCodec {
      * or shares, nor on which part found which triangle.
      */
     public byte[] sum(List<byte[]> shares) {
-        List<Sum> sums = Stream.generate(() -> new Sum(new Head(), new ArrayList<>(), new ArrayList<>()))
+        List<Sum> sums = Stream.generate(() -> new Sum(new Head(), new Received(), new Received()))
                 .limit(homes.regions())
                 .toList();
         for (byte[] share : shares) {
@@ -97,12 +107,16 @@ public final class CreditCodec {
                     throw new TercetException(ErrorCode.CORRUPT, "credits are for an unknown region");
                 }
                 Sum sum = sums.get(region);
+                PackedReader body = new PackedReader(bytes, offset, length);
+                long version = body.varint();
+                boolean hasWords = version == VERSION_WITH_WORDS;
                 read(
-                        new PackedReader(bytes, offset, length),
+                        hasWords ? VERSION : version,
+                        body,
                         sum.head.erased::add,
                         sum.head::addTotals,
-                        sum.arrivals::add,
-                        sum.departures::add);
+                        rows -> sum.arrivals.add(rows, hasWords),
+                        rows -> sum.departures.add(rows, hasWords));
             });
         }
         return share(region -> sums.get(region).body());
@@ -110,25 +124,25 @@ public final class CreditCodec {
 
     /** Reads what is meant for one region's tally. The payload may join the credits of several duties. */
     public static void decode(byte[] payload, int region, Sink sink) {
-        Sections.forEach(
-                payload,
-                1L << region,
-                (_, bytes, offset, length) -> read(
-                        new PackedReader(bytes, offset, length),
-                        sink::erased,
-                        sink::global,
-                        rows -> CreditRows.unpack(
-                                rows, (number, closed, gained) -> sink.row(number, closed, 0, gained)),
-                        rows -> CreditRows.unpack(rows, (number, opened, lost) -> sink.row(number, 0, opened, -lost))));
+        Sections.forEach(payload, 1L << region, (_, bytes, offset, length) -> {
+            PackedReader body = new PackedReader(bytes, offset, length);
+            read(
+                    body.varint(),
+                    body,
+                    sink::erased,
+                    sink::global,
+                    rows -> CreditRows.unpack(rows, (number, closed, gained) -> sink.row(number, closed, 0, gained)),
+                    rows -> CreditRows.unpack(rows, (number, opened, lost) -> sink.row(number, 0, opened, -lost)));
+        });
     }
 
     private static void read(
+            long version,
             PackedReader body,
             LongConsumer erased,
             Totals totals,
             Consumer<PackedReader> arrivals,
             Consumer<PackedReader> departures) {
-        long version = body.varint();
         if (version != VERSION && version != VERSION_WITH_ERASED) {
             throw new TercetException(ErrorCode.CORRUPT, "credits are in an unknown format");
         }
@@ -179,9 +193,34 @@ public final class CreditCodec {
         void add(long triangles, long edges);
     }
 
-    private record Sum(Head head, List<PackedReader> arrivals, List<PackedReader> departures) {
+    private record Sum(Head head, Received arrivals, Received departures) {
         byte[] body() {
-            return head.body(CreditRows.sum(arrivals), CreditRows.sum(departures));
+            return head.body(arrivals.sum(), departures.sum());
+        }
+    }
+
+    /** Rows of one sign, for one region. */
+    private static final class Received {
+        private final List<PackedReader> packed = new ArrayList<>();
+        private final List<PackedReader> words = new ArrayList<>();
+
+        void add(PackedReader rows, boolean areWords) {
+            (areWords ? words : packed).add(rows);
+        }
+
+        /** The last call. */
+        PackedWriter sum() {
+            CreditRows loose = new CreditRows(LOOSE_ROWS);
+            loose.expect(words.stream().mapToLong(PackedReader::remaining).sum() / Long.BYTES);
+            words.forEach(loose::addWords);
+            PackedWriter sorted = loose.pack();
+            if (packed.isEmpty()) {
+                return sorted;
+            }
+            if (sorted.size() > 0) {
+                packed.add(sorted.reader());
+            }
+            return CreditRows.sum(packed);
         }
     }
 
@@ -196,16 +235,19 @@ public final class CreditCodec {
             edges += edgesMore;
         }
 
-        /** Empty if it would change nothing. */
         byte[] body(PackedWriter gained, PackedWriter lost) {
+            return body(erased.isEmpty() ? VERSION : VERSION_WITH_ERASED, gained, lost);
+        }
+
+        /** Empty if it would change nothing. */
+        byte[] body(int version, PackedWriter gained, PackedWriter lost) {
             if (triangles == 0 && edges == 0 && gained.size() + lost.size() == 0 && erased.isEmpty()) {
                 return new byte[0];
             }
             PackedWriter out = new PackedWriter(48 + Long.BYTES * erased.size() + gained.size() + lost.size());
-            if (erased.isEmpty()) {
-                out.varint(VERSION);
-            } else {
-                out.varint(VERSION_WITH_ERASED).varint(erased.size());
+            out.varint(version);
+            if (version == VERSION_WITH_ERASED) {
+                out.varint(erased.size());
                 erased.forEach(out::varint);
             }
             return out.varint(zigzag(triangles))

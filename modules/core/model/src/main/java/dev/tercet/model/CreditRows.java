@@ -103,6 +103,32 @@ public final class CreditRows {
         return out;
     }
 
+    /** How many words {@link #words} would give, or the largest int if some rows are packed. */
+    int wordCount() {
+        return packed.size() == 0 ? size : Integer.MAX_VALUE;
+    }
+
+    /** The loose rows as they are. */
+    PackedWriter words() {
+        return new PackedWriter(Long.BYTES * size).words(loose, size);
+    }
+
+    /** Adds what {@link #words} gave. */
+    void addWords(PackedReader in) {
+        while (in.hasMore()) {
+            long word = in.peek();
+            in.skip(Long.BYTES);
+            if (!Numbers.isValid(subscriberOf(word))) {
+                throw outOfRange();
+            }
+            addWord(word, 1);
+        }
+    }
+
+    private static TercetException outOfRange() {
+        return new TercetException(ErrorCode.CORRUPT, "a credit is out of range");
+    }
+
     public static void unpack(PackedReader in, Visitor visitor) {
         for (Cursor rows = new Cursor(in); rows.advance(); ) {
             visitor.row(rows.subscriber, rows.triangles, rows.contacts);
@@ -241,7 +267,7 @@ public final class CreditRows {
                 addLargeAmounts();
             }
             if (gap == 0 || !Numbers.isValid(subscriber) || triangles < 0 || contacts < 0) {
-                throw new TercetException(ErrorCode.CORRUPT, "a credit is out of range");
+                throw outOfRange();
             }
             return true;
         }

@@ -1,5 +1,7 @@
 package dev.tercet.model;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Appends small non-negative numbers to a growing array, for {@link PackedReader}. */
@@ -28,6 +30,18 @@ public final class PackedWriter {
         reserve(Long.BYTES);
         PackedReader.LONGS.set(bytes, size, value);
         size += width;
+        return this;
+    }
+
+    /** The first few, with eight bytes each. */
+    PackedWriter words(long[] words, int count) {
+        reserve(Long.BYTES * count);
+        ByteBuffer.wrap(bytes)
+                .position(size)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asLongBuffer()
+                .put(words, 0, count);
+        size += Long.BYTES * count;
         return this;
     }
 

@@ -59,6 +59,29 @@ class CreditCodecTest {
     }
 
     @Test
+    void aShareThatIsTooLargeToStayLooseAddsUpWithTheOthers() {
+        CreditRows repeated = new CreditRows(1 << 20);
+        IntStream.range(0, 600_000).forEach(i -> repeated.add(1 + i % 1_000, 1, 0));
+        CreditRows summed = new CreditRows(1 << 20);
+        IntStream.rangeClosed(1, 1_000).forEach(subscriber -> summed.add(subscriber, 600, 0));
+        byte[] packed = firstShare(new Credits(1, 1, 1, List.of(repeated)));
+        byte[] loose = firstShare(new Credits(1, 1, 1, List.of(summed)));
+
+        assertThat(packed.length).isLessThan(loose.length);
+        assertThat(codec.sum(List.of(packed, loose)))
+                .isEqualTo(codec.sum(List.of(loose, loose)))
+                .isEqualTo(codec.sum(List.of(packed, packed)));
+    }
+
+    @Test
+    void aLooseShareHasItsRowsAsWords() {
+        Credits credits = Credits.of(1, 0, new long[] {47_000_000_001L}, new long[] {2}, new int[] {3});
+        byte[] share = codec.split(credits, Credits.NONE).get(Numbers.part(47_000_000_001L, SEED, PARTS));
+        assertThat(HexFormat.of().formatHex(Sections.select(share, 1)))
+                .isEqualTo("000000000c" + "04020008" + "234080c55abc0200");
+    }
+
+    @Test
     void theFormatDoesNotDrift() {
         Credits arrivals = Credits.of(
                 9, 300, new long[] {47_000_000_001L, 34_000_000_002L, 5}, new long[] {1, 200, 0}, new int[] {0, 2, 9});
@@ -90,6 +113,10 @@ class CreditCodecTest {
         } catch (TercetException e) {
             assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT);
         }
+    }
+
+    private byte[] firstShare(Credits arrivals) {
+        return codec.split(arrivals, Credits.NONE).getFirst();
     }
 
     private byte[] share(Credits arrivals) {

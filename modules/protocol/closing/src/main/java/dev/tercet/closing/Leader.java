@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * site.
  *
  * <p>Messages, changes and credits all follow from the lanes alone. So it needs no term or lock: two leaders of one part
- * send the same bytes, and an epoch that is computed again gives what the logs already hold.
+ * send messages with the same effect, and an epoch that is computed again gives what the logs already hold.
  *
  * <p>Each leader starts where its own logs end. One that is asked for the messages of an earlier epoch <i>rewinds</i> its
  * shards to there, so the team ends up starting from its slowest member.
