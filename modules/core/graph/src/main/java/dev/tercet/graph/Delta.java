@@ -564,11 +564,11 @@ final class Delta implements AutoCloseable {
         return Memory.isMapped(bytes) ? bytes : bytes + Prefetch.LINE_BYTES;
     }
 
-    /** Adds room at the end, unless the block would be copied anyway, or over a third of it is vacant. */
+    /** Adds room at the end, unless over a third of the block is vacant. */
     private void growRows(int moreWords) {
         long live = (long) usedWords - vacantWords + moreWords;
         long needed = (long) usedWords + moreWords;
-        if (!Memory.isMapped((long) rowWords * WORD_BYTES) || 2 * needed > 3 * live) {
+        if (rows == NOTHING || 2 * needed > 3 * live) {
             compactRows(Math.toIntExact((1 + liveWords() + moreWords) * 3 / 2));
         } else {
             int words = Math.toIntExact(needed + needed / 4);
