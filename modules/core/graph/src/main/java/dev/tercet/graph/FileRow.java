@@ -34,6 +34,10 @@ final class FileRow {
         return before < 0 || file.peek(before) != 0;
     }
 
+    boolean beginsBeside(FileRow other) {
+        return before == other.before;
+    }
+
     void prefetchDirectory(Prefetch prefetch) {
         long page = place == UNKNOWN ? file.peek(before) : 0;
         if (page != 0) {

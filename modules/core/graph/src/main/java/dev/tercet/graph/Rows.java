@@ -413,7 +413,9 @@ final class Rows {
     /** First the directories of the pages that are in the cache, and then the rows to which they point. */
     private void prefetchPages() {
         for (int row = 0; row < rowsInFile; row++) {
-            stored[row].prefetchDirectory(prefetch);
+            if (row == 0 || !stored[row].beginsBeside(stored[row - 1])) {
+                stored[row].prefetchDirectory(prefetch);
+            }
         }
         prefetch.run();
         for (int row = 0; row < rowsInFile; row++) {
