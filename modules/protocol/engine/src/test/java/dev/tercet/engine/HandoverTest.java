@@ -16,6 +16,7 @@ class HandoverTest {
     private final Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS)).startAll();
     private final World world = cluster.world;
     private long oldestMillis;
+    private long failovers;
 
     @AfterEach
     void check() {
@@ -75,11 +76,16 @@ class HandoverTest {
                 cluster.grow(1);
             }
             machine.kill();
+            long before = cluster.count(Counter.BOOKIE_FAILOVERS);
             cluster.grow(20);
+            failovers += cluster.count(Counter.BOOKIE_FAILOVERS) - before;
             cluster.start(machine);
             world.runFor(8_000);
             cluster.awaitWhole();
         }
         assertThat(oldestMillis).isLessThan(3_000);
+        assertThat(failovers)
+                .as("ledgers that were still on a node when it stopped")
+                .isZero();
     }
 }

@@ -2,6 +2,7 @@ package dev.tercet.log;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -155,6 +157,11 @@ final class Bookies {
                         && !state.record().isLeaving(copy.node()));
     }
 
+    /** A writer that stops hands the whole log over, so only other nodes count. */
+    boolean isAnyStopping(List<String> nodes) {
+        return nodes.stream().anyMatch(this::isStopping);
+    }
+
     boolean areAtTwoSites(List<String> nodes) {
         return nodes.stream().flatMap(node -> siteOf(node).stream()).distinct().count() >= 2;
     }
@@ -248,12 +255,18 @@ final class Bookies {
                 new Partner(site, links.isSuspect(site, nodes.getFirst()) ? nodes.getLast() : nodes.getFirst()));
     }
 
-    /** The site's live nodes with disk space. Those that are hard to reach are left out, unless that would leave none. */
+    /** The site's live nodes with disk space. Those that are hard to reach or about to stop are left out, unless that would leave none. */
     private List<String> usable(int site) {
-        List<String> nodes = withRoom(site);
-        List<String> direct =
-                nodes.stream().filter(node -> !links.isHardToReach(node)).toList();
-        return direct.isEmpty() ? nodes : direct;
+        return avoiding(avoiding(withRoom(site), links::isHardToReach), this::isStopping);
+    }
+
+    private static List<String> avoiding(List<String> nodes, Predicate<String> isWorse) {
+        List<String> better = nodes.stream().filter(isWorse.negate()).toList();
+        return better.isEmpty() ? nodes : better;
+    }
+
+    private boolean isStopping(String node) {
+        return !node.equals(state.self()) && peers.fitness(node) == Fitness.STOPPING;
     }
 
     private List<String> withRoom(int site) {

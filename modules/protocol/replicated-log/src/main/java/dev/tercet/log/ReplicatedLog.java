@@ -313,7 +313,8 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
                 || old
                 || large
                 || bookies.couldAddSpare(present.copies())
-                || (suspect && !bookies.best(List.of()).orElse(present.copies()).equals(present.copies()))) {
+                || ((suspect || bookies.isAnyStopping(present.nodes()))
+                        && !bookies.best(List.of()).orElse(present.copies()).equals(present.copies()))) {
             move();
             if (suspect) {
                 platform.counters().increment(Counter.BOOKIE_FAILOVERS);
