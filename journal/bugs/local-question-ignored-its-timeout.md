@@ -11,4 +11,6 @@ A question waits at least a second, so that `timeout_ms=0` still gets an answer 
 
 Answering at the last T that did reach the disk would have avoided the error. We did not, because that T can be older than a default answer which the same node has given since.
 
-**Test.** `AnswererTest.aLocalQuestionAtASlowDiskEndsByItsTimeoutAndNamesTheDisk`.
+**Later** the file [proved to be needless](../service-look-ups.md), and went with its wait.
+
+**Test.** `AnswererTest.aLocalQuestionDoesNotWaitForTheDisk`.

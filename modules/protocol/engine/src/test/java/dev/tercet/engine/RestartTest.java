@@ -2,17 +2,23 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Caller;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +58,38 @@ class RestartTest {
         assertThat(recentWork).isPositive();
         assertThat(work()).isLessThanOrEqualTo(2 * recentWork);
         cluster.assertGraphsHoldEveryEdge();
+    }
+
+    @Test
+    void localAnswersDoNotGoBackwardWhenALoneSiteLosesPower() {
+        cluster.grow(5);
+        world.cutSite(1);
+        world.runFor(3_000);
+        Answers.Count before = localCount().orElseThrow();
+        world.machines(1).forEach(Machine::losePower);
+        world.machines(1).forEach(cluster::start);
+
+        List<Answers.Count> afterwards = new ArrayList<>();
+        for (int asked = 0; asked < 3_000; asked++) {
+            if (asked == 1_000) {
+                world.heal();
+            }
+            localCount().ifPresent(afterwards::add);
+            world.runFor(10);
+        }
+
+        assertThat(afterwards)
+                .isNotEmpty()
+                .allMatch(count -> count.equals(before) || count.watermark() > before.watermark());
+        assertThat(afterwards).map(Answers.Count::watermark).isSorted();
+    }
+
+    private Optional<Answers.Count> localCount() {
+        try {
+            return Optional.of(cluster.call("b-1", engine -> engine.answers().count(new Moment(true, 0, null, 0))));
+        } catch (TercetException unanswered) {
+            return Optional.empty();
+        }
     }
 
     private long work() {

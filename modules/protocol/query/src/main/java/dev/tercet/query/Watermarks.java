@@ -9,6 +9,7 @@ import dev.tercet.model.Numbers;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 
 /** Turns the moment that a query names into the epoch at which it is answered. */
 final class Watermarks {
@@ -17,12 +18,12 @@ final class Watermarks {
 
     private final ClusterState state;
     private final Barrier barrier;
-    private final LocalProgress local;
+    private final Scheduler scheduler;
 
     Watermarks(Platform platform, ClusterState state) {
         this.state = state;
         this.barrier = new Barrier(platform, state);
-        this.local = new LocalProgress(platform, state);
+        this.scheduler = platform.scheduler();
     }
 
     /** Fails with NO_QUORUM or WATERMARK_BEHIND, or as {@link #requireAgreement} does. */
@@ -103,8 +104,17 @@ final class Watermarks {
         }
     }
 
+    /** A local answer cannot go back after a restart either, since a node answers only once it has read T through the quorum. */
     private Progress await(Moment moment, long epoch) {
-        return moment.local() ? local.await(epoch, moment.timeoutMs()) : barrier.confirm(epoch, moment.timeoutMs());
+        if (!moment.local()) {
+            return barrier.confirm(epoch, moment.timeoutMs());
+        }
+        state.changed()
+                .await(
+                        () -> state.progress().watermark() >= epoch
+                                || scheduler.caller().hasGone(),
+                        moment.timeoutMs());
+        return state.progress();
     }
 
     private static long neededStamp(Moment moment) {

@@ -235,32 +235,17 @@ class AnswererTest {
     }
 
     @Test
-    void localAnswersDoNotGoBackwardWhenALoneSiteLosesPower() {
-        rig.world.cutSite(2);
-        rig.world.runFor(3_000);
-        Answers.Count before = rig.ask("c-2", answers -> answers.count(LOCAL));
-        rig.world.machines(2).forEach(Machine::losePower);
-        rig.world.machines(2).forEach(machine -> rig.boot(machine.name()));
-        rig.world.runFor(1_000);
-        assertThat(rig.<Answers.Count>ask("c-2", answers -> answers.count(LOCAL)))
-                .isEqualTo(before);
-    }
-
-    @Test
-    void aLocalQuestionAtASlowDiskEndsByItsTimeoutAndNamesTheDisk() {
+    void aLocalQuestionDoesNotWaitForTheDisk() {
         Moment impatient = new Moment(true, 0, null, 0);
         long before = rig.<Answers.Count>ask("c-2", answers -> answers.count(impatient))
                 .watermark();
         rig.world.runFor(1_000);
         rig.world.machine("c-2").disk().slowSyncs(600_000);
-        Moment local = new Moment(true, 0, null, 2_000);
-        assertThat(millisOf(() -> assertThatThrownBy(() -> rig.ask("c-2", answers -> answers.count(local)))
-                        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY)
-                        .hasMessageContaining("disk is too slow")))
-                .isBetween(2_000L, 2_100L);
-        assertThat(rig.<Answers.Count>ask("c-1", answers -> answers.count(local))
-                        .watermark())
-                .isGreaterThan(before);
+
+        assertThat(millisOf(() -> assertThat(rig.<Answers.Count>ask("c-2", answers -> answers.count(impatient))
+                                .watermark())
+                        .isGreaterThan(before)))
+                .isLessThan(100);
     }
 
     @Test

@@ -11,9 +11,6 @@ public final class QueryTuning extends DerivedSection {
     /** After this long without a quorum a query fails, so that its client can fall back to a local answer. */
     public final long quorumTimeoutMillis = deadlines.refusalMillis * 4 / 5;
 
-    /** The least that a local query waits for this node's disk, so that one with no timeout at all still gets an answer. */
-    public final long localSaveMillis = deadlines.refusalMillis / 5;
-
     /** How often a query that waits for a later T reads the quorum: twice an epoch. */
     public final long watermarkPollMillis = deadlines.pollMillis / 2;
 
