@@ -4,6 +4,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.backup.ClusterReader;
 import dev.tercet.backup.Progress;
+import dev.tercet.client.Shares;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
@@ -20,6 +21,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "export", description = "Write every subscriber's counts, or every edge, at one T, to CSV or Parquet.")
 final class ExportCommand implements Callable<Void> {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    /** One share waits for a distant site most of the time. This many keep the file's writer busy. */
+    private static final int SHARES = 12;
 
     private record Result(long watermark, long rows, String file) {}
 
@@ -82,8 +86,8 @@ final class ExportCommand implements Callable<Void> {
         return null;
     }
 
-    private Result copyAt(Answers.Count whole, TableFile file) throws IOException {
-        TableCopy copy = new TableCopy(target.client(TIMEOUT), table, whole);
+    private Result copyAt(Answers.Count whole, TableFile file) {
+        TableCopy copy = new TableCopy(new Shares(target.clients(SHARES, TIMEOUT)), table, whole);
         try (JobProgress shown = new JobProgress(output, copy::shareDone, () -> Words.number(copy.rows()) + " rows")) {
             if (!quiet) {
                 shown.start();

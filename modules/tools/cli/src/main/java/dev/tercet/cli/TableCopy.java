@@ -3,15 +3,16 @@ package dev.tercet.cli;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
+import dev.tercet.client.Shares;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
-/** Copies a table page by page, and holds its sums against the whole graph's counts at the same watermark. */
+/** Copies a table in several shares at once, and holds its sums against the whole graph's counts at the same watermark. */
 final class TableCopy {
-    private final Answers cluster;
+    private final Shares shares;
     private final ExportTable table;
     private final Answers.Count whole;
     private final AtomicLong rows = new AtomicLong();
@@ -20,22 +21,14 @@ final class TableCopy {
 
     private long corners;
 
-    TableCopy(Answers cluster, ExportTable table, Answers.Count whole) {
-        this.cluster = cluster;
+    TableCopy(Shares shares, ExportTable table, Answers.Count whole) {
+        this.shares = shares;
         this.table = table;
         this.whole = whole;
     }
 
-    void into(TableFile file) throws IOException {
-        String cursor = null;
-        do {
-            Answers.ExportPage page = page(cursor);
-            for (long[] row : page.rows()) {
-                file.add(row);
-                count(row);
-            }
-            cursor = page.next();
-        } while (cursor != null);
+    void into(TableFile file) {
+        shares.read(this::page, page -> add(page, file));
         if (ends.get() != 2 * whole.edges() || table == ExportTable.SUBSCRIBERS && corners != 3 * whole.triangles()) {
             throw new TercetException(
                     ErrorCode.INTERNAL, "the rows do not add up to " + Words.count(whole) + ", so nothing was written");
@@ -51,11 +44,11 @@ final class TableCopy {
         return ends.get() / (2.0 * Math.max(1, whole.edges()));
     }
 
-    private Answers.ExportPage page(@Nullable String cursor) {
+    private Answers.ExportPage page(Answers cluster, String cursor) {
         try {
             return cluster.export(table, Answers.MAX_EXPORT_ROWS, cursor, Moment.asOf(whole.watermark()));
         } catch (TercetException e) {
-            if (e.code() != ErrorCode.HISTORY_GONE || cursor == null) {
+            if (e.code() != ErrorCode.HISTORY_GONE || rows() == 0) {
                 throw e;
             }
             throw new TercetException(
@@ -66,13 +59,16 @@ final class TableCopy {
         }
     }
 
-    private void count(long[] row) {
-        rows.incrementAndGet();
-        if (table == ExportTable.SUBSCRIBERS) {
-            corners += row[1];
-            ends.addAndGet(row[2]);
-        } else {
-            ends.addAndGet(2);
+    private synchronized void add(long[][] page, TableFile file) {
+        try {
+            for (long[] row : page) {
+                file.add(row);
+                corners += table == ExportTable.SUBSCRIBERS ? row[1] : 0;
+                ends.addAndGet(table == ExportTable.SUBSCRIBERS ? row[2] : 2);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        rows.addAndGet(page.length);
     }
 }

@@ -38,9 +38,7 @@ class ExportCommandTest {
                             ? "{'watermark': 8, 'triangles': 0, 'edges': 2}"
                             : target.startsWith("/v1/count")
                                     ? "{'watermark': 7, 'triangles': 1, 'edges': 3}"
-                                    : target.contains("cursor=more")
-                                            ? lastPage
-                                            : "{'watermark': 7, 'rows': [[1, 1, 2], [2, 1, 2]], 'next': 'more'}";
+                                    : subscriberPage(target);
             byte[] body = json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
             try (exchange) {
                 exchange.sendResponseHeaders(json.contains("history_gone") ? 410 : 200, body.length);
@@ -112,6 +110,14 @@ class ExportCommandTest {
         assertThat(run.err()).doesNotContain("history_gone");
         assertThat(run.json().get("watermark").asLong()).isEqualTo(8);
         assertThat(out).hasContent("a,b\n1,3\n2,3\n");
+    }
+
+    /** It has one part, so only the first share has rows. */
+    private String subscriberPage(String target) {
+        if (target.contains("cursor=0")) {
+            return "{'watermark': 7, 'rows': [[1, 1, 2], [2, 1, 2]], 'next': 'more'}";
+        }
+        return target.contains("cursor=more") ? lastPage : "{'watermark': 7, 'rows': [], 'next': null}";
     }
 
     /** The edge 1,2 leaves between T = 7 and T = 8, and the cluster has T = 7 only for the first 150 pages. */
