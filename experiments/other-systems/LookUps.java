@@ -2,7 +2,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 /**
  * Sends single look-ups to one node at a fixed rate: URL TOKEN NUMBERS_FILE RATE SECONDS. A look-up's time runs from when
- * it was due, so a stall counts against all that it delays. The first third is left out, as a warm-up.
+ * it was due, so a stall counts against all that it delays. It prints each 15 s by itself.
  */
 static final int CONNECTIONS = 200;
 
@@ -38,10 +38,13 @@ void main(String[] arguments) throws Exception {
         }
     }
     double seconds = (System.nanoTime() - start) / 1e9;
-    long[] sorted = Arrays.stream(nanos).skip(nanos.length / 3).sorted().toArray();
-    DoubleUnaryOperator millis = share -> sorted[(int) (share * sorted.length)] / 1e6;
-    System.out.printf("%.0f look-ups/s, %d failed, p50 %.1f, p90 %.1f, p99 %.1f ms%n", nanos.length / seconds, failed.get(),
-            millis.applyAsDouble(0.5), millis.applyAsDouble(0.9), millis.applyAsDouble(0.99));
+    System.out.printf("%.0f look-ups/s, %d failed; ms at p50/p90/p99:", nanos.length / seconds, failed.get());
+    for (int from = 0; from < nanos.length; from += 15 * rate) {
+        long[] sorted = Arrays.stream(nanos).skip(from).limit(15 * rate).sorted().toArray();
+        DoubleUnaryOperator millis = share -> sorted[(int) (share * sorted.length)] / 1e6;
+        System.out.printf(" %.1f/%.1f/%.1f", millis.applyAsDouble(0.5), millis.applyAsDouble(0.9), millis.applyAsDouble(0.99));
+    }
+    System.out.println();
 }
 
 String reply(BufferedReader in) throws IOException {
