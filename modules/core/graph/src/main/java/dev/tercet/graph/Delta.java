@@ -9,26 +9,23 @@ import java.util.Arrays;
  * that cancel each other leave nothing. Once it no longer changes, any number of threads may read it.
  *
  * <pre>
- * slot = key (bits 0-49), the tail's size (50-62), 1 | the row's offset in words (0-31), its size (32-63)
+ * slot = key (bits 0-49), the tail's size (50-63) | the row's offset in words (0-31), its size (32-63)   by linear probing
  * row  = insertions less removals (a word of 4 bytes) | body: ascending cells | tail: ascending cells
  * cell = neighbour (bits 0-49) | its edit's tag in the {@link Palette} (50-63); or, once that is full, the edit (50-95)
  * </pre>
  *
  * Only a long row has a tail. It is one more layer, which takes the row's changes until a merge is worth its cost.
  *
- * <p>Slots are probed linearly from the start of a cache line, so most searches need only that line.
- * A slot is given by its address, which holds until the delta next changes. A free slot reads as an empty row.
+ * <p>A slot is given by its address, which holds until the delta next changes. A free slot reads as an empty row.
  */
 final class Delta implements AutoCloseable {
     private static final int WIDE_CELL_BYTES = 12;
 
     private static final int WORD_BYTES = Integer.BYTES;
     private static final int SLOT_BYTES = 16;
-    private static final int LINE_SLOTS = Prefetch.LINE_BYTES / SLOT_BYTES;
     private static final int MIN_SLOTS = 8;
     private static final int MAX_PLAIN_ROW = 512;
-    private static final int MAX_TAIL = (int) (Long.MAX_VALUE >>> Sharding.KEY_BITS);
-    private static final long TAKEN = Long.MIN_VALUE;
+    private static final int MAX_TAIL = (1 << Long.SIZE - Sharding.KEY_BITS) - 1;
     private static final int BATCH = 64;
     /** One free slot, or one empty row, for all deltas that have nothing yet. */
     private static final long NOTHING = new Memory().allocate(SLOT_BYTES);
@@ -36,11 +33,7 @@ final class Delta implements AutoCloseable {
     private final Memory memory = new Memory();
     private Palette palette = new Palette();
     private int cellBytes = Long.BYTES;
-    private long slotBlock = NOTHING;
-
-    /** The block's first whole cache line. */
     private long slots = NOTHING;
-
     private int slotCount = 1;
     private int rowCount;
     private long rows = NOTHING;
@@ -68,48 +61,27 @@ final class Delta implements AutoCloseable {
             return;
         }
         for (int i = from; i < to; i++) {
-            prefetch.touch(slotAt(firstPlace(keys[i])));
+            prefetch.touch(firstSlot(keys[i]));
+            // A search often runs on into the next cache line.
+            prefetch.touch(firstSlot(keys[i] + 3));
         }
         for (int i = from; i < to; i++) {
-            found[i - from] = firstPlace(keys[i]) + othersInLine(slotAt(firstPlace(keys[i])), keys[i]);
-        }
-        for (int i = from; i < to; i++) {
-            long place = found[i - from];
-            // Both lie in the same line as before, unless others have filled that.
-            prefetch.touch(slotAt(place));
-            prefetch.touch(slotAt(place + (place - firstPlace(keys[i]) & LINE_SLOTS)));
-        }
-        for (int i = from; i < to; i++) {
-            found[i - from] = find(keys[i], found[i - from]);
+            found[i - from] = find(keys[i]);
         }
     }
 
     /** The key's slot, or the free one where it belongs. */
     long find(long key) {
-        return find(key, firstPlace(key));
-    }
-
-    private long find(long key, long from) {
-        long place = from;
-        while (oneIfOthers(slotAt(place), key) == 1) {
+        long place = key;
+        while (oneIfOthers(firstSlot(place), key) == 1) {
             place++;
         }
-        return slotAt(place);
-    }
-
-    /** How many of a line's slots a search has to pass. A loop would mispredict its end. */
-    private static long othersInLine(long line, long key) {
-        long others = 0;
-        for (int slot = 0; slot < LINE_SLOTS; slot++) {
-            others |= oneIfOthers(line + (long) SLOT_BYTES * slot, key) << slot;
-        }
-        return Long.numberOfTrailingZeros(~others);
+        return firstSlot(place);
     }
 
     /** 1 if the slot is taken by another key, or else 0. */
     private static long oneIfOthers(long slot, long key) {
-        long word = Raw.get(slot);
-        return (-(word & Sharding.KEY_MASK ^ key) & word) >>> 63;
+        return (-(keyAt(slot) ^ key) & -(long) offset(slot)) >>> 63;
     }
 
     /** Insertions less removals. */
@@ -286,8 +258,8 @@ final class Delta implements AutoCloseable {
         LongList found = new LongList();
         long end = last;
         for (int place = 0; place < slotCount; place++) {
-            long key = keyAt(slotAt(place));
-            if (size(slotAt(place)) > 0 && key >= first && key <= end) {
+            long key = keyAt(firstSlot(place));
+            if (size(firstSlot(place)) > 0 && key >= first && key <= end) {
                 found.add(key);
                 if (found.size > 2L * wanted) {
                     Arrays.sort(found.values, 0, found.size);
@@ -303,8 +275,8 @@ final class Delta implements AutoCloseable {
     long[] sortedKeys() {
         LongList keys = new LongList();
         for (int place = 0; place < slotCount; place++) {
-            if (size(slotAt(place)) > 0) {
-                keys.add(keyAt(slotAt(place)));
+            if (size(firstSlot(place)) > 0) {
+                keys.add(keyAt(firstSlot(place)));
             }
         }
         long[] sorted = keys.toArray();
@@ -314,9 +286,9 @@ final class Delta implements AutoCloseable {
 
     @Override
     public void close() {
-        free(slotBlock, blockBytes(slotCount));
+        free(slots, (long) slotCount * SLOT_BYTES);
         free(rows, (long) rowWords * WORD_BYTES);
-        slotBlock = slots = rows = NOTHING;
+        slots = rows = NOTHING;
         slotCount = rowWords = usedWords = 1;
         rowCount = 0;
         forgetVacancies();
@@ -356,7 +328,7 @@ final class Delta implements AutoCloseable {
         // A free slot has no room.
         if (size == (room(size) & -offset(slot) >> 31)) {
             move(slot, size + 1);
-            setKey(slot, key, 0);
+            Raw.set(slot, key);
         }
         long first = cell(slot, 0);
         long end = first + (long) Long.BYTES * size;
@@ -403,7 +375,7 @@ final class Delta implements AutoCloseable {
                 tail = 0;
             }
         }
-        setKey(slot, key, tail);
+        Raw.set(slot, key | (long) tail << Sharding.KEY_BITS);
         place(slot, offset(slot), body + tail);
         vacantWords += taken - words(body + tail);
     }
@@ -429,7 +401,7 @@ final class Delta implements AutoCloseable {
         rows = memory.allocate((long) rowWords * WORD_BYTES);
         usedWords = 1;
         for (int place = 0; place < slotCount; place++) {
-            long slot = slotAt(place);
+            long slot = firstSlot(place);
             if (offset(slot) != 0) {
                 long row = narrow + (long) WORD_BYTES * offset(slot);
                 place(slot, usedWords, size(slot));
@@ -449,7 +421,7 @@ final class Delta implements AutoCloseable {
     private long liveWords() {
         long live = 0;
         for (int place = 0; place < slotCount; place++) {
-            live += (long) Integer.signum(offset(slotAt(place))) * words(size(slotAt(place)));
+            live += (long) Integer.signum(offset(firstSlot(place))) * words(size(firstSlot(place)));
         }
         return live;
     }
@@ -541,12 +513,10 @@ final class Delta implements AutoCloseable {
     }
 
     private void growSlots() {
-        long oldBlock = slotBlock;
         long old = slots;
         int oldCount = slotCount;
         int count = Math.max(MIN_SLOTS, Math.multiplyExact(slotCount, 2));
-        slotBlock = memory.allocate(blockBytes(count));
-        slots = slotBlock + (-slotBlock & Prefetch.LINE_BYTES - 1);
+        slots = memory.allocate((long) count * SLOT_BYTES);
         slotCount = count;
         for (long slot = old; slot < old + (long) oldCount * SLOT_BYTES; slot += SLOT_BYTES) {
             if (offset(slot) != 0) {
@@ -555,13 +525,7 @@ final class Delta implements AutoCloseable {
                 place(target, offset(slot), size(slot));
             }
         }
-        free(oldBlock, blockBytes(oldCount));
-    }
-
-    /** Only a mapped block is sure to begin with a line. */
-    private static long blockBytes(int slotCount) {
-        long bytes = (long) slotCount * SLOT_BYTES;
-        return Memory.isMapped(bytes) ? bytes : bytes + Prefetch.LINE_BYTES;
+        free(old, (long) oldCount * SLOT_BYTES);
     }
 
     /** Adds room at the end, unless over a third of the block is vacant. */
@@ -586,8 +550,8 @@ final class Delta implements AutoCloseable {
         for (int start = 0; start < slotCount; start += BATCH) {
             int count = 0;
             for (int place = start; place < Math.min(slotCount, start + BATCH); place++) {
-                batch[count] = slotAt(place);
-                count += -offset(slotAt(place)) >>> 31;
+                batch[count] = firstSlot(place);
+                count += -offset(firstSlot(place)) >>> 31;
             }
             prefetchRows(batch, count, prefetch);
             for (int i = 0; i < count; i++) {
@@ -633,12 +597,8 @@ final class Delta implements AutoCloseable {
     }
 
     /** Where a search for the key begins. By its top bits, a sorted batch would pile up at one end of a small table. */
-    private static long firstPlace(long key) {
-        return key * LINE_SLOTS;
-    }
-
-    private long slotAt(long place) {
-        return slots + (place & slotCount - 1) * SLOT_BYTES;
+    private long firstSlot(long key) {
+        return slots + (key & slotCount - 1) * SLOT_BYTES;
     }
 
     private long address(int offset) {
@@ -673,11 +633,7 @@ final class Delta implements AutoCloseable {
     }
 
     private static int tailSize(long slot) {
-        return (int) (Raw.get(slot) >>> Sharding.KEY_BITS) & MAX_TAIL;
-    }
-
-    private static void setKey(long slot, long key, int tailSize) {
-        Raw.set(slot, TAKEN | (long) tailSize << Sharding.KEY_BITS | key);
+        return (int) (Raw.get(slot) >>> Sharding.KEY_BITS);
     }
 
     private static int offset(long slot) {

@@ -5,7 +5,7 @@ package dev.tercet.graph;
  * misses of a tight loop of independent loads.
  */
 final class Prefetch {
-    static final int LINE_BYTES = 64;
+    private static final int LINE_BYTES = 64;
     private static final int USUAL_LINES = 4;
     /** Beyond this the processor's own prefetcher takes over. */
     private static final int MAX_LINES = 32;
