@@ -6,8 +6,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -249,7 +251,11 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     }
 
     public List<String> nodeNames(int site) {
-        return sites.get(site).nodes().stream().map(Node::name).toList();
+        List<String> names = new ArrayList<>(sites.get(site).nodes().size());
+        for (Node node : sites.get(site).nodes()) {
+            names.add(node.name());
+        }
+        return Collections.unmodifiableList(names);
     }
 
     public Optional<Node> node(String name) {
@@ -275,11 +281,12 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     }
 
     public Link link(int a, int b) {
-        List<String> ends = List.of(siteName(a), siteName(b));
-        return links.stream()
-                .filter(link -> link.between().containsAll(ends))
-                .findFirst()
-                .orElseThrow();
+        for (Link link : links) {
+            if (link.between().contains(siteName(a)) && link.between().contains(siteName(b))) {
+                return link;
+            }
+        }
+        throw new NoSuchElementException("no link joins " + siteName(a) + " and " + siteName(b));
     }
 
     public double roundTripMs(int a, int b) {

@@ -1,5 +1,6 @@
 package dev.tercet.platform;
 
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Workers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -34,9 +35,21 @@ public interface Scheduler {
     /**
      * Returns the future's value, or throws its exception unwrapped. A future that is already done does not yield.
      *
-     * @throws dev.tercet.model.TercetException NO_REPLY if the time runs out
+     * @throws TercetException NO_REPLY if the time runs out
      */
     <T> T await(CompletableFuture<T> future, long timeoutMillis);
+
+    /**
+     * Waits for a future that only this task awaits, and that others complete with true. Returns false if the time runs
+     * out, which is much cheaper than the exception of {@link #await}.
+     */
+    default boolean awaitWaking(CompletableFuture<Boolean> waking, long timeoutMillis) {
+        try {
+            return await(waking, timeoutMillis);
+        } catch (TercetException timedOut) {
+            return false;
+        }
+    }
 
     void sleep(long millis);
 

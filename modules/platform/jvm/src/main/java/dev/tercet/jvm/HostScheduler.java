@@ -129,6 +129,19 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public boolean awaitWaking(CompletableFuture<Boolean> waking, long timeoutMillis) {
+        if (timeoutMillis == FOREVER) {
+            return await(waking);
+        }
+        Future<?> alarm = alarms.set(() -> waking.complete(false), timeoutMillis, false);
+        try {
+            return await(waking);
+        } finally {
+            alarm.cancel(false);
+        }
+    }
+
+    @Override
     public void sleep(long millis) {
         waitFor(waitingTask(), millis, false, HostScheduler::parkUntilWoken);
     }

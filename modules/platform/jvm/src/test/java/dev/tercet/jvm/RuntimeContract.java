@@ -12,11 +12,13 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.Signal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +97,39 @@ abstract class RuntimeContract {
                     () -> scheduler().offload(() -> {
                         throw new TercetException(ErrorCode.FENCED, "");
                     }));
+        });
+    }
+
+    @Test
+    void aSelectiveSignalWakesEveryTaskThatIsDueEvenIfTheFirstIsCancelled() {
+        inTask(() -> {
+            Signal signal = Signal.selective(scheduler());
+            AtomicInteger level = new AtomicInteger();
+            AtomicInteger checks = new AtomicInteger();
+            Scope first = near().scope().child();
+            List<CompletableFuture<Boolean>> waits = new ArrayList<>();
+            List<BooleanSupplier> conditions = List.of(
+                    () -> false, () -> 1 / (1 - level.get()) > 1, () -> level.get() == 2, () -> level.get() == 1);
+            for (BooleanSupplier condition : conditions) {
+                waits.add((waits.isEmpty() ? first : near().scope())
+                        .async(() -> signal.await(
+                                () -> checks.incrementAndGet() > 0 && condition.getAsBoolean(), Scheduler.FOREVER)));
+                while (checks.get() < waits.size()) {
+                    scheduler().sleep(1);
+                }
+            }
+            level.set(1);
+            signal.fire();
+            first.close();
+            assertThat(scheduler().await(waits.get(3), LONG_MILLIS)).isTrue();
+            assertThatThrownBy(() -> scheduler().await(waits.get(1), LONG_MILLIS))
+                    .isInstanceOf(ArithmeticException.class);
+            assertThat(signal.await(() -> false, 5)).isFalse();
+            assertThat(waits.get(2)).isNotDone();
+            // A change counts even if it follows the firing, within one turn.
+            signal.fire();
+            level.set(2);
+            assertThat(scheduler().await(waits.get(2), LONG_MILLIS)).isTrue();
         });
     }
 

@@ -94,16 +94,20 @@ final class Election {
 
     /** The first ready replica of each part. It is empty if some part has none, since the others cannot compute without it. */
     private List<From<GraphReport>> teamAt(int site) {
-        List<From<GraphReport>> team = new ArrayList<>();
+        List<String> nodes = state.record().topology().nodeNames(site);
+        List<From<GraphReport>> leaders = new ArrayList<>();
         for (int index = 0; index < state.record().settings().parts(); index++) {
-            Optional<From<GraphReport>> leader =
-                    readyAt(site, new Part(part.duty(), index)).findFirst();
-            if (leader.isEmpty()) {
+            for (From<GraphReport> replica : peers.graphs(new Part(part.duty(), index))) {
+                if (isReady(replica) && nodes.contains(replica.node())) {
+                    leaders.add(replica);
+                    break;
+                }
+            }
+            if (leaders.size() == index) {
                 return List.of();
             }
-            team.add(leader.get());
         }
-        return team;
+        return leaders;
     }
 
     private Stream<From<GraphReport>> readyAt(int site, Part of) {
@@ -112,6 +116,10 @@ final class Election {
     }
 
     private Stream<From<GraphReport>> ready(Part of) {
-        return peers.graphs(of).stream().filter(replica -> replica.report().state() == GraphReport.State.READY);
+        return peers.graphs(of).stream().filter(Election::isReady);
+    }
+
+    private static boolean isReady(From<GraphReport> replica) {
+        return replica.report().state() == GraphReport.State.READY;
     }
 }

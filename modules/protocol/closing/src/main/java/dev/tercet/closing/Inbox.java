@@ -59,7 +59,12 @@ final class Inbox {
 
     /** Whether every other part has sent a message that was not taken yet. */
     boolean hasRound() {
-        return others().noneMatch(sender -> bySender.get(sender).isEmpty());
+        for (int sender = 0; sender < team.size(); sender++) {
+            if (sender != part.index() && bySender.get(sender).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the round's messages by sender, with the given one in this part's own place. */

@@ -38,7 +38,7 @@ public final class ClusterState {
         this.self = self;
         this.site = record.topology().siteOf(self);
         this.homes = new Homes(record.topology(), record.seed());
-        this.changed = new Signal(scheduler);
+        this.changed = Signal.selective(scheduler);
         this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.exportHolds = new ExportHolds(platform, this);
         this.record = record;
@@ -134,7 +134,7 @@ public final class ClusterState {
         return scheduler.monotonicMillis() - watermarkMovedMillis;
     }
 
-    /** Fires when this state or {@link Peers} has changed, and at least a few times a second. */
+    /** Fires when this state or {@link Peers} has changed, and at least a few times a second. It is {@link Signal#selective}. */
     public Signal changed() {
         return changed;
     }

@@ -55,7 +55,11 @@ final class Publisher {
             state.changed().await(peers::isSiteLeader);
             Progress present = state.progress();
             if (next(present).isEmpty()) {
-                scheduler.sleep(tuning.publishPollMillis);
+                // A leader that has never published is only watching for a failure.
+                scheduler.sleep(
+                        ownVersion == Long.MIN_VALUE
+                                ? platform.tuning().deadlines().pollMillis
+                                : tuning.publishPollMillis);
             } else if (present.version() == ownVersion
                     || !state.changed()
                             .await(

@@ -2,6 +2,7 @@ package dev.tercet.feed;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.model.Sections;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -19,7 +20,11 @@ public record Chunk(long through, List<Item> items) {
     }
 
     public long bytes() {
-        return items.stream().mapToLong(item -> item.payload.length).sum();
+        long bytes = 0;
+        for (Item item : items) {
+            bytes += item.payload.length;
+        }
+        return bytes;
     }
 
     /** The first epochs, ending with the one that takes them to this size. */
@@ -35,11 +40,13 @@ public record Chunk(long through, List<Item> items) {
     }
 
     public Chunk select(long tags) {
-        return new Chunk(
-                through,
-                items.stream()
-                        .map(item -> new Item(item.epoch, Sections.select(item.payload, tags)))
-                        .filter(item -> item.payload.length > 0)
-                        .toList());
+        List<Item> selected = new ArrayList<>(items.size());
+        for (Item item : items) {
+            byte[] payload = Sections.select(item.payload, tags);
+            if (payload.length > 0) {
+                selected.add(new Item(item.epoch, payload));
+            }
+        }
+        return new Chunk(through, selected);
     }
 }

@@ -40,9 +40,11 @@ public final class EpochBuffer implements FeedSource {
     }
 
     public long bytesAfter(long epoch) {
-        return payloads.tailMap(epoch, false).values().stream()
-                .mapToLong(payload -> payload.length)
-                .sum();
+        long later = 0;
+        for (byte[] payload : payloads.tailMap(epoch, false).values()) {
+            later += payload.length;
+        }
+        return later;
     }
 
     public void append(Chunk chunk) {

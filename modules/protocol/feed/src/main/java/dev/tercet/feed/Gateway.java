@@ -9,7 +9,6 @@ import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.FeedTuning;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,21 +38,18 @@ final class Gateway {
 
     /** One stream's place in the windows. */
     final class Reader {
-        private final Pull pull;
+        private final Want want;
         private @Nullable Window window;
         private long cursor;
 
         Reader(Pull pull) {
-            this.pull = pull;
+            this.want = Want.toServe(pull);
         }
 
         Chunk read(long after) {
             leave();
             cursor = after;
-            window = windows.stream()
-                    .filter(candidate -> candidate.covers(pull, after))
-                    .max(Comparator.comparingLong(candidate -> candidate.buffer.through()))
-                    .orElseGet(() -> new Window(pull, after));
+            window = windowFor(want, after);
             window.readers.add(this);
             return window.read(after);
         }
@@ -68,8 +64,19 @@ final class Gateway {
 
     void forget(FeedId feed) {
         List.copyOf(windows).stream()
-                .filter(window -> window.pull.feed().equals(feed))
+                .filter(window -> window.want.feed().equals(feed))
                 .forEach(Window::close);
+    }
+
+    /** Of those that cover the epoch, the one that has got furthest. */
+    private Window windowFor(Want want, long after) {
+        Window best = null;
+        for (Window candidate : windows) {
+            if (candidate.covers(want, after) && (best == null || candidate.buffer.through() > best.buffer.through())) {
+                best = candidate;
+            }
+        }
+        return best == null ? new Window(want, after) : best;
     }
 
     private void closeIdleWindows() {
@@ -85,7 +92,7 @@ final class Gateway {
     }
 
     private final class Window {
-        private final Pull pull;
+        private final Want want;
         private final EpochBuffer buffer;
         private final Scope upstream = platform.scope().child();
         private final Signal wasRead = new Signal(scheduler);
@@ -96,19 +103,18 @@ final class Gateway {
         private long readMillis;
         private @Nullable TercetException trimmed;
 
-        Window(Pull pull, long after) {
-            this.pull = pull;
+        Window(Want want, long after) {
+            this.want = want;
             this.buffer = new EpochBuffer(platform, after);
             windows.add(this);
-            upstream.spawn("fetch " + pull.feed(), () -> {
-                trimmed =
-                        feeds.subscribe(Want.toServe(pull), after, this::accept).run();
+            upstream.spawn("fetch " + want.feed(), () -> {
+                trimmed = feeds.subscribe(want, after, this::accept).run();
                 close();
             });
         }
 
-        boolean covers(Pull other, long after) {
-            return Want.toServe(pull).equals(Want.toServe(other))
+        boolean covers(Want other, long after) {
+            return want.equals(other)
                     && after >= buffer.start()
                     && after <= buffer.through() + state.record().epochs(tuning.joinAheadMillis);
         }

@@ -91,9 +91,10 @@ public final class Merge implements AutoCloseable {
         List<Epoch> epochs = new ArrayList<>();
         long bytes = 0;
         while (bytes < limitBytes && cursor < complete) {
-            cursor = Math.min(
-                    complete,
-                    inputs.stream().mapToLong(EpochBuffer::firstEpoch).min().orElseThrow());
+            cursor = complete;
+            for (EpochBuffer input : inputs) {
+                cursor = Math.min(cursor, input.firstEpoch());
+            }
             List<byte[]> payloads = new ArrayList<>();
             for (EpochBuffer input : inputs) {
                 byte[] payload = input.payload(cursor);
@@ -137,7 +138,11 @@ public final class Merge implements AutoCloseable {
     }
 
     private long complete() {
-        return inputs.stream().mapToLong(EpochBuffer::through).min().orElseThrow();
+        long complete = inputs.getFirst().through();
+        for (EpochBuffer input : inputs) {
+            complete = Math.min(complete, input.through());
+        }
+        return complete;
     }
 
     private EpochBuffer newInput() {

@@ -1,6 +1,6 @@
 package dev.tercet.feed;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * reader that gives up on it has gained nothing. A piece is itself a chunk: if its last item is of an epoch after {@code through}, that item continues in the next piece.
  */
 final class Pieces {
-    private ByteArrayOutputStream unfinished = new ByteArrayOutputStream();
+    private final List<byte[]> unfinished = new ArrayList<>();
 
     /**
      * Makes each piece only when the one before has been taken, since a chunk may be large.
@@ -49,16 +49,23 @@ final class Pieces {
                 whole.add(item);
                 continue;
             }
-            unfinished.writeBytes(item.payload());
+            unfinished.add(item.payload());
             if (ends) {
-                whole.add(new Chunk.Item(item.epoch(), unfinished.toByteArray()));
-                unfinished = new ByteArrayOutputStream();
+                whole.add(new Chunk.Item(item.epoch(), takeUnfinished()));
             }
         }
         return new Chunk(piece.through(), whole);
     }
 
     boolean isMidEpoch() {
-        return unfinished.size() > 0;
+        return !unfinished.isEmpty();
+    }
+
+    private byte[] takeUnfinished() {
+        ByteBuffer whole = ByteBuffer.allocate(
+                unfinished.stream().mapToInt(some -> some.length).sum());
+        unfinished.forEach(whole::put);
+        unfinished.clear();
+        return whole.array();
     }
 }

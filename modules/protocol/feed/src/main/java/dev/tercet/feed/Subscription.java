@@ -37,6 +37,7 @@ final class Subscription {
     private final FeedTuning tuning;
     private final Counters counters;
     private final int site;
+    private final long epochMillis;
     private final FeedId feed;
     private final Want want;
     private final Consumer<Chunk> sink;
@@ -61,14 +62,14 @@ final class Subscription {
         this.tuning = platform.tuning().feed();
         this.counters = platform.counters();
         this.site = state.site();
+        this.epochMillis = state.record().settings().epochMs();
         this.feed = want.feed();
         this.want = want;
         this.cursor = after;
         this.sink = sink;
         this.routes = routes;
         this.silence = new SilenceCheck(platform, state.site(), Regions.MAX);
-        this.throughput =
-                new ThroughputCheck(platform, state.record().settings().epochMs());
+        this.throughput = new ThroughputCheck(platform, epochMillis);
     }
 
     /** Returns only if the next epochs have been trimmed at every source, with the error that says so. */
@@ -140,6 +141,7 @@ final class Subscription {
                 routes.crossesWan(route) ? tuning.pieceBytes : Integer.MAX_VALUE,
                 burst.bytes());
         long reviewedMillis = scheduler.monotonicMillis();
+        long reviewedCursor = cursor;
         long advancedMillis = reviewedMillis;
         Pieces pieces = new Pieces();
         throughput.restart(cursor);
@@ -172,8 +174,11 @@ final class Subscription {
                 // Leaving now would mean fetching a large epoch all over again, by a route that may be no wider.
                 boolean finishesEpoch =
                         pieces.isMidEpoch() && !advances && now - advancedMillis < tuning.maxThroughputMillis;
-                if (now - reviewedMillis >= tuning.reviewMillis && !finishesEpoch) {
+                long unreviewedMillis = now - reviewedMillis;
+                boolean keepsPace = advances && (cursor - reviewedCursor + 1) * epochMillis >= unreviewedMillis;
+                if (unreviewedMillis >= (keepsPace ? tuning.calmReviewMillis : tuning.reviewMillis) && !finishesEpoch) {
                     reviewedMillis = now;
+                    reviewedCursor = cursor;
                     if (byReference != mayUseReferences(route)
                             || (routes.crossesWan(route) && inBackground != isInBackground())
                             || routes.hasBetterThan(route)) {
@@ -208,13 +213,15 @@ final class Subscription {
     /** A stream from a dead node, or over a link known to be slow, is left as soon as there is a better one. */
     private Chunk nextUnlessReplaced(Network.Inbound<Chunk> stream, Routes.Route route, long limitMillis) {
         long beganMillis = scheduler.monotonicMillis();
-        while (true) {
+        // A healthy stream has a message within the first wait, and so never costs a timer.
+        long waitMillis = Math.clamp(limitMillis, tuning.reviewMillis, tuning.suspectSilenceMillis);
+        for (; ; waitMillis = tuning.reviewMillis) {
             long askedMillis = scheduler.monotonicMillis();
             try {
-                return stream.next(tuning.reviewMillis);
+                return stream.next(waitMillis);
             } catch (TercetException e) {
                 long now = scheduler.monotonicMillis();
-                boolean timedOut = e.code() == ErrorCode.NO_REPLY && now - askedMillis >= tuning.reviewMillis / 2;
+                boolean timedOut = e.code() == ErrorCode.NO_REPLY && now - askedMillis >= waitMillis / 2;
                 if (!timedOut || now - beganMillis >= limitMillis || isReplaced(route, now - beganMillis)) {
                     throw e;
                 }

@@ -5,8 +5,14 @@ public final class FeedTuning extends DerivedSection {
     /** A source with nothing new sends an empty chunk this often, so that silence always means a fault. */
     public final long heartbeatMillis = 400;
 
-    /** How often a reader looks for a better route, whether its stream is flowing or silent. */
+    /** How often a reader looks for a better route while its stream is silent or loses ground. */
     public final long reviewMillis = vary(250, 200, 300);
+
+    /** How often while the stream keeps pace with the clock. Nothing waits for that, and a review is costly. */
+    public final long calmReviewMillis = 4 * reviewMillis;
+
+    /** A silence is looked into after this long. Neither a death nor a slow link would be known sooner. */
+    public final long suspectSilenceMillis = 3 * reviewMillis;
 
     /** A replica or a reader that trails the newest epoch by more than this is behind. */
     public final long behindMillis = 1_000;
