@@ -185,6 +185,11 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
         long budgetMb = options.memoryMb() > 0 ? options.memoryMb() : sizing.budgetMb();
         List<String> flags = new ArrayList<>(
                 sizing.nodeFlags(budgetMb, layout.topology().leastHeapMb(node.name()), Daemon.overrides()));
+        if (warmUpS > 0) {
+            // Otherwise the collector would touch this memory for the first time under load, while the node stands
+            // still.
+            flags.add("-XX:+AlwaysPreTouch");
+        }
         flags.add("-Djdk.net.hosts.file=" + folder.hosts(node.name()));
         List<String> arguments = Stream.of(
                         "node",
