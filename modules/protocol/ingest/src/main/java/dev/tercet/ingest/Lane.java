@@ -117,6 +117,7 @@ final class Lane {
                 laggards.observe();
                 gate.observe(feed.sealed());
                 coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
+                coarseness.observe(peers.liveReports());
                 // The lane ends with the failure of any of its tasks.
                 Stream.of(permitted, confirming, keeping)
                         .filter(CompletableFuture::isDone)

@@ -103,7 +103,7 @@ final class Stamper {
     void sealOnTime() {
         while (true) {
             long ended = settings.epochAt(clock.nowMillis());
-            long sealable = coarseness.sealable(ended);
+            long sealable = coarseness.worthSealing(ended);
             if (clock.isKnown() && sealable > mark && stalledMillis() < lateMillis) {
                 mark = sealable;
                 append(null, StoredBatch.SEAL, false);

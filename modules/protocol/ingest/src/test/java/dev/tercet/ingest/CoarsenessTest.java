@@ -8,6 +8,8 @@ import dev.tercet.model.Erasure;
 import dev.tercet.model.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,34 @@ class CoarsenessTest {
                 cluster.world.runFor(530);
             }
         }
+    }
+
+    @Test
+    void anIdleClusterSealsOnceAStepUntilAnyLaneHasARecord() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            cluster.world.runFor(45_000);
+            assertThat(sealsAtSiteB(cluster)).hasSizeGreaterThan(5).allMatch(epoch -> epoch % 2 == 1);
+            long sentMillis = cluster.world.nowMillis();
+            assertThat(cluster.save("a-1", Cluster.batch(null, ++batches, 1))).isGreaterThanOrEqualTo(sentMillis);
+            cluster.world.runFor(1_000);
+            assertThat(sealsAtSiteB(cluster)).anyMatch(epoch -> epoch % 2 == 0);
+        }
+    }
+
+    private static Set<Long> sealsAtSiteB(Cluster cluster) {
+        Set<Long> sealed = new TreeSet<>();
+        for (int look = 0; look < 80; look++) {
+            sealed.add(cluster.nodes
+                    .get("b-1")
+                    .membership()
+                    .peers()
+                    .lane(1, 0)
+                    .orElseThrow()
+                    .report()
+                    .sealed());
+            cluster.world.runFor(50);
+        }
+        return sealed;
     }
 
     @Test

@@ -3,10 +3,10 @@ package dev.tercet.platform.tuning;
 /** Feeds between sites and between nodes. */
 public final class FeedTuning extends DerivedSection {
     /**
- * A source with nothing new sends an empty chunk this often, so that silence always means a fault. It is longer than a
- * step of coarse epochs, or it would double their messages.
- */
-public final long heartbeatMillis = 650;
+     * A source with nothing new sends an empty chunk this often, so that silence always means a fault. It is longer than a
+     * step of coarse epochs, or it would double their messages.
+     */
+    public final long heartbeatMillis = 650;
 
     /** How often a reader looks for a better route while its stream is silent or loses ground. */
     public final long reviewMillis = vary(250, 200, 300);
@@ -84,7 +84,9 @@ public final long heartbeatMillis = 650;
         super(draw, deadlines);
         requireOrder(
                 "a healthy stream is never silent for long enough to be left",
-                heartbeatMillis, slowLinkSilenceMillis, 2 * heartbeatMillis,
+                heartbeatMillis,
+                slowLinkSilenceMillis,
+                2 * heartbeatMillis,
                 deadlines.nodeSilenceMillis,
                 wanSilenceMillis,
                 deadlines.lateMillis);

@@ -74,6 +74,9 @@ public final class IngestTuning extends DerivedSection {
     /** With so many parts they always do, since each part writes to every other in every round. */
     public final int alwaysCoarseFromParts = 16;
 
+    /** Once no lane has had a record for this long, each seals a whole step of epochs at a time. */
+    public final long idleAfterMillis = shrink(2 * deadlines.freshMillis, 2_000);
+
     /** A lane starts a new ledger this often, since only whole ledgers can be trimmed. */
     public final long ledgerMillis = shrink(30_000, 3_000);
 
