@@ -111,8 +111,9 @@ public final class Slowness {
     private boolean holdsTeamsUp(List<Effort> own, List<Effort> all) {
         long usualMillis =
                 own.stream().mapToLong(effort -> usualMillis(effort, all)).sum();
-        return own.stream().anyMatch(effort -> effort.millis > tuning.speedReviewMillis / 2)
-                && own.stream().mapToLong(Effort::millis).sum() > tuning.slowerFactor * usualMillis;
+        // A very slow leader may have to stop and catch up partway through its second spell.
+long busyMillis = tuning.speedReviewMillis / (spells == 0 ? 2 : 4);
+return own.stream().anyMatch(effort -> effort.millis > busyMillis) && own.stream().mapToLong(Effort::millis).sum() > tuning.slowerFactor * usualMillis;
     }
 
     /** With nobody to compare it to, a leader takes the usual time. */
