@@ -818,6 +818,9 @@ class AlertsTest {
     void aBackfillRaisesNothingAndHidesNoRingOfItsStampThoughEveryNodeRestarts(long calledAt) {
         start(13);
         world.runFor(SCANNED_MILLIS);
+        // Batches that are sent at the very end of an epoch need not share a stamp.
+        long epochMillis = topology.settings().epochMs();
+        world.runFor(Math.floorMod(epochMillis / 2 - world.nowMillis(), epochMillis));
         var old = send(new Ingest.Batch(null, 0, clique(ring(0, 12)))
                 .withCalledAt(calledAt)
                 .asBackfill());
