@@ -112,8 +112,9 @@ public final class Slowness {
         long usualMillis =
                 own.stream().mapToLong(effort -> usualMillis(effort, all)).sum();
         // A very slow leader may have to stop and catch up partway through its second spell.
-long busyMillis = tuning.speedReviewMillis / (spells == 0 ? 2 : 4);
-return own.stream().anyMatch(effort -> effort.millis > busyMillis) && own.stream().mapToLong(Effort::millis).sum() > tuning.slowerFactor * usualMillis;
+        long busyMillis = tuning.speedReviewMillis / (spells == 0 ? 2 : 4);
+        return own.stream().anyMatch(effort -> effort.millis > busyMillis)
+                && own.stream().mapToLong(Effort::millis).sum() > tuning.slowerFactor * usualMillis;
     }
 
     /** With nobody to compare it to, a leader takes the usual time. */

@@ -142,7 +142,10 @@ abstract sealed class Endpoint extends ByteToMessageDecoder permits Calling, Ser
             leftOfPiece = value;
             leftOfBody = Math.min(value, Kind.MAX_BODY_BYTES);
         } else if (next == Kind.PING) {
-            outgoing().add(Kind.NO_CALL, Kind.PONG, 0);
+            // Any frame answers a ping, and pongs must not pile up for a peer that does not read.
+            if (!outgoing().has(Kind.NO_CALL)) {
+                outgoing().add(Kind.NO_CALL, Kind.PONG, 0);
+            }
         } else if (next != Kind.PONG) {
             onValue(next, call, value);
         }

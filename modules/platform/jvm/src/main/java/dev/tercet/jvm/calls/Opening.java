@@ -9,6 +9,8 @@ import java.nio.charset.StandardCharsets;
  * @param timeoutMillis after which the caller has gone, even if it cannot say so
  */
 record Opening(String name, long timeoutMillis) {
+    static final int MAX_BYTES = 1 << 10;
+
     byte[] encode() {
         byte[] text = name.getBytes(StandardCharsets.UTF_8);
         return ByteBuffer.allocate(Long.BYTES + text.length)

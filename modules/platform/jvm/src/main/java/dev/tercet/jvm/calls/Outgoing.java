@@ -83,6 +83,15 @@ final class Outgoing {
         writeSoon();
     }
 
+    /** How many calls have something to send. */
+    int calls() {
+        return byCall.size();
+    }
+
+    boolean has(int call) {
+        return byCall.containsKey(call);
+    }
+
     /** Drops what has not been sent of the call, even in the middle of a piece. */
     void forget(int call) {
         Deque<Piece> pieces = byCall.remove(call);

@@ -58,6 +58,10 @@ final class Serving extends Endpoint {
 
     @Override
     void onBytes(Kind kind, int number, int left, ByteBuf bytes) {
+        if (kind == Kind.OPEN
+                && (left > Opening.MAX_BYTES || calls.size() + outgoing().calls() > 4 * MAX_CALLS)) {
+            throw new CorruptedFrameException("a call has too long a name, or too many are unfinished or unread");
+        }
         Served call = kind == Kind.OPEN
                 ? calls.computeIfAbsent(number, _ -> new Served(this, number, windowBytes))
                 : calls.get(number);

@@ -3,12 +3,14 @@ package dev.tercet.jvm.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.tercet.platform.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,14 @@ class FramesTest {
             Wire.Parts cut = new Wire.Parts(parts.payloads().subList(0, kept), parts.body());
             assertThatThrownBy(() -> Wire.decode(cut, Pair.class)).hasMessageStartingWith("not a valid Pair");
         }
+    }
+
+    @Test
+    void announcingALargePieceTakesLittleMemory() {
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long before = threads.getCurrentThreadAllocatedBytes();
+        new Assembly().add(Assembly.MAX_MESSAGE_BYTES, Unpooled.EMPTY_BUFFER);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(Assembly.MAX_MESSAGE_BYTES / 8);
     }
 
     @Test
