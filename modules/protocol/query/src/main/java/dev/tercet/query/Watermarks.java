@@ -8,6 +8,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 
@@ -109,11 +110,8 @@ final class Watermarks {
         if (!moment.local()) {
             return barrier.confirm(epoch, moment.timeoutMs());
         }
-        state.changed()
-                .await(
-                        () -> state.progress().watermark() >= epoch
-                                || scheduler.caller().hasGone(),
-                        moment.timeoutMs());
+        Caller caller = scheduler.caller();
+        state.changed().await(() -> state.progress().watermark() >= epoch || caller.hasGone(), moment.timeoutMs());
         return state.progress();
     }
 
