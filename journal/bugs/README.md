@@ -150,6 +150,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
 - [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
+- [A cache that was resized never filled](resized-cache-never-filled.md)
 - [A node passed its memory budget while its syncs were slow](cache-waited-for-a-sync.md)
 - [A tally's copy started again and again, and kept every attempt](tally-copy-outlasted-the-log.md)
 - [Two limits that a tally would have reached with age](tally-limits.md)

@@ -42,6 +42,9 @@ public final class PageCache implements AutoCloseable {
 
     private final LongList queue = new LongList();
     private int hand;
+    /** No earlier frame is free. */
+    private int firstFree;
+
     private long reads;
 
     public PageCache(PageReader reader, long budgetBytes) {
@@ -120,21 +123,22 @@ public final class PageCache implements AutoCloseable {
     void forget(Table table) {
         for (int frame : table.frames) {
             if (frame != Table.ABSENT) {
-                vacate(frame);
+                free(frame);
             }
         }
     }
 
     private void setFrames(int count) {
         for (int i = 0; i < queue.size; i++) {
-            vacate((int) queue.values[i]);
+            free((int) queue.values[i]);
             loading[(int) queue.values[i]] = false;
         }
         queue.size = 0;
-        hand = memory.keptBy(count);
-        for (int frame = hand; frame < pages.length; frame++) {
+        int kept = memory.keptBy(count);
+        for (int frame = kept; frame < pages.length; frame++) {
             vacate(frame);
         }
+        firstFree = Math.min(firstFree, kept);
         hand = hand < count ? hand : 0;
         memory.resize(count);
         owners = Arrays.copyOf(owners, count);
@@ -147,17 +151,26 @@ public final class PageCache implements AutoCloseable {
         if (pages.length == 0) {
             throw new IllegalStateException("the page cache is closed");
         }
+        while (firstFree < pages.length && (owners[firstFree] != null || loading[firstFree])) {
+            firstFree++;
+        }
+        int frame = firstFree < pages.length ? firstFree : evict();
+        owners[frame] = table;
+        pages[frame] = page;
+        loading[frame] = true;
+        table.frames[page] = frame;
+        queue.add(frame);
+    }
+
+    private int evict() {
         while (used[hand] || loading[hand]) {
             used[hand] = false;
             advanceHand();
         }
-        vacate(hand);
-        owners[hand] = table;
-        pages[hand] = page;
-        loading[hand] = true;
-        table.frames[page] = hand;
-        queue.add(hand);
+        int frame = hand;
+        vacate(frame);
         advanceHand();
+        return frame;
     }
 
     private void fetch() {
@@ -177,10 +190,15 @@ public final class PageCache implements AutoCloseable {
             Table owner = owners[frame];
             loading[frame] = false;
             if (owner != null && !owner.file.isIntact(pages[frame], memory.prepare(frame))) {
-                vacate(frame);
+                free(frame);
             }
         }
         queue.size = 0;
+    }
+
+    private void free(int frame) {
+        vacate(frame);
+        firstFree = Math.min(firstFree, frame);
     }
 
     private void vacate(int frame) {

@@ -211,6 +211,18 @@ class ShardTest {
         assertThat(cache.bytes()).isLessThanOrEqualTo(Samples.SMALL_CACHE);
     }
 
+    /** Half pages that grow take a little of its room every second. */
+    @Test
+    void aCacheThatIsResizedAllTheTimeStillFills() {
+        long bytes = 5 * Samples.LARGE_CACHE;
+        for (long subscriber : rows.keySet()) {
+            bytes ^= 2 * Page.BYTES;
+            cache.resize(bytes);
+            assertThat(shard.neighbours(subscriber)).isEqualTo(rows.get(subscriber));
+        }
+        assertThat(cache.reads()).isEqualTo(shard.file().dataPages());
+    }
+
     @Test
     void aTinyCacheOutlivesFailedReads() {
         try (PageCache tiny = new PageCache(disk, Samples.SMALL_CACHE);
