@@ -71,12 +71,6 @@ public final class Duty {
         return isAmong(classes, a, b);
     }
 
-    /** False only if it holds no edge between the subscriber and any number from one through another. */
-    boolean mayHold(long subscriber, long first, long last) {
-        int region = homes.ofAll(first, last);
-        return region < 0 || (classes >>> Regions.edgeClass(homes.of(subscriber), region) & 1) != 0;
-    }
-
     /** Credits each entry as a contact, and the one at an edge's smaller end as the edge, as far as the duty counts them. */
     void creditEdges(Entries entries, Sharding sharding, CreditSums sums) {
         long[] keys = entries.keys.values;

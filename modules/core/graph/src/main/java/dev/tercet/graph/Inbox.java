@@ -75,13 +75,19 @@ final class Inbox {
         return row(offer).field(Integer.BYTES);
     }
 
-    /** Appends the steady neighbours of an offer's far end to one list, and sets the other to its changing ones. */
-    void appendRow(int offer, Wire.BlockFilter filter, LongList steady, LongList changing) {
+    /** Sets the lists to the steady and the changing neighbours of an offer's far end. */
+    void readRow(int offer, LongList steady, LongList changing) {
+        steady.size = 0;
+        appendRow(offer, steady, changing);
+    }
+
+    /** The same, but it appends the steady ones. */
+    void appendRow(int offer, LongList steady, LongList changing) {
         Wire.Reader in = row(offer);
         long steadySize = in.field(Integer.BYTES);
         long changingSize = in.field(Integer.BYTES);
         changing.size = 0;
-        in.row(steadySize, filter, steady);
+        in.row(steadySize, steady);
         if (changingSize > 0) {
             in.list(changingSize, changing);
         }

@@ -32,7 +32,7 @@ final class Intersector {
     private final RowPairs pairs;
     private final int[] rowOfPair = new int[RowPairs.MOST_PAIRS];
     private final long[] farEndOfPair = new long[RowPairs.MOST_PAIRS];
-    private final LongList farChanges = new LongList();
+    private final LongList scratch = new LongList();
     private final LongList nearNumbers = new LongList();
     private final LongList farRow = new LongList();
     private final int[] farRowStarts = new int[OFFERS_AT_ONCE + 1];
@@ -99,7 +99,7 @@ final class Intersector {
             }
             // The set of a shorter row stays in the processor's first cache, so sifting would not pay.
             if (nearNumbers.size > Math.max(searches, group.grouping.longRow() / 4)) {
-                siftNearRow(inbox, row, nearEnd, (int) searches);
+                siftNearRow(inbox, row, (int) searches);
             }
             matchInSet(inbox, row, nearEnd);
         }
@@ -139,12 +139,12 @@ final class Intersector {
     }
 
     /** Drops most neighbours that no far row has. That takes a fifth as long as putting them into the set. */
-    private void siftNearRow(Inbox inbox, int row, long nearEnd, int farNumbers) {
+    private void siftNearRow(Inbox inbox, int row, int farNumbers) {
         sieve.clear(farNumbers);
         for (int offer = rows.from(row); offer < rows.to(row); offer++) {
-            farRow.size = 0;
-            appendFarRow(inbox, offer, nearEnd, farRow);
+            inbox.readRow(offer, farRow, scratch);
             sieve.addAll(farRow);
+            sieve.addAll(scratch);
         }
         sieve.sift(nearNumbers);
     }
@@ -203,28 +203,24 @@ final class Intersector {
 
     /** As the edge sees it, in any order. */
     private void appendFarRow(Inbox inbox, int offer, long nearEnd, LongList list) {
-        if (appendSteady(inbox, offer, nearEnd, list)) {
-            list.addAll(farChanges.values, 0, farChanges.size);
+        inbox.appendRow(offer, list, scratch);
+        if (scratch.size > 0) {
+            keepSeen(scratch, nearEnd);
+            list.addAll(scratch.values, 0, scratch.size);
         }
     }
 
     /** As the edge sees it, ascending. */
     private void readFarRow(Inbox inbox, int offer, long nearEnd) {
-        farRow.size = 0;
-        if (appendSteady(inbox, offer, nearEnd, farRow)) {
-            farRow.flip(farChanges.values, 0, farChanges.size);
+        inbox.readRow(offer, farRow, scratch);
+        if (scratch.size > 0) {
+            keepSeen(scratch, nearEnd);
+            farRow.flip(scratch.values, 0, scratch.size);
         }
     }
 
-    /**
-     * It may leave out neighbours of regions in which the near row has none. Returns whether the edge also sees any of
-     * the far row's changing neighbours, namely those that have arrived already, or have not departed yet.
-     */
-    private boolean appendSteady(Inbox inbox, int offer, long nearEnd, LongList list) {
-        inbox.appendRow(offer, (first, last) -> group.duty.mayHold(nearEnd, first, last), list, farChanges);
-        if (farChanges.size > 0) {
-            farChanges.keepBetween(half.departures() ? 0 : nearEnd, half.departures() ? nearEnd : Rows.END);
-        }
-        return farChanges.size > 0;
+    /** Of a far row's changing neighbours, the edge sees those that have arrived already, or have not departed yet. */
+    private void keepSeen(LongList farChanges, long nearEnd) {
+        farChanges.keepBetween(half.departures() ? 0 : nearEnd, half.departures() ? nearEnd : Rows.END);
     }
 }

@@ -36,10 +36,6 @@ final class Wire {
     /** Numbers that lie closer together take far fewer bytes in a list. */
     private static final long LEAST_BLOCK_GAP = 1 << 15;
 
-    interface BlockFilter {
-        boolean wants(long first, long last);
-    }
-
     private Wire() {}
 
     static long get(byte[] bytes, int at, int width) {
@@ -262,39 +258,34 @@ final class Wire {
             at = next;
         }
 
-        /** Appends a row of this length, without the blocks that are not wanted. */
-        void row(long length, BlockFilter filter, LongList list) {
+        /** Appends a row of this length. */
+        void row(long length, LongList list) {
             if (length < LEAST_BLOCK) {
                 list(length, list);
                 return;
             }
-            long left = length;
-            while (left > 0) {
-                long listed = field(Integer.BYTES);
-                list(listed, list);
+            long size = list.size + length;
+            while (list.size < size) {
+                list(field(Integer.BYTES), list);
                 long inBlock = field(Integer.BYTES);
                 if (inBlock > 0) {
-                    long first = field(Message.NUMBER_BYTES);
-                    Corrupt.unless(Integer.BYTES * inBlock <= end - at, "a message is cut short");
-                    int from = at;
-                    at += (int) (Integer.BYTES * inBlock);
-                    if (filter.wants(first, first + (int) INT.get(bytes, at - Integer.BYTES))) {
-                        block(first, from, (int) inBlock, list);
-                    }
+                    block(field(Message.NUMBER_BYTES), inBlock, list);
                 }
-                left -= listed + inBlock;
             }
-            Corrupt.unless(left == 0, "a row is longer than it says");
+            Corrupt.unless(list.size == size, "a row is longer than it says");
         }
 
-        private void block(long first, int from, int count, LongList list) {
+        private void block(long first, long length, LongList list) {
+            Corrupt.unless(Integer.BYTES * length <= end - at, "a message is cut short");
+            int count = (int) length;
             list.reserve(count);
             byte[] in = bytes;
             long[] numbers = list.values;
-            for (int i = 0, to = list.size; i < count; i++) {
+            for (int i = 0, from = at, to = list.size; i < count; i++) {
                 numbers[to + i] = first + (int) INT.get(in, from + Integer.BYTES * i);
             }
             list.size += count;
+            at += Integer.BYTES * count;
         }
 
         private static long step(long gap) {

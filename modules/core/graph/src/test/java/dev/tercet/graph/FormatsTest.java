@@ -70,7 +70,7 @@ class FormatsTest {
         assertThat(HexFormat.of().formatHex(bytes))
                 .startsWith("02" + "01000000" + "010a" + "20000000" + "00166bf10a0000" + "00000000" + "00000100")
                 .endsWith("00001f00" + "01000000" + "07feff8c49fd1a07" + "00000000" + "00".repeat(8));
-        fuzz(bytes, damaged -> new Wire.Reader(damaged).row(row.size, (_, _) -> true, new LongList()));
+        fuzz(bytes, damaged -> new Wire.Reader(damaged).row(row.size, new LongList()));
     }
 
     @Test
@@ -80,8 +80,7 @@ class FormatsTest {
             LongList row = new LongList();
             Arrays.stream(Samples.awkwardRow(random, size)).forEach(row::add);
             LongList read = new LongList();
-            new Wire.Reader(new Wire.Writer(0).field(Wire.VERSION, 1).row(row).seal())
-                    .row(row.size, (_, _) -> true, read);
+            new Wire.Reader(new Wire.Writer(0).field(Wire.VERSION, 1).row(row).seal()).row(row.size, read);
             assertThat(read.toArray()).isEqualTo(row.toArray());
         }
     }
@@ -156,7 +155,7 @@ class FormatsTest {
                     Wire.Reader row = new Wire.Reader(bytes).seek(message.rowAt(message.kind(item)));
                     long steady = row.field(Integer.BYTES);
                     long changing = row.field(Integer.BYTES);
-                    row.row(steady, (_, _) -> true, new LongList());
+                    row.row(steady, new LongList());
                     row.list(changing, new LongList());
                 }
             }

@@ -39,7 +39,7 @@ class PassTest {
                 _ -> records(random, people, random.nextInt(1 << random.nextInt(11))));
     }
 
-    /** Such rows travel in blocks, which a duty may skip. The last range of numbers ends beyond its prefix. */
+    /** Such rows travel in blocks. */
     @Property(tries = 8, seed = "1")
     void soDoLongRowsOfAFewRegions(@ForAll long seed) {
         Random random = new Random(seed);

@@ -80,12 +80,6 @@ public final class Homes {
         return byRange(number) != NO_PREFIX;
     }
 
-    /** The region of all numbers from one through another, or -1 unless a single prefix covers them. */
-    public int ofAll(long first, long last) {
-        int range = rangeOf(first);
-        return last <= lastOfRange[range] && regionOfRange[range] != NO_PREFIX ? regionOfRange[range] : -1;
-    }
-
     public int edgeClass(long a, long b) {
         return Regions.edgeClass(of(a), of(b));
     }
@@ -101,12 +95,8 @@ public final class Homes {
     }
 
     private int byRange(long number) {
-        return regionOfRange[rangeOf(number)];
-    }
-
-    private int rangeOf(long number) {
         int range = Arrays.binarySearch(lastOfRange, number);
-        return range < 0 ? ~range : range;
+        return regionOfRange[range < 0 ? ~range : range];
     }
 
     /** A valid number converts to a double exactly. */
