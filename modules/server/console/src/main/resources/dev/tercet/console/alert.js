@@ -163,7 +163,7 @@ export class AlertPanel {
     return element('div', {className: 'title'},
       element('div', {}, element('h1', {}, `Ring of ${members.length}`), stateBadge(state),
         earlierBadge(isVerdict(state) ? null : verdicts?.at(-1).state), owner ? person(owner) : ''),
-      element('p', {className: 'quiet'}, `Alert ${this.id} · score ${whole(score)} · formed ${dateTime(formed)}`));
+      element('p', {className: 'quiet'}, `Alert ${this.id} · score ${whole(score)} · found ${dateTime(formed)}`));
   }
 
   #actions({state, owner}) {

@@ -58,7 +58,7 @@ export function saveReport(alert, readAt) {
   const facts = {
     State: STATES[alert.state],
     Owner: alert.owner ?? 'nobody',
-    Formed: instant(alert.formed),
+    Found: instant(alert.formed),
     Score: String(alert.score),
     'Read from the cluster': instant(readAt),
     Exported: `${instant(now())} by ${me()}`,

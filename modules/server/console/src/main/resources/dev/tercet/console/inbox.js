@@ -193,7 +193,7 @@ function rows(all) {
   const unread = listing.next && needsAll(query)
     ? [element('p', {className: 'problem stale'}, `Only the ${whole(MAX_READ)} with the highest scores are searched and sorted. Choose a shorter time for the rest.`)] : [];
   if (all.length === 0) {
-    return [...unread, placeholder('empty', query.find ? 'No alert in this folder matches.' : query.hours ? 'None of these formed in that time.' : empty)];
+    return [...unread, placeholder('empty', query.find ? 'No alert in this folder matches.' : query.hours ? 'None of these was found in that time.' : empty)];
   }
   const alerts = all.slice(0, pages * ROWS_A_PAGE);
   const hasMore = needsAll(query) ? all.length > alerts.length : listing.next;
