@@ -61,6 +61,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
 - [pass-speed](pass-speed.md): where a cluster's cores go, a tenth off the pass, and the many guesses that gained nothing.
+- [pass-loops](pass-loops.md): a further fifth off the core, how to measure small gains on a busy machine, and why the Vector API did not pay.
 - [tally-speed](tally-speed.md): what a row of credits costs, its roofline, and each step that halved it.
 - [storing-replicas](storing-replicas.md): a site's second graph only stores; who wakes, how long that takes, and a rule that fed back on itself.
 - [tally-twins](tally-twins.md): a site's second tally takes the first one's entries, once the other site has confirmed them.

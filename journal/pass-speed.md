@@ -69,6 +69,6 @@ Giving up the far row's order broke `ClueFinder`, which was written at the same 
 
 ## What is left
 
-- **The Vector API was not tried.** Sets and the unpacking of rows take 0.6 of `carrier`'s 18 cores. On `kronecker` they take 6.5 of 26, so it could pay there.
+- **The Vector API was not tried.** Sets and the unpacking of rows take 0.6 of `carrier`'s 18 cores. On `kronecker` they take 6.5 of 26, so it could pay there. [A second attempt](pass-loops.md) tried it.
 - A new edge's rows are fetched from memory once to ship or intersect them, and again to apply the change. Doing both at once would break the rule that a pass changes nothing, on which repairs rely.
 - A pass and its credits make about 470 bytes of garbage for a record, in a dozen places of similar size.
