@@ -12,6 +12,7 @@ from __future__ import annotations
 import collections.abc
 import concurrent.futures
 import contextlib
+import copy
 import dataclasses
 import http.client
 import itertools
@@ -35,6 +36,8 @@ import pandas as pd
 
 MAX_NUMBER = 999_999_999_999_999
 _NUMBERS_PER_QUESTION = 1_000
+# Each waits for the most distant of its numbers' homes.
+_QUESTIONS_AT_ONCE = 8
 _REQUEST_TIMEOUT_S = 30
 _PROBE_EVERY_S = 1
 _PROBE_TIMEOUT_S = 3
@@ -222,10 +225,16 @@ class Client:
         numbers = numbers if pd.api.types.is_list_like(numbers) else [numbers]
         numbers = _numbers(pd.Series(list(numbers), dtype=object))
         at = self.count()["watermark"] if at is None else at
-        rows = []
-        for start in range(0, len(numbers), _NUMBERS_PER_QUESTION):
+
+        def look_up(client: Client, start: int) -> list[Json]:
             some = ",".join(map(str, numbers[start : start + _NUMBERS_PER_QUESTION]))
-            rows += self._ask("/v1/subscribers", numbers=some, at=at)["subscribers"]
+            return client._ask("/v1/subscribers", numbers=some, at=at)["subscribers"]
+
+        # The first question finds a node that answers, and the others begin with that one.
+        rows = look_up(self, 0) if len(numbers) else []
+        later = range(_NUMBERS_PER_QUESTION, len(numbers), _NUMBERS_PER_QUESTION)
+        with concurrent.futures.ThreadPoolExecutor(_QUESTIONS_AT_ONCE) as threads:
+            rows += itertools.chain.from_iterable(threads.map(lambda start: look_up(self._reader(), start), later))
         return _frame(rows, ["subscriber", "triangles", "contacts", "clustering"], at)
 
     def surges(self, window_s=60, limit=20, max_contacts: int | None = None, at: int | None = None):
@@ -367,6 +376,12 @@ class Client:
             if not doubts:
                 raise
         raise TercetError("in_doubt", f"the change may have been made, or may still be: {doubts[-1].detail}", may_be_saved=True)
+
+    def _reader(self) -> Client:
+        """A copy for another thread's questions. It has its own order of the nodes, and holds no batches."""
+        reader = copy.copy(self)
+        reader._urls, reader._held, reader._held_bytes = list(self._urls), {}, 0
+        return reader
 
     def _live(self, url: str) -> str:
         """Any server may say 200, and a paused node would carry a change out whenever it woke."""

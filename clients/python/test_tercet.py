@@ -54,6 +54,21 @@ class StandInTest(unittest.TestCase):
     def healthy(self):
         return self.serve(lambda _: (200, {"stamp": 700, "watermark": 500}))
 
+    def test_many_numbers_are_asked_side_by_side_and_keep_their_order_when_a_node_fails(self):
+        together = threading.Barrier(3, timeout=PATIENCE_S)
+
+        def rows(path):
+            query = urllib.parse.parse_qs(urllib.parse.urlsplit(path).query)
+            numbers = [int(number) for number in query["numbers"][0].split(",")]
+            if numbers[0] > 1:
+                together.wait()
+            found = [{"subscriber": number, "triangles": 0, "contacts": 1, "clustering": 0} for number in numbers]
+            return 200, {"watermark": int(query["at"][0]), "subscribers": found}
+
+        failing = self.serve(lambda path: rows(path) if "numbers=1%2C" in path else (503, {"code": "not_ready", "detail": "it stops"}))
+        frame = tercet.Client([failing, self.serve(rows)]).subscribers(range(1, 3_501), at=500)
+        self.assertEqual(list(frame["subscriber"]), list(range(1, 3_501)))
+
     def test_a_server_that_says_yes_to_everything_is_passed_over(self):
         urls = [self.serve(lambda _: (200, {"status": "ok"})), self.healthy()]
         self.assertEqual(tercet.Client(urls).count()["watermark"], 500)
