@@ -8,6 +8,7 @@ Nor can a limit on T's age: by the time T is 10 s old under eightfold load, 80 s
 ## The rule
 
 **The lanes together admit capacity × 4 s / debt, between half of the capacity and 2.5 times it.** Beyond 4 s the rate falls only with the root of that ratio. While a site is missing, the target is 6 s.
+A node that is refusing also *brakes*: once T is 5 s old, its rate falls with the cube of that age or of the debt ([why](bugs/capacity-that-kept-falling.md)).
 
 | Word | What it is | Class |
 |---|---|---|

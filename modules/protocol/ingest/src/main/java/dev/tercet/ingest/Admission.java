@@ -80,7 +80,19 @@ final class Admission {
         // While T is frozen on purpose, the debt need only be small enough for a retirement.
         long targetMillis = peers.missingSites().isEmpty() ? tuning.targetDebtMillis : tuning.outageDebtMillis;
         double room = targetMillis / debtMillis;
-        admittedPerS = presentPerS * Math.clamp(Math.max(room, Math.sqrt(room)), 0.5, 2.5);
+        admittedPerS = presentPerS * Math.clamp(Math.max(room, Math.sqrt(room)), 0.5, 2.5) * brake();
+    }
+
+    /**
+     * The capacity is measured on epochs that are as old as T, so it is too high while it falls. A node that refuses anyway
+     * therefore slows down sharply once T's age is well past the target, unless an outage explains that.
+     */
+    private double brake() {
+        double lateness = Math.max(debtMillis, (double) diagnosis.lagMillis()) / tuning.periodMillis;
+        boolean isOutage = !peers.missingSites().isEmpty() || diagnosis.lagMillis() > tuning.outageLagMillis;
+        return isRefusing() && diagnosis.lagMillis() > tuning.periodMillis && !isOutage
+                ? 1 / (lateness * lateness * lateness)
+                : 1;
     }
 
     /** What all lanes together may admit in a second. */

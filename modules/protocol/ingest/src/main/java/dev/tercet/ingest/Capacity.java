@@ -72,14 +72,15 @@ final class Capacity {
         Settings settings = state.record().settings();
         long due = hearsAll ? settings.epochAt(state.watermarkMillis() + diagnosis.lagMillis()) : sealed;
         long waitMillis = (due - counted.epoch()) * settings.epochMs();
-        boolean areTeamsIdle = failoverMillisLeft <= 0 && 2 * admittedPerS < slowestDuty(Meter::perS);
-        double pressure = path.pressure(elapsedMillis, (due - sealed) * settings.epochMs(), waitMillis, areTeamsIdle);
+        boolean hasWork = debts.total() > countedWork;
+        boolean teamsWait = hasWork && failoverMillisLeft <= 0 && 2 * admittedPerS < slowestDuty(Meter::perS);
+        double pressure = path.pressure(elapsedMillis, (due - sealed) * settings.epochMs(), waitMillis, teamsWait);
         long through = debts.atLeast(counted.epoch());
         boolean isExcused =
                 isHeldByAFault(elapsedMillis) || isADutyOverdue() || (!hearsAll && waitMillis <= tuning.transitMillis);
         if (isExcused) {
             path.excuse();
-        } else if (debts.total() > countedWork) {
+        } else if (hasWork) {
             path.observe(elapsedMillis, pressure, through - countedWork);
         }
         countedWork = through;

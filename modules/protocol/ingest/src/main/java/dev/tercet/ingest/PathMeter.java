@@ -30,8 +30,8 @@ final class PathMeter {
      * @param sealMillis the age of the last epoch that every lane has sealed
      * @param waitMillis that of the last which is counted
      */
-    double pressure(long elapsedMillis, long sealMillis, long waitMillis, boolean areTeamsIdle) {
-        boolean isNarrow = areTeamsIdle
+    double pressure(long elapsedMillis, long sealMillis, long waitMillis, boolean teamsWait) {
+        boolean isNarrow = teamsWait
                 && sealMillis > usualSealMillis + tuning.unusualMillis
                 && (narrowMillisLeft > 0 || waitMillis < tuning.targetDebtMillis);
         narrowMillisLeft = isNarrow ? tuning.failoverMillis : narrowMillisLeft - elapsedMillis;

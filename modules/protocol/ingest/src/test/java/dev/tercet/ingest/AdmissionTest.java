@@ -119,6 +119,21 @@ class AdmissionTest {
     }
 
     @Test
+    void theWatermarkStaysFreshWhileCountingGetsEverSlowerInAnOverload() {
+        try (Cluster cluster = new Cluster(19, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 10;
+            Senders senders = new Senders(cluster, 5_000, 1);
+            senders.offer(20, "a-1", 100, "b-1", 100);
+            for (int millis : new int[] {14, 20, 28, 40, 56, 80}) {
+                cluster.millisPerBatch = millis;
+                senders.offer(4, "a-1", 100, "b-1", 100);
+            }
+            senders.offer(30, "a-1", 100, "b-1", 100);
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    @Test
     void nothingIsRefusedThroughATakeoverAnOutageOrTheCatchingUp() {
         try (Cluster cluster = new Cluster(3, Topologies.of(3, 2))) {
             cluster.millisPerBatch = 10;

@@ -5,11 +5,14 @@ public final class AdmissionTuning extends DerivedSection {
     /** The debt, as counting time, at which the lanes admit just what is counted. An overload settles there. */
     public final long targetDebtMillis = deadlines.freshMillis * 4 / 15;
 
-    /** A lane may save up what it is allowed for this long. */
-    public final long burstMillis = 750;
-
     /** The same while a site is missing. */
     public final long outageDebtMillis = deadlines.freshMillis * 2 / 5;
+
+    /** No overload alone makes T this old. */
+    public final long outageLagMillis = 2 * deadlines.freshMillis;
+
+    /** A lane may save up what it is allowed for this long. */
+    public final long burstMillis = 750;
 
     /** It may always save up this much, unless the cluster is slow. So a hiccup does not hold a light load up. */
     public final long leastBurst = 10_000;
