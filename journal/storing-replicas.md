@@ -38,7 +38,7 @@ The scrub reads its files as it does a hot replica's.
 Every replica starts by storing. `closing.Waking` works the rest out from gossip, and a wrong guess costs memory or time, never an answer.
 
 1. The first *able* replica of a part at its site is hot. One that is dead, loading or resting is not able, and a slow or stopping machine comes last.
-2. If its twin is hot meanwhile, it first catches up by storing, and takes the twin's files. The twin stays hot until the first is ready.
+2. If its twin is hot meanwhile, it first catches up by storing, and takes the twin's files. The twin stays hot until the first is ready, [unless it is far behind](bugs/survivor-kept-its-neighbours-work.md).
 3. Both are hot if the other site has no able replica.
 4. A replica wakes to write its own files if it has failed to take one for 15 s, or if another replica needs a newer file for a repair.
 5. A replica that a move is filling is hot, since the move may drop the old hot one as soon as it ends.

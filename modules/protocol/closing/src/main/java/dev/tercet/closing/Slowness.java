@@ -114,10 +114,23 @@ public final class Slowness {
         // A very slow leader may have to stop and catch up partway through its second spell.
         long busyMillis = tuning.speedReviewMillis / (spells == 0 ? 2 : 4);
         return own.stream().anyMatch(effort -> effort.millis > busyMillis)
-                && own.stream().mapToLong(Effort::millis).sum() > tuning.slowerFactor * usualMillis;
+                && own.stream().mapToLong(Effort::millis).sum() > tuning.slowerFactor * usualMillis
+                && !hasWorkToGiveBack();
     }
 
-    /** With nobody to compare it to, a leader takes the usual time. */
+    /** It is then slow for doing a neighbour's work, and that neighbour would be as slow with the work of both. */
+    private boolean hasWorkToGiveBack() {
+        List<String> here = state.record().topology().nodeNames(state.site());
+        return readings.keySet().stream()
+                .filter(hot -> hot.node().equals(state.self()))
+                .flatMap(hot -> peers.graphs(hot.report()).stream()
+                        .map(From::node)
+                        .filter(here::contains)
+                        .limit(1))
+                .anyMatch(first -> !first.equals(state.self()));
+    }
+
+    /** With nobody to compare it to, a leader takes the usual time. One at the other site that did much less is no measure. */
     private long usualMillis(Effort own, List<Effort> all) {
         List<String> here = state.record().topology().nodeNames(state.site());
         List<Effort> others = all.stream()
@@ -129,7 +142,7 @@ public final class Slowness {
                 .sorted()
                 .toArray();
         long usual = others.stream()
-                .filter(other -> other.part.equals(own.part))
+                .filter(other -> other.part.equals(own.part) && tuning.slowerFactor * other.bytes >= own.bytes)
                 .mapToLong(Effort::millis)
                 .reduce(mates.length == 0 ? -1 : mates[mates.length / 2], Math::max);
         return usual < 0 ? own.millis : usual;

@@ -15,7 +15,7 @@ import java.util.Set;
 
 /**
  * Works out from gossip whether a replica should be <i>hot</i>, with its shards in memory, or only store. The first able
- * replica of a part at each site is hot, and another stays so until that one is ready. Both are hot if the other site has
+ * replica of a part at each site is hot, and another stays so until that one is ready, unless it is far behind. Both are hot if the other site has
  * no able replica. A wrong guess costs memory or time, and cannot change a result.
  *
  * <p>Nobody wakes because another replica is behind. A waking takes memory and time from the node's other replicas, so in
@@ -97,7 +97,8 @@ final class Waking {
                     ? isFirst && isNear
                     : isFirst
                             || own == State.READY
-                            || twins.stream().noneMatch(twin -> twin.state().isHot());
+                            || twins.stream()
+                                    .noneMatch(twin -> twin.state().isHot() || !isNear && twin.state() == State.WAKING);
         }
         // Storing is the fastest way to gain ground, so it first gets all that the twin has.
         return isFirst

@@ -272,7 +272,9 @@ public final class PartStore implements AutoCloseable {
                     replica.skipTo(patch.after());
                     throw new TercetException(ErrorCode.CORRUPT, folder + " is too far behind, and needs new files");
                 }
-                apply(replica, patch.chunk());
+                if (!apply(replica, patch.chunk(), goOn)) {
+                    return;
+                }
             }
         } finally {
             replica.followingSinceMillis = Long.MAX_VALUE;
@@ -372,16 +374,22 @@ public final class PartStore implements AutoCloseable {
         }
     }
 
-    /** Applies each epoch before it is logged, so that changes which do not fit these shards never reach the log. */
-    private void apply(Replica replica, Chunk chunk) {
+    /** Applies each epoch before it is logged, so that changes which do not fit these shards never reach the log. Returns false if it was told to stop. */
+    private boolean apply(Replica replica, Chunk chunk, BooleanSupplier goOn) {
+        long beganMillis = scheduler.monotonicMillis();
         for (Chunk.Item item : chunk.items()) {
             stage(scheduler.offload(
                     () -> ChangeCodec.decode(item.payload(), shape.shards(), node.tuning.looseEntries)));
             commit(replica, item.epoch(), item.payload());
+            // One chunk may wait for many rewrites, and the role may have changed meanwhile.
+            if (scheduler.monotonicMillis() - beganMillis > node.tuning.quietMillis && !goOn.getAsBoolean()) {
+                return false;
+            }
         }
         if (chunk.through() > position()) {
             commit(replica, chunk.through(), new byte[0]);
         }
+        return true;
     }
 
     private void commit(Replica replica, long epoch, byte[] payload) {
