@@ -227,7 +227,7 @@ final class GraphReplica implements HostedParts.Replica {
                 standing.noteNewTeam(applied());
                 leader.stop();
             }
-            diskLoad.observe(store.pagesRead(), leads && store.lacksCache());
+            diskLoad.observe(store.pagesRead(), leader.records(), leads && store.lacksCache());
             leader.copyCost().review(scheduler.monotonicMillis(), leads ? loadToShadow() : 1);
             leader.skipArchived();
             scheduler.sleep(platform.tuning().deadlines().pollMillis);

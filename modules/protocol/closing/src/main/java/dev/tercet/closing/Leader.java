@@ -69,6 +69,7 @@ final class Leader {
     private @Nullable Exchange exchange;
     private long start;
     private long work;
+    private long records;
     private Agenda agenda = Agenda.EMPTY;
 
     Leader(Surroundings node, Part part, Scope scope, PartStore store, CreditLog credits) {
@@ -136,6 +137,11 @@ final class Leader {
     /** The bytes of records that this replica has taken through its shards. */
     long work() {
         return work;
+    }
+
+    /** Their number. */
+    long records() {
+        return records;
     }
 
     /** It is 0 unless this replica leads, and has measured it. */
@@ -282,6 +288,7 @@ final class Leader {
                         epoch)
                 .close(next.payloads(), agenda, stint.calendar, stint.transfers);
         copyCost.addRecords(closed.records(), closed.entries());
+        records += closed.records();
         agenda = closed.agenda();
         byte[] sum = closed.credits();
         commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,7 +73,11 @@ public final class Slowness {
                 LOG.info("{} takes its work back", state.self());
                 slowEfforts = List.of();
                 spells = 0;
-            } else if (spells >= SPELLS_IN_A_ROW && !own.isEmpty() && !verdict.isWaiting() && neighboursAreFit()) {
+            } else if (spells >= SPELLS_IN_A_ROW
+                    && !own.isEmpty()
+                    && !verdict.isWaiting()
+                    && neighboursAreFit()
+                    && takersHaveRoom(own, efforts)) {
                 LOG.warn("{} counts much more slowly than its neighbours, so they take its work over", state.self());
                 platform.counters().increment(Counter.SLOW_NODE_HANDOVERS);
                 verdict.fail();
@@ -120,14 +125,12 @@ public final class Slowness {
 
     /** It is then slow for doing a neighbour's work, and that neighbour would be as slow with the work of both. */
     private boolean hasWorkToGiveBack() {
-        List<String> here = state.record().topology().nodeNames(state.site());
-        return readings.keySet().stream()
-                .filter(hot -> hot.node().equals(state.self()))
-                .flatMap(hot -> peers.graphs(hot.report()).stream()
-                        .map(From::node)
-                        .filter(here::contains)
-                        .limit(1))
-                .anyMatch(first -> !first.equals(state.self()));
+        return peers.liveNodes(state.site()).stream()
+                        .anyMatch(state.record().pending().givenUp()::contains)
+                || readings.keySet().stream()
+                        .filter(hot -> hot.node().equals(state.self()))
+                        .flatMap(hot -> holdersHere(hot.report()).limit(1))
+                        .anyMatch(first -> !first.equals(state.self()));
     }
 
     /** With nobody to compare it to, a leader takes the usual time. One at the other site that did much less is no measure. */
@@ -161,6 +164,26 @@ public final class Slowness {
     private boolean neighboursAreFit() {
         List<String> live = peers.liveNodes(state.site());
         return live.size() > 1 && live.stream().allMatch(node -> peers.fitness(node) == Fitness.FIT);
+    }
+
+    /** One that is busy or behind itself would only become the next slow node. */
+    private boolean takersHaveRoom(List<Effort> own, List<Effort> all) {
+        List<String> takers = own.stream()
+                .flatMap(effort -> holdersHere(effort.part))
+                .filter(node -> !node.equals(state.self()))
+                .toList();
+        return all.stream()
+                        .noneMatch(other -> takers.contains(other.node) && other.millis > tuning.speedReviewMillis / 2)
+                && takers.stream()
+                        .flatMap(node -> peers.report(node).stream())
+                        .flatMap(report -> report.graphs().stream())
+                        .allMatch(graph ->
+                                graph.state() == GraphReport.State.READY || graph.state() == GraphReport.State.STORING);
+    }
+
+    /** The live nodes of this site that have the part, in their usual order. */
+    private Stream<String> holdersHere(Part part) {
+        return state.record().replicas(part).stream().filter(peers.liveNodes(state.site())::contains);
     }
 
     private boolean isOwn(Effort effort) {

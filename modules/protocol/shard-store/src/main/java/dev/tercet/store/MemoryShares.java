@@ -14,8 +14,10 @@ import java.util.function.Supplier;
  * memory only gets slower. Replicas that compute come first for the caches.
  */
 final class MemoryShares {
-    /** A cache wants twice the size of its files, and takes nine tenths or more of what it is allowed. */
-    private static final double AMPLE_CACHE_PER_FILE_BYTE = 2 / 0.9;
+    /** Of what a cache is allowed. */
+    private static final double LEAST_USED_SHARE = 0.9;
+    /** A cache wants twice the size of its files. */
+    private static final double AMPLE_CACHE_PER_FILE_BYTE = 2 / LEAST_USED_SHARE;
 
     private final Scheduler scheduler;
     private final StoreTuning tuning;
@@ -35,6 +37,8 @@ final class MemoryShares {
     private double reservedBytes = Double.MAX_VALUE;
     /** The graph's memory at that moment. */
     private double sizedForBytes;
+
+    private boolean couldCacheAll = true;
 
     MemoryShares(Platform platform, LongSupplier tallyBytes, Supplier<Collection<Replica>> replicas) {
         this.scheduler = platform.scheduler();
@@ -86,6 +90,11 @@ final class MemoryShares {
         return rewoundBytes * rewound > mostBytes;
     }
 
+    /** Whether the files of all hot replicas would fit in their caches. */
+    boolean couldCacheAll() {
+        return couldCacheAll;
+    }
+
     void freed() {
         freed.fire();
     }
@@ -116,6 +125,7 @@ final class MemoryShares {
         reservedBytes = deltaReserveBytes();
         sizedForBytes = graphBytes();
         double allCacheBytes = graphBytes() - reservedBytes - heldBytes;
+        couldCacheAll = computingFileBytes + followingFileBytes <= LEAST_USED_SHARE * allCacheBytes;
         adjustExtraShare(computingFileBytes > allCacheBytes, heldBytes);
         // A follower looks nothing up, so it gets what the others leave, and at least a little for the listings.
         double followingShare = tuning.followerCacheWeight

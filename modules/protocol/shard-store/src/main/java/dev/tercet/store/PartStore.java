@@ -131,8 +131,9 @@ public final class PartStore implements AutoCloseable {
         return opened == null ? 0 : Math.min(opened.shards.cacheBytes(), opened.files.bytes());
     }
 
+    /** Whether its files are larger than its cache, or would be if all of the node's hot replicas computed. */
     public boolean lacksCache() {
-        return opened != null && opened.shards.cacheBytes() < opened.files.bytes();
+        return opened != null && (opened.shards.cacheBytes() < opened.files.bytes() || !node.memory.couldCacheAll());
     }
 
     /** A replica that stands by keeps a follower's small cache, even while it computes. Any task may call this. */

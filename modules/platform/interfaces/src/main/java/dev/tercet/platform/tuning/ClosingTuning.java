@@ -32,7 +32,7 @@ public final class ClosingTuning extends DerivedSection {
     /** But only after so many seconds in a row, since a cache that has room to grow does so sooner. */
     public final int diskBoundSeconds = 3;
 
-    /** It then counts as disk-bound for this long, since the memory that it gains by that may end its reads. */
+    /** It then counts as disk-bound for at least this long. */
     public final long diskBoundMillis = shrink(60_000, 20_000);
 
     /** That time doubles up to this while the reads keep coming back. */
