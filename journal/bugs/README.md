@@ -189,6 +189,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
 - [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md)
 - [A node that returns does not catch up while rewrites limit the cluster](slow-recovery-beyond-memory.md)
+- [A node that had done its neighbour's work did not catch up after that neighbour's return](survivor-kept-its-neighbours-work.md)
 - [Twenty batches of 1,000 records made T 27 to 46 s old](small-batches-among-hubs.md)
 - [Many small batches queued on an uplink that had narrowed](small-batches-on-a-narrowing-uplink.md)
 - [T is stale for a while if a busy site's links all but close](uplink-that-all-but-closes.md) (**open**)

@@ -166,13 +166,15 @@ public final class Slowness {
         return live.size() > 1 && live.stream().allMatch(node -> peers.fitness(node) == Fitness.FIT);
     }
 
-    /** One that is busy or behind itself would only become the next slow node. */
+    /** One that is busy or behind itself would only become the next slow node. One with nothing to do has yet to take its share. */
     private boolean takersHaveRoom(List<Effort> own, List<Effort> all) {
         List<String> takers = own.stream()
                 .flatMap(effort -> holdersHere(effort.part))
                 .filter(node -> !node.equals(state.self()))
                 .toList();
-        return all.stream()
+        return !takers.isEmpty()
+                && (own.size() == 1 || readings.keySet().stream().anyMatch(hot -> takers.contains(hot.node())))
+                && all.stream()
                         .noneMatch(other -> takers.contains(other.node) && other.millis > tuning.speedReviewMillis / 2)
                 && takers.stream()
                         .flatMap(node -> peers.report(node).stream())

@@ -126,7 +126,10 @@ final class MemoryShares {
         sizedForBytes = graphBytes();
         double allCacheBytes = graphBytes() - reservedBytes - heldBytes;
         couldCacheAll = computingFileBytes + followingFileBytes <= LEAST_USED_SHARE * allCacheBytes;
-        adjustExtraShare(computingFileBytes > allCacheBytes, heldBytes);
+        boolean onlyFollows = computingFileBytes == 0 && followingFileBytes > 0;
+        adjustExtraShare(
+                computingFileBytes > allCacheBytes,
+                heldBytes + (onlyFollows ? headroomBytes() : 2 * tuning.wholePageBytes));
         // A follower looks nothing up, so it gets what the others leave, and at least a little for the listings.
         double followingShare = tuning.followerCacheWeight
                 * followingFileBytes
@@ -205,8 +208,9 @@ final class MemoryShares {
      * Twice the room halves the rewriting. So deltas get more while rewrites take much of the time, and otherwise less.
      *
      * @param cachesLack whether anything would be gained by less than the usual share
+     * @param keptBytes what the deltas must leave. That is little on a node that only follows, which so catches up sooner
      */
-    private void adjustExtraShare(boolean cachesLack, long heldBytes) {
+    private void adjustExtraShare(boolean cachesLack, double keptBytes) {
         long now = scheduler.monotonicMillis();
         double step = (double) Math.min(now - adjustedMillis, tuning.syncMillis) / tuning.extraDeltaMillis;
         // Deltas that only wait to be packed are often just over their share, which costs little.
@@ -217,7 +221,7 @@ final class MemoryShares {
         double excess = (isRewriting ? 1 : 0) - tuning.rewritingShare;
         // A small node keeps the usual shares, since one epoch could carry it past its budget while the caches give
         // way.
-        double room = Math.max(0, 1 - tuning.deltaShare - (heldBytes + 2 * tuning.wholePageBytes) / graphBytes());
+        double room = Math.max(0, 1 - tuning.deltaShare - keptBytes / graphBytes());
         double least = cachesLack ? -Math.min(room, tuning.spareDeltaShare) : 0;
         mostExtraShare = Math.min(room, tuning.extraDeltaShare);
         extraShare = Math.clamp(extraShare + step * excess, least, mostExtraShare);
