@@ -55,6 +55,41 @@ The figures here are T's worst age in `AdmissionTest`, on the simulated runtime.
 We had taken the fault to be in noticing a full link, and tuned that four times. A trace of one bad seed showed that it was noticed every time.
 The path had used a team's meter, which judges each stretch of epochs alone, and forgives one that was a pause. But a link holds several epochs at once, so a leap of T seemed to have taken no time, and the capacity jumped to twice the truth.
 
+## On real processes
+
+`45f92cee`, with the earlier design, and `54ab60c5`, which had no brake yet, took three turns each on 32 cores and one disk. Every answer was right, by a sampled recount.
+
+    bin/suite --depth sample overload --capacity 4M --seconds 60 --cluster-options '--jvm-warm-up 10'
+
+| | Earlier design | One debt |
+|---|---|---|
+| M/s in the first 5 s | 2.9, 4.6, 4.5 | 5.5, 5.3, 5.9 |
+| The worst 5 s of the first 25 | 1.1, 4.6, 4.3 | 4.9, 4.6, 4.4 |
+| M/s from 30 to 60 s | 3.33, 1.95, 2.32 | 2.30, 2.58, 1.97 |
+| The smallest site's share of the mean | 0.97, 0.94, 0.98 | 0.81, 0.88, 0.87 |
+| Oldest T, s | 10.2, 8.3, 8.8 | **19.0**, 10.4, 12.9 |
+| Copies between sites | 2.46, 2.57, 2.78 | 3.16, 2.63, 2.60 |
+
+**Neither holds 90% of its best rate, which was the aim.** Both fall about when the first rewrites begin. The new rule let T go stale then, which led to [the brake](bugs/capacity-that-kept-falling.md).
+
+Small cold nodes start more slowly than before. Ten of two threads each, on ten cores of a full machine, measured 2,000 to 5,000 records a second for their first half minute, and T reached 15 and 18 s in two runs.
+Their epochs were slow with no records too, so refusing cured little. We have no such run of the earlier design.
+
+## Pulses
+
+An epoch of a settled graph reads most pages, however few records it has. Admitting less then lowers the measured speed, which admits less again. Stamps allow no step longer than 500 ms, but batches can wait without one.
+[A patch](../experiments/pulses/README.md) therefore opens all lanes for one step in three. Three nodes on five cores had 33 million edges, and switched every 30 s:
+
+| Seconds | Pulses | k records/s |
+|---|---|--:|
+| 40 to 70 | No | 460 |
+| 70 to 100 | Yes | 680 |
+| 100 to 130 | No | 510 |
+| 130 to 160 | Yes | 770 |
+| 160 to 190 | No | 220 |
+
+In the fourth spell the rate overshot to 1.6M/s, the shadows began to compute too, and the cluster had not recovered by the end. The patch now limits the overshoot. One more pair of runs, beside other work, showed no gain. So it is not merged.
+
 ## What it cannot do
 
 - A cluster that has counted nothing since it started has no speed. If a fault stops it then, it is taken to count 200,000 records a second for each thread, [which slow machines do not](bugs/idle-cluster-flooded-as-an-outage-begins.md).

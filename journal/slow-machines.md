@@ -33,3 +33,4 @@ We put that down to the starved cores, but did not repeat the run on free ones. 
 - Nor does ZooKeeper's leadership, so stopping that voter costs an election.
 - Replicas and tallies stay on a machine that remains slow.
 - A leader that reads from disk may need more than 20 s to warm its cache after a restart. It could then be taken for slow, and be as cold at its next turn.
+- On ten machines with a graph beyond memory, leaders that were keeping up were taken for slow five times in three minutes, and each handover raised T to 2.5 s or less. In an overload, handovers to cold twins made T 36 s old. A leader that keeps up should perhaps keep its work.
