@@ -41,7 +41,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [late-sites](late-sites.md): when a site that trails waits for its own results, and when it turns to the other site's.
 - [copying-shadow](copying-shadow.md): when a shadow site copies instead of computing, and the sample that still checks the home site.
 - [slow-machines](slow-machines.md): how work leaves a node that is slow or is told to stop.
-- [fixed-cost](fixed-cost.md): what an idle cluster costs, and timers that ring together.
+- [fixed-cost](fixed-cost.md): what an idle cluster costs, and how it came to need fewer timers, turns and messages.
+- [calls](calls.md): why frames on Netty replaced gRPC.
 - [link-health](link-health.md): one view of which links work, with one backoff.
 - [striping](striping.md): carrying the full rate over links that lose packets.
 - [order](order.md): the order of edges that lets each triangle count once.

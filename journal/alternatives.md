@@ -86,6 +86,7 @@ bypass the simulated disk. The RocksDB jar in the release is BookKeeper's, which
 
 ## The rest
 
-Transport (gRPC), HTTP (Jetty), JSON and CBOR (Jackson), tokens, metrics (Micrometer), the command line (picocli) and charts are libraries.
+Sockets and TLS (Netty), HTTP (Jetty), JSON and CBOR (Jackson), tokens, metrics (Micrometer), the command line (picocli) and charts are libraries.
+The frames between nodes are our own, because [gRPC cost too much](calls.md).
 Gossip and the cooperative scheduler are our own, because a library's threads would run outside the simulation. That was a
 judgement: no membership library was measured.

@@ -1,6 +1,6 @@
 # What an idle cluster costs
 
-Ten idle nodes take about two cores, and the target is one. **This work saved a tenth, so the target is missed.**
+Ten idle nodes took about two cores, and the target is one. **It is still missed.** Timers that ring together saved a tenth. [A lighter transport](calls.md) and [fewer turns and messages](#fewer-turns-and-fewer-messages) came later.
 
 ## Where it goes
 
@@ -62,11 +62,41 @@ That gain is too small to put TLS and decoding on the thread that times the tunn
 
 ## One stream for all feeds
 
-It was not built. HTTP/2 already carries all streams between two nodes on one connection, each with its own flow control. A stream of our own would add only that messages of the same moment share a write and a wake-up,
+It was not built on gRPC, but [the transport that replaced it](calls.md) works in this way. HTTP/2 already carries all streams between two nodes on one connection, each with its own flow control. A stream of our own would add only that messages of the same moment share a write and a wake-up,
 and the third change is the cheap way to have that. It removed about 1,000 of 18,000 wake-ups. The likely reason is that the feeds between two nodes do not move at the same moment, because each lane's seal arrives after its own delay.
 
-So a shared stream would gain only if it also held messages back, which makes answers older. The next things to try are these:
+So a shared stream would gain only if it also held messages back, which makes answers older.
 
-- Hold back only the news that an epoch is empty, and send that for all of a peer's feeds in one message. The news is true whenever it arrives, so it needs no order with the feeds' own streams.
-- Let followers, elections and logs wait for a signal, and not poll. They make half of the timers.
-- Seal less often while no lane has records. Every other cost here follows the epochs.
+## Fewer turns and fewer messages
+
+We counted the turns of each kind of task, in ten idle nodes with four parts. There were 18,200 a second. About 5,500 were of graphs and tallies, most of which, by our reading, were woken by gossip only to find that they were still wanted. Feeds took 5,700.
+
+| Change | Why | What it costs |
+|---|---|---|
+| Gossip wakes one waiting task, which checks the others' conditions (`Signal.selective`) | A turn costs far more than a condition | Such a condition must not ask which task it is in. One did |
+| A poll that times out throws nothing | Each made two exceptions | |
+| A feed that keeps pace reviews its route once a second | Choosing routes took 3% of an idle cluster, and 0.6% at 2M records/s | A reader returns to a better route up to 750 ms later |
+| Loops replace Java's streams where every message passes | A quarter of the tasks' time was inside streams | |
+| Heartbeats come after 650 ms, and not 400 | [Coarse epochs](larger-epochs.md) come every 500 ms. So from 16 parts on, and whenever T was late, every feed sent a heartbeat between any two of them | A healthy stream is nearer to its limit of silence |
+| After 30 s without a record in any lane, lanes seal every 500 ms | Most messages follow from seals | T is 125 ms older on average while idle, and the first record may wait 250 ms longer |
+| A local cluster that warms up also touches its first heap | At 2M records/s, 2.9% of all time went to page faults inside the collector's pauses | The work only moves to the start, and that memory is taken at once |
+
+Ten idle nodes with two parts shared four cores. Each row is one sample of 15 s, without the compiler. The host's speed varied by a quarter, so the last column divides by ZooKeeper's servers, whose work did not change.
+
+| | Cores | Thousands of times scheduled a second | Against the control |
+|---|--:|--:|--:|
+| Before | 1.87 | 14.5 | 100% |
+| With the new transport | 1.77 | 12.1 | 86% |
+| And the first five changes | 1.73 | 12.1 | 75% |
+| And idle seals, in JVMs that were 30 s older | 1.39 | 9.5 | 64% |
+
+The first five were not timed one by one, and the heartbeats' gain with many parts is reasoned.
+
+**Wrong guesses.**
+
+- That the kernel was the place to look. Under the profiler, 7% of `settled` was in switching threads. But the profiler sets a timer at each switch, and with one that does not, an idle cluster spent only 15% of its time in system calls.
+- That refused batches were worth a protocol of their own. Reading and dropping their bodies took 0.2% of `settled` and 0.6% of the peak on `young`, and a client that sends `Expect: 100-continue` is spared it already.
+- That the change log was read back to be served. It has its newest epochs in memory.
+
+**What is left** is flat. A third of an idle cluster is the tasks' thread, where the largest items are feeds, gossip, and the polls of admission and of the graphs' roles. ZooKeeper and BookKeeper take a quarter.
+A tunnel acknowledges most small messages with a packet of its own. Sealing only once a second would save more, but a replica that trails by a second counts as behind.

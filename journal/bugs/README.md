@@ -218,6 +218,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Restoring a site stopped T until its nodes had started](restored-before-it-ran.md)
 - [A site could be retired while it had the last copy of a part](retiring-the-last-copy.md)
 - [A change of plan never got to its next stage](sample-outlasted-the-history.md)
+- [A very slow machine was not named](very-slow-machine-never-named.md)
 - [A shadow site that stood by did not help a home site that was losing ground](shadow-watched-a-slow-home.md)
 - [A site that holds no edges never caught up](site-that-holds-nothing.md)
 - [Readers stayed with a stalled replica that was less than a second behind](stalled-twin-just-behind.md)
