@@ -49,7 +49,7 @@ So compare only the two figures in a cell. Sharing a core also makes all of them
 | Credits travel between parts unsorted, and are sorted once | Splitting and summing | Eight parts **128 to 73**. On separate cores: two parts 102 to 85; twenty **235 to 100** |
 
 Unsorted credits take 8 bytes each within a site, where packed ones took about 3, and a subscriber's repeats travel too. On `warm` they therefore lose, with 40 ns against 34. A part with over half a million still packs them first.
-Their order depends on a replica's layers, so two leaders' shares now have the same sum, but not always the same bytes. A block is up to three fifths larger than a list, and `kronecker` takes 113 rounds in place of 109.
+Their order depends on a replica's layers, so two leaders' shares now have the same sum, but not always the same bytes. A block is usually about a seventh larger than a list, and `kronecker` takes 113 rounds in place of 109.
 
 These were kept although **they gained nothing that we could measure**:
 
