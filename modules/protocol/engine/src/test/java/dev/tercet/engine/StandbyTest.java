@@ -61,9 +61,13 @@ class StandbyTest {
         double whileCopying = (double) (work() - before) / (20 * rounds);
         assertThat(countAtShadowOfB(Counter.GRAPH_SAMPLES)).isPositive();
 
+        // New edges come faster than this cluster counts them, so the work is read only once both sites have caught up.
         cluster.grow(60);
+        world.runFor(10_000);
         before = work();
         cluster.grow(30);
+        cluster.assertExact();
+        world.runFor(10_000);
         assertThat(whileCopying / ((work() - before) / 30.0)).isBetween(0.5, 0.65);
         cluster.assertExact();
     }
