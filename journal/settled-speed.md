@@ -63,6 +63,23 @@ It then started from a cold cache, and took half the memory and processors of it
 
 A site with two duties goes at half the speed. So `LostGround` now counts the 5 s against half the speed of the clock. A home site that stops is helped as soon as before, and any other once it has lost 10 s. A shadow that cannot copy fast enough keeps the old limit.
 
+The runs that followed do not time this rule by itself.
+
+## The standby that ended itself
+
+A home leader asks for a standby while it reads many pages. [On separate machines](real-size.md), its files then fitted in its cache, but only because its node's shadows stood by. So its reads ended, and the standby rested on the copies being cheap.
+After a pause of 5 s in the traffic, the shadows computed, and the home leaders lost their caches (M).
+
+A leader that has been disk-bound now stays so while it is busy, unless its node could cache the files of *all* its hot replicas. There had also been a moment between two such spells in which it asked for nothing.
+A pause just as a spell ends can still end the standby. Caches that change hands gradually would cure that, and are not built.
+
+## A young graph's first rewrites
+
+`carrier` fell from 5M records/s to under 2M as its first rewrites began, with ten nodes on one virtual disk (M). The following is only reasoned.
+
+- All 320 hot shards come due within 24 s. With their twins they write about 7 GB, and read as much back. The files have about 11 MB, so the syncs after 16 MB play no part.
+- A part's cache is at most twice its files, and each of eight strands gets an equal share. So a strand with one of the first files has room for a quarter of it, and reads it again in every epoch. [A patch](../experiments/uneven-caches/README.md) for that awaits a measurement.
+
 ## A rewrite held up the disk
 
 A real shard has 256 MB or more, which stayed in the kernel's cache until one sync at the end. A duty's twenty machines go in step, and one of them writes such a file every few seconds.
@@ -78,7 +95,7 @@ That disk took about 4 GB/s, so a slower one would stall for longer. We chose 16
 ## A waking took one thread
 
 [The bound on a replay](layers.md#the-debt) is 8 million changes *for each thread*. But only an epoch of over 8,000 changes was shared among threads, and a real part's epoch has about 4,000.
-So a machine of four cores could take four times as long as promised, and a larger one longer still. We found this by reading, since the runs that timed a waking had used `carrier`, whose epochs are larger. Each job now takes its own shards through a whole batch of epochs.
+So a machine of four cores could take four times as long as promised, and a larger one longer still. We found this by reading, since the runs that timed a waking had used `carrier`, whose epochs are larger. Each job now takes its own shards through a whole batch of epochs. The gain was not timed.
 
 ## What lost, or was not worth it
 
@@ -89,6 +106,7 @@ So a machine of four cores could take four times as long as promised, and a larg
 | Small caches that are not remapped | Under 0.2% of the steady profile (M) |
 | Half pages that leave out the oldest edges | A miss may be answered by the whole page, so they could be a quarter smaller. Here the extra scattered reads would cost as much as that saves. It may pay where most edges are called only once |
 | Looking records up inside the pass | It would spare a round, and about 1%. But a hub's age lies in another row than the one that the pass searches |
+| Half pages from two lookups for each whole row, and not three | The reads break even at about 1.5. The run that seemed to call for it had a wrong workload, so nothing was changed |
 | Strands for the sweep | A step's keys lie in one shard, and so in one cache. Spreading them would change the timetable, on which every stored age depends |
 
 ## The roofline
@@ -99,4 +117,4 @@ So a machine of four cores could take four times as long as promised, and a larg
 | Reading 0.25 scattered pages for passes, and 0.3 in sequence for lookups | 0.2 | 0.9 |
 | Rewriting 8 entries | 0.04 | 0.2 on a quiet core |
 
-With all cores busy, those loops take two to three times as long (M). The nodes and the driver now keep 30 of the 32 cores busy, and no item of the store is above a tenth of that.
+With all cores busy, those loops take two to three times as long (M). The nodes and the driver now keep 29 of the 32 cores busy (M).
