@@ -1,5 +1,6 @@
 package dev.tercet.planner;
 
+import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.planner.Deployment.Goal;
 import dev.tercet.planner.Deployment.Machine;
@@ -7,18 +8,33 @@ import java.util.Optional;
 
 /** Finds the fewest machines that carry one site's share with room to grow. */
 final class SiteNeeds {
-    // The unit costs, for one replica. journal/sizing.md says where each was measured.
-    private static final double DISK_BYTES_PER_EDGE = 6.7;
-    private static final double DISK_BYTES_PER_ROW = 26;
-    private static final double MEMORY_BYTES_PER_EDGE = 0.8;
-    private static final double TALLY_BYTES_PER_SUBSCRIBER = 40;
-    private static final double INGEST_MICROS_PER_RECORD = 1;
-    private static final double LOOKUP_MICROS_PER_RECORD = 1.05;
-    private static final double CLOSING_MICROS_PER_NEW_EDGE = 4.8;
-    private static final double MICROS_PER_READ = 3.3;
-    private static final double HISTORY_BYTES_PER_NEW_EDGE = 130;
-    private static final double RETENTION_DISK_BYTES_PER_EDGE = 2.2;
-    private static final double RETENTION_MICROS_PER_RECORD = 3.2;
+    // The unit costs. journal/sizing.md says where each was measured. Bytes are those of one replica.
+    private static final double FILE_BYTES_PER_EDGE = 7.3;
+    private static final double FILE_BYTES_PER_AGE = 2.2;
+    private static final double FILE_BYTES_PER_ROW = 26;
+    /** Of the files' bytes: the change log and the saved layers. */
+    private static final double LOGGED_SHARE = 0.2;
+    /** Of the files' bytes: the deltas and the indexes of a hot replica. */
+    private static final double DELTA_SHARE = 0.09;
+    /** Of the files' bytes: the half pages, which are all that a lookup needs. */
+    private static final double HALF_PAGE_SHARE = 0.5;
+
+    private static final double TALLY_BYTES_PER_NUMBER = 40;
+    private static final double SNAPSHOT_BYTES_PER_NUMBER = 12;
+    private static final double HISTORY_BYTES_PER_CHANGE = 130;
+
+    // Processor time is that of all replicas together.
+    private static final double CORES_PER_MACHINE = 0.5;
+    private static final double INGEST_MICROS_PER_RECORD = 0.5;
+    private static final double MICROS_PER_LOOKUP = 0.5;
+    private static final double RETENTION_MICROS_PER_LOOKUP = 0.9;
+    private static final double MICROS_PER_CHANGE = 6;
+    private static final double MICROS_PER_READ = 10;
+
+    /** Subscribers also call numbers outside every prefix, which get rows and counts too. */
+    private static final double NUMBERS_PER_SUBSCRIBER = 1.5;
+    /** In each copy of the edges. A number has a row in every duty that holds any edge of it. */
+    private static final double ROWS_PER_NUMBER = 2.9;
 
     /** The default of {@code --memory-mb} is about this share of a machine. */
     private static final double USABLE_MEMORY = 0.55;
@@ -37,12 +53,15 @@ final class SiteNeeds {
     private final Topology.Site site;
     private final Goal goal;
     private final Machine machine;
-    private final double countedPerS;
-    private final double newShare;
+    private final double lookupsPerS;
+    /** Edges that come or go. */
+    private final double changesPerS;
+
     private final double lookupMicros;
-    private final double diskBytesPerEdge;
-    private final double otherDiskBytes;
-    private final double ledBytes;
+    /** Of one replica of each part that the site holds. */
+    private final double hotFileBytes;
+
+    private final double diskBytes;
     private final double memoryBytes;
 
     SiteNeeds(Topology topology, Forecast forecast, Goal goal, int index) {
@@ -56,29 +75,31 @@ final class SiteNeeds {
                 topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
         double subscribers =
                 topology.sites().stream().mapToLong(Topology.Site::subscribers).sum();
-        boolean hasRetention = topology.settings().retentionS() > 0;
-        lookupMicros = LOOKUP_MICROS_PER_RECORD + (hasRetention ? RETENTION_MICROS_PER_RECORD : 0);
-        double fileBytesPerEdge = DISK_BYTES_PER_EDGE
-                + (hasRetention ? RETENTION_DISK_BYTES_PER_EDGE : 0)
-                + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
-        double replicas = Hosting.REPLICAS_AT_A_SITE * forecast.shares().get(index);
-        double tallyBytes = forecast.tallied().get(index) * TALLY_BYTES_PER_SUBSCRIBER;
+        Settings settings = topology.settings();
+        boolean hasRetention = settings.retentionS() > 0;
+        double share = forecast.shares().get(index);
+        double allChangesPerS = (hasRetention ? 2 : 1) * goal.newEdgesPerDay() / SECONDS_PER_DAY;
+        // The share includes the shadows, which leave the computing to their home sites once it costs reads.
+        lookupsPerS = share / 2 * recordsPerS;
+        changesPerS = share / 2 * allChangesPerS;
+        lookupMicros = MICROS_PER_LOOKUP + (hasRetention ? RETENTION_MICROS_PER_LOOKUP : 0);
+
+        double numbers = Math.min(2.0 * goal.edges(), NUMBERS_PER_SUBSCRIBER * subscribers);
+        double rows = Math.min(2.0 * goal.edges(), ROWS_PER_NUMBER * numbers);
+        double bytesPerEdge = FILE_BYTES_PER_EDGE + (hasRetention ? FILE_BYTES_PER_AGE : 0);
+        hotFileBytes = share * (bytesPerEdge * goal.edges() + FILE_BYTES_PER_ROW * rows);
+        double talliedShare = forecast.tallied().get(index) / Math.max(1, subscribers);
+        memoryBytes = talliedShare * numbers * TALLY_BYTES_PER_NUMBER + DELTA_SHARE * hotFileBytes;
+
         // A site keeps its own lanes' backlog twice and, at worst, that of two sites that it is the partner of.
-        long backlogBytes =
-                4 * topology.settings().lanesPerSite() * (topology.settings().backlogMb() << 20);
-        countedPerS = forecast.shares().get(index) * recordsPerS;
-        newShare = Math.min(1, goal.newEdgesPerDay() / SECONDS_PER_DAY / Math.max(1, recordsPerS));
-        diskBytesPerEdge = replicas * fileBytesPerEdge;
-        double historyBytes = forecast.tallied().get(index)
-                / Math.max(1, subscribers)
-                * HISTORY_BYTES_PER_NEW_EDGE
-                * goal.newEdgesPerDay()
-                / SECONDS_PER_DAY
-                * topology.settings().historyS();
+        long backlogBytes = 4 * settings.lanesPerSite() * (settings.backlogMb() << 20);
+        double historyBytes = talliedShare * HISTORY_BYTES_PER_CHANGE * allChangesPerS * settings.historyS();
         // A tally's snapshot is there twice while the next is written.
-        otherDiskBytes = backlogBytes + 2 * tallyBytes + historyBytes;
-        ledBytes = forecast.shares().get(index) * goal.edges() * fileBytesPerEdge;
-        memoryBytes = tallyBytes + replicas * goal.edges() * MEMORY_BYTES_PER_EDGE;
+        double snapshotBytes = 2 * talliedShare * numbers * SNAPSHOT_BYTES_PER_NUMBER;
+        diskBytes = Hosting.REPLICAS_AT_A_SITE * (1 + LOGGED_SHARE) * hotFileBytes
+                + backlogBytes
+                + historyBytes
+                + snapshotBytes;
     }
 
     Deployment.Site size() {
@@ -93,9 +114,9 @@ final class SiteNeeds {
                 site.name(),
                 machines,
                 limit,
-                cores(machines),
+                machines * CORES_PER_MACHINE + workingCores(machines),
                 (long) memoryBytes,
-                (long) diskBytes(),
+                (long) diskBytes,
                 (long) readsPerS(machines),
                 edgesWhenFull,
                 holding(edgesWhenFull + 1).shortage(machines, FULL).orElse("disk"));
@@ -122,33 +143,33 @@ final class SiteNeeds {
 
     /** What is needed beyond the usable share of so many machines. Memory may be used up, since its rest is only a cache. */
     private Optional<String> shortage(int machines, double usable) {
-        if (diskBytes() > usable * machines * machine.diskBytes()) {
+        if (diskBytes > usable * machines * machine.diskBytes()) {
             return Optional.of("disk");
         } else if (cacheBytes(machines) < 0) {
             return Optional.of("memory");
         } else if (readsPerS(machines) > usable * machines * machine.readsPerS()) {
             return Optional.of("reads");
         }
-        return cores(machines) > usable * machines * machine.cores() ? Optional.of("cores") : Optional.empty();
-    }
-
-    private double diskBytes() {
-        return otherDiskBytes + diskBytesPerEdge * goal.edges();
+        return workingCores(machines) > usable * machines * (machine.cores() - CORES_PER_MACHINE)
+                ? Optional.of("cores")
+                : Optional.empty();
     }
 
     private double cacheBytes(int machines) {
         return USABLE_MEMORY * machines * machine.memoryBytes() - memoryBytes;
     }
 
-    /** Only leaders read: a page for each record, and another for a new edge. No page is taken to be hotter than another. */
+    /** A lookup needs a half page, and a change the whole pages of two rows. No page is taken to be hotter than another. */
     private double readsPerS(int machines) {
-        double cached = Math.clamp(cacheBytes(machines) / Math.max(1, ledBytes), 0, 1);
-        return countedPerS * (1 + newShare) * (1 - cached);
+        double cached = Math.clamp(cacheBytes(machines) / Math.max(1, hotFileBytes / 2), 0, 1);
+        return lookupsPerS * Math.max(0, 1 - cached / HALF_PAGE_SHARE) + (cached < 1 ? 2 * changesPerS : 0);
     }
 
-    private double cores(int machines) {
+    /** Beyond what every machine spends at any rate. */
+    private double workingCores(int machines) {
         double micros = site.recordsPerS() * INGEST_MICROS_PER_RECORD
-                + countedPerS * (lookupMicros + newShare * CLOSING_MICROS_PER_NEW_EDGE)
+                + lookupsPerS * lookupMicros
+                + changesPerS * MICROS_PER_CHANGE
                 + readsPerS(machines) * MICROS_PER_READ;
         return micros / 1e6;
     }

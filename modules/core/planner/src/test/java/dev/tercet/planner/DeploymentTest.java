@@ -1,6 +1,7 @@
 package dev.tercet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.tercet.model.Topology;
 import java.util.Set;
@@ -21,7 +22,22 @@ class DeploymentTest {
                                 .mapToLong(Deployment.Site::diskBytes)
                                 .sum()
                         / EDGES)
-                .isBetween(32L, 43L);
+                .isBetween(50L, 61L);
+    }
+
+    /** The figures are twelve times those of Oslo's two machines in a twelfth of that graph. See journal/real-size.md. */
+    @Test
+    void itAgreesWithTheRunAtTheRealSize() {
+        Topology topology = HALVARD.with(HALVARD.settings().withForgetting(2_251_338, 86_400));
+        Deployment.Machine machine = new Deployment.Machine(4, 16 * GIB, 48 * GIB, 150_000);
+        Deployment.Site oslo = Deployment.of(
+                        topology, FORECAST, new Deployment.Goal(30_000_000_000L, 8_640_000_000L, machine))
+                .sites()
+                .getFirst();
+        assertThat(oslo.machines()).isCloseTo(24, withinPercentage(10));
+        assertThat(oslo.busyCores()).isCloseTo(24 * 0.64, withinPercentage(25));
+        assertThat(oslo.memoryBytes()).isCloseTo(24 * 2_570_000_000L, withinPercentage(25));
+        assertThat(oslo.diskBytes()).isCloseTo(24 * 19_800_000_000L, withinPercentage(25));
     }
 
     @Test
@@ -30,7 +46,7 @@ class DeploymentTest {
         assertThat(deployment.firstFull().runsOutOf()).isEqualTo("memory");
         assertThat(size(deployment.edgesWhenFull() + 1, 1_800, 500_000).machines())
                 .isGreaterThan(deployment.machines());
-        assertThat(deployment.daysUntilFull()).isLessThan(3.5);
+        assertThat(deployment.daysUntilFull()).isBetween(3.0, 4.0);
 
         Deployment smallDisks = size(EDGES, 100, 500_000);
         assertThat(smallDisks.firstFull().runsOutOf()).isEqualTo("disk");

@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
                 "Show which site would count what, what that costs on the links, and how many machines it takes at least.")
 final class PlanCommand implements Runnable {
     private static final long NEW_EDGES_PER_DAY_OF_A_RECORD_PER_S = 86_400 / 20;
-    private static final long FASTEST_MEASURED_RECORDS_PER_S = 5_000_000;
+    private static final long FASTEST_MEASURED_RECORDS_PER_S = 6_000_000;
 
     /** @param alternatives by routing, the one in use included */
     record Result(
@@ -248,10 +248,9 @@ final class PlanCommand implements Runnable {
     /** The figures are from docs/performance.md. */
     private static String caveat(long recordsPerS) {
         return "These are lower bounds. They add up the costs of single threads, and leave out the waiting between parts."
-                + "\nThe fastest run took 5M records/s, for 50 s on a young graph. Graphs beyond memory have taken 1 to 2M/s."
+                + "\nTheir costs are fitted to a graph beyond memory under retention, with warm caches."
                 + (recordsPerS > FASTEST_MEASURED_RECORDS_PER_S
-                        ? "\nWarning: no run has taken " + Words.number(recordsPerS)
-                                + " records/s, on any number of machines."
+                        ? "\nWarning: no run has taken " + Words.number(recordsPerS) + " records/s for minutes on end."
                         : "")
                 + "\nMeasure your own machines with `tercet load` before you rely on this.";
     }

@@ -31,7 +31,7 @@ class PlanAndLoadCommandsTest {
         JsonNode large = json("plan", "--json", "--edges", "100G").get("deployment");
         assertThat(large.get("machines").asInt())
                 .isGreaterThan(usual.get("machines").asInt());
-        assertThat(large.get("edges_when_full").asLong()).isBetween(100_000_000_000L, 130_000_000_000L);
+        assertThat(large.get("edges_when_full").asLong()).isBetween(110_000_000_000L, 140_000_000_000L);
     }
 
     @Test
