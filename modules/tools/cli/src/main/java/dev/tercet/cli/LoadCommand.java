@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.api.Moment;
 import dev.tercet.client.NodeClient;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
@@ -9,8 +10,10 @@ import dev.tercet.model.TopologyFile;
 import dev.tercet.workload.Export;
 import dev.tercet.workload.Figures;
 import dev.tercet.workload.History;
+import dev.tercet.workload.Lift;
 import dev.tercet.workload.Load;
 import dev.tercet.workload.Report;
+import dev.tercet.workload.Settled;
 import dev.tercet.workload.Spec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -141,7 +144,11 @@ final class LoadCommand implements Callable<Integer> {
     private History drive(Spec spec, long until) throws IOException, InterruptedException {
         List<NodeClient> nodes = nodes();
         // Fail on a wrong address or token now, before the first batch is due.
-        new TercetClient(nodes).status();
+        TercetClient cluster = new TercetClient(nodes);
+        cluster.status();
+        if (fromRecord == 0 && spec.workload() instanceof Settled settled) {
+            requirePreloaded(cluster, settled.graph());
+        }
         long start = Objects.requireNonNullElse(startMs, System.currentTimeMillis() + 200);
         Load load = analysts.load(spec, sites(spec), fromRecord, until, stream, start, target.timeout(DEFAULT_TIMEOUT));
         Path file = historyFile != null ? historyFile : Files.createTempFile("tercet-load", History.SUFFIX);
@@ -160,6 +167,20 @@ final class LoadCommand implements Callable<Integer> {
         return nodes.stream()
                 .map(node -> node.datedBy(() -> end - Math.round((end - System.currentTimeMillis()) * seconds / runS)))
                 .toList();
+    }
+
+    /** On any other graph most records would be new edges, and the figures those of a different workload. */
+    private static void requirePreloaded(TercetClient cluster, Lift graph) {
+        int hub = graph.hubs().findFirst().orElseThrow();
+        long contacts = cluster.subscribers(List.of(graph.number(hub)), Moment.LATEST)
+                .subscribers()
+                .getFirst()
+                .contacts();
+        if (contacts < graph.contacts(hub) / 2) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the cluster does not hold this graph; give the --subscribers, --density and --seed that tercet preload had");
+        }
     }
 
     private int report(List<History> histories) {

@@ -30,6 +30,10 @@ class PreloadTest {
                     .as("the deltas are filled before any record has come")
                     .hasSize(3)
                     .allMatch(bytes -> bytes.asLong() > 1 << 20);
+            assertThat(tercet("load -c " + cluster + graph + "--workload settled --seconds 1 --seed 2")
+                            .exitsWith(2)
+                            .err())
+                    .contains("does not hold this graph");
             JsonNode figures = tercet("load -c " + cluster + graph + "--workload settled --seconds 10 --json --history "
                             + history)
                     .json(JsonNode.class);
