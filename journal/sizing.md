@@ -1,19 +1,23 @@
 # What `tercet plan` assumes
 
-It finds the fewest machines at each site for which the goal uses at most half of the disks, the reads and the cores. A site counts as full when its memory is used up, or 90% of its disks, reads or cores. The unit costs are for one replica.
+It finds the fewest machines at each site for which the goal uses at most half of the disks, the reads and the cores. A site counts as full when its memory is used up, or 90% of its disks, reads or cores.
+
+**Problem.** The first costs came from single threads. For [the real size](real-size.md) they gave 970,000 reads a second at one site, where it makes about a tenth of that, and a quarter too little disk.
+They left out departures, outside numbers, change logs and half pages. They also charged shadows for lookups, and storing replicas for deltas.
 
 | Cost | Value | From |
 |---|--:|---|
-| Disk | 6.7 bytes an edge, and 26 a subscriber | Fitted to 6.94 and 9.33 bytes an edge at degrees 200 and 20, in [shard-files](shard-files.md) |
-| Index and deltas | 0.8 bytes an edge | The same page, on `warm` |
-| Tally | 40 bytes a subscriber in memory, and twice that on disk | The run of 10 billion edges on the earlier storage |
-| Ingest | 1 µs a record | The same run |
-| Counting, from the cache | 1.05 µs a record, and 4.8 more for a new edge | Fitted to 1.28 and 3.45 µs with 5% and 50% new edges, in shard-files |
-| Reads | One for a record and another for a new edge, less the share of the files that is cached | 1.07 and 1.50 reads a record there |
-| A read | 3.3 µs of CPU | A prototype with io_uring. Blocking reads take 20 to 40 |
-| History | 130 bytes of tally log for a new edge | 6.5 bytes a record with 5% new edges, on a graph of 10 triangles an edge |
-| Retention | 2.2 more bytes of disk for an edge, and 3.2 µs more for a record | Files of 9.1 bytes an edge, and look-ups of 5.6 against 2.4 µs, on the same graph |
+| Files, in one replica | 7.3 bytes an edge, 2.2 more under retention, and 26 a row | Fitted to 13.0 and 10.6 bytes an edge of `settled`, at degrees 67 and 220 |
+| Numbers and rows | 1.5 numbers for a subscriber, and 2.9 rows for a number in each copy | The first is `settled`'s share of outside numbers, and the second is part of that fit |
+| Change logs and layers | A fifth of the files | [Reasoned](layers.md#spreading-the-rewrites) for a log that reaches back a whole cycle. After a preload they took 9% |
+| Deltas and indexes | 9% of a hot replica's files | 790 MB for 8.4 GB, on a node of the real size |
+| Tally | 40 bytes a number in memory, and twice 12 on disk | The same node |
+| History | 130 bytes of tally log for an edge that comes or goes | A graph of 10 triangles an edge. With 1.5 it is far less |
+| Reads | One for a lookup that has no half page, and two for a change | Half pages take half of the files' bytes. Only the home site reads |
+| A machine at any rate | Half a core | 0.23 while idle, and 0.64 at both 17,000 and 50,000 records/s for each |
+| A record | 0.5 µs to ingest. In each duty 0.5 to look it up, 0.9 more under retention, and 6 for a change | Fitted to 3.2 µs at ten machines' peak on `settled`, and to 7.1 µs on `paced` |
+| A read | 10 µs | 46,000 reads a second took half a core more. `fio` takes 6 µs on those virtual disks |
 
 **Not measured:** the default machine's 500,000 reads a second are an assumption about a local NVMe disk, so measure yours. No page is taken to be hotter than another, which is the cautious side.
 The rate of new edges is taken to be steady. With retention, the graph is taken to settle at the new edges of one window, which is a lower bound.
-The last two rows come from single runs on eight shared cores.
+Caches are taken to be warm, and the waiting between parts is left out. There are more costs for a record than runs to fit them to, so only their sums mean much.
