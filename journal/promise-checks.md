@@ -23,12 +23,29 @@ Its program is not in this repository. `bin/checker` does the same for the main 
 | `e8dd7f06` | One, with three sites at 3,000 records/s, small limits, and shadow sites that copy. It had a death beside a restart, and a site that crashed in its replay | No batch was lost, 5,696 answers were exact, and T never went back. **Promises 29 and 41 were broken**: after two nodes restarted, T was 21 to 46 s old for about three minutes. The six nodes got under two cores, beside other programs. That is the likely cause. Promise 32 was broken too, first while two of the three sites' first nodes restarted and there was no quorum |
 | `e8dd7f06` | The same schedule and seed once more, with a share of 32 cores, to tell starvation from a bug | No promise was broken, 4,351 answers were exact, and T was at most 8.5 s old while no site was out. One run makes starvation likely, and does not prove it. Another cluster with copying shadows had stood still for two minutes on the same crowded cores |
 | `e49df64d` | One, with three sites at 3,000 records/s, default settings and a new seed. It had faults of disks, and a death beside a restart | No promise was broken, and 4,682 answers were exact |
+| `4fa48be3` | One, with three sites at 4,000 records/s, small limits and retention. Four times a busy number was erased, and two sites each lost a node at once. One returned on its own, an empty or an old disk | No promise was broken. 4,323 answers were exact, and T was at most 5.6 s old |
+| `4fa48be3` | Two, on [starved cores](#starved-cores), with and without shadow sites that copy | No batch was lost, and 15,964 answers were exact. **Both broke promises 29 and 41**, and the one without copying also 32 and 42 |
+| `45f92cee` | One, with three sites at 4,000 records/s, small limits and retention. It had three backups from every machine at once, while a worker or a machine died, then random faults, and a restore | No batch was lost, and 5,840 answers and the restored graph were exact. **Promises 29, 32 and 41 were broken**, by 0.3, 3.1 and 4.3 s. Each first breach came while two of the three voters were dead, paused or out of reach. The later ones were not read |
+| `5b6cb09d` | One, with three sites, default settings and admission by one debt. It had floods with batches of a million records, and full lanes during a cut | No promise was broken. 10.8 million records were saved, 5,653 answers were exact, and T was at most 13.7 s old |
+| `7b4ed316` | One, with five sites at 3,000 records/s, small limits and random faults. The ten nodes shared four cores, without the optimizing compiler. It was cut short after six minutes, for lack of time | No batch was lost, 5,989 answers were exact, and T never went back. **Promises 29 and 41 were broken**: T was 15 s old before the first fault, and 21 s at most |
 
 ### Small limits
 
 A run of minutes never has enough changes for a saved layer, nor enough repeats for a shadow site to copy. So some runs used a build that differs in its tuning alone, and saves layers after 2,000 changes for each thread.
 Layers were then saved, taken by twins and loaded, and none failed to fit its log in the two runs whose counters were read. At `e8dd7f06`, shadow sites also copied whatever it cost, with a sample every 10 s.
 **No check has exercised either under the default limits.**
+
+### Starved cores
+
+Was the stale T at `e8dd7f06` the fault of shadow sites that copy? Its record shows T 13 s old before the first fault, and 739 ms for a round trip that should take 40.
+So its schedule was run twice more, side by side, with a new seed and six nodes on two cores each.
+
+| Build | Median age of T | Oldest T | Longest wait for an acknowledgement |
+|---|--:|--:|--:|
+| Small limits, and shadow sites that copy whatever it costs | 9.7 s | 52.6 s | 24.0 s |
+| Default, which does not copy at this rate | 8.1 s | 32.4 s | 28.0 s |
+
+Starvation alone makes T stale. One pair cannot say whether copying makes it worse: that build also saves layers all the time, other nodes died in it, and it ran longer, on a larger graph. The standstill of two minutes did not recur, and stays unexplained.
 
 ### Dates, deadlines and the feed
 
@@ -51,6 +68,10 @@ A model then judges every `first_seen`, every `closed_at` and the rounds of the 
 | `7c5a55c5` | A revoked token is tried while its node starts on an old disk, starts while cut off, and starts with all others | It got only 401 and 503, and saved nothing |
 | `fb93c299` | 72 ways to write a time in a file | Packed dates such as `01082027100500` were saved as times since 1970, in spite of `--date-order`. `9dd66a87` is the fix. The others were right or rejected |
 | `6fd99677` | A service's token on every route, and ID tokens from a mock provider | The service was refused every change but the listing of its own token. Forged, expired and revoked sign-ins were refused. But a renewed sign-in outlived `token revoke-older`, and names such as `o'brien@halvard.no` could not sign in. `7b9a7676` is the fix for both. Neither that fix nor the one above was tried again here |
+| `7acabab5`; `80197733` with small limits | Six nodes of `7af7dd32`, and six of `789b7753`, were killed while edges were expiring, and started in these two builds. They had a hub, erasures, alerts with verdicts, lists and a revoked token. Twice, two nodes then died, and one returned empty | Each gave the old answers to 450 questions about the past, and kept its alerts, lists, erasures, receipts and revocation. Every edge left within its slack, and every subscriber's counts were exact |
+| The same | Incremental backups of those two clusters, and of one of `7b2bb8de`, were restored | All 85,529 subscribers, all edges, the alerts and the lists were as before |
+| `45f92cee` | `/v1/changes` with the old cluster's watermarks, after a restore | Every node said 410, also with `consistency=local` |
+| `45f92cee` | Bad input at the port for calls between nodes | A missing or foreign certificate, clear text and random frames did no harm. A peer with a node's certificate could exhaust the heap, by announcing large pieces or by not reading the answers to its pings |
 
 ## How each promise is judged
 
