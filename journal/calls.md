@@ -19,7 +19,7 @@ On 32 cores, the threads of gRPC and the tunnels took a tenth of all processor t
 | Run the tasks on the network's thread | Not built. It needs a private constructor of the JDK, and a long turn would make the tunnels resend. The profile gave it about 2% |
 | **The same numbers, windows and cancellation, straight on Netty** | Chosen |
 
-The price is about 1,400 lines of our own, where adapting gRPC took 1,000, and that standard tools cannot read the frames. Sockets, buffers and TLS are still Netty's. Nodes no longer load gRPC or HTTP/2.
+The price is about 1,900 lines of our own, where adapting gRPC took 1,000, and that standard tools cannot read the frames. Sockets, buffers and TLS are still Netty's. Nodes no longer load gRPC or HTTP/2.
 
 ## How it works
 
