@@ -32,6 +32,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [encoding](encoding.md): packing edges to fit the budget of the long links.
 - [log](log.md): a lane's log as a list of ledgers, and how a new writer ends the last one.
 - [old-disks](old-disks.md): voters and bookies that come back with an old disk and cannot tell.
+- [digest-mismatch](digest-mismatch.md): why a sound voter can log that error of ZooKeeper.
 - [disk-errors](disk-errors.md): what a node does about an I/O error.
 - [file-labels](file-labels.md): how every file names its cluster, owner and format.
 - [repair](repair.md): scrubbing, and repairing damage piece by piece.
