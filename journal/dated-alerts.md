@@ -68,7 +68,7 @@ No ring raised a second alert. Of the 39 false ones in the live run, 30 were tea
 
 **What this does not show.** The population is 15,000 times too small, so the live row stands in for the real rate by leaving out all surges and weak clues. It does not apply a scan's limit on reads. Scaled up, this mix has about ten rings and over a hundred innocent groups a second.
 It then gives 3,600 clues a scan where 2,000 are checked, and reads 4 million contacts where a scan has room for about 200,000. So the live figures hold up to about a twentieth of that mix, which is still some 40,000 rings a day. Beyond it the least promising groups are dropped.
-Most of those reads are of large groups that are read again for each new edge, so letting them rest is the next gain. The file's row has the real limits, but only for some seconds, after which the waiting clues drain.
+[The scans have since been redesigned](scans-at-the-real-rate.md), and that page has the present figures. The file's row has the real limits, but only for some seconds, after which the waiting clues drain.
 
 Precision depends on the mix. A third of the chats of strangers, and a sixth of their teams, raise an alert. A carrier that has many more of those than rings will see mostly false ones.
 
