@@ -289,6 +289,8 @@ class ReplicatedLogTest {
             writers.world.machines(0).stream()
                     .filter(other -> other != writer.machine())
                     .forEach(Machine::losePower);
+            // One of them votes. The simulated voters notice that only at a request, and here nobody publishes T.
+            writer.platform().registry().read(Writers.KEY);
             assertThat(writers.write(writer, 0, 100)).as("virtual milliseconds").isLessThan(3_000);
             assertThat(writer.log().partner()).isEqualTo(partner);
 
