@@ -42,6 +42,8 @@ Ten idle nodes with two parts shared four cores, and their threads were read fro
 | The tasks' thread | 0.70 | 0.76 |
 | ZooKeeper's servers, as a control | 0.12 | 0.13 |
 
+At 2M records/s, those threads went [from 1.6 cores to 0.9](fixed-cost.md#fewer-turns-and-fewer-messages), though other changes had a share in that.
+
 ## What went wrong
 
 - The first version gave a piece all of its memory as soon as it was announced, and answered every ping however many answers were unread. A check with bad frames ended a node with a heap of 1 GB in both ways. That took a node's certificate, or a cluster without TLS.

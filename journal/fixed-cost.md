@@ -1,6 +1,6 @@
 # What an idle cluster costs
 
-Ten idle nodes took about two cores, and the target is one. **It is still missed.** Timers that ring together saved a tenth. [A lighter transport](calls.md) and [fewer turns and messages](#fewer-turns-and-fewer-messages) came later.
+Ten idle nodes took 1.9 cores, and now take 1.25. **The target of one is still missed.** Timers that ring together saved a tenth. [A lighter transport](calls.md) and [fewer turns and messages](#fewer-turns-and-fewer-messages) came later.
 
 ## Where it goes
 
@@ -91,6 +91,18 @@ Ten idle nodes with two parts shared four cores. Each row is one sample of 15 s,
 | And idle seals, in JVMs that were 30 s older | 1.39 | 9.5 | 64% |
 
 The first five were not timed one by one, and the heartbeats' gain with many parts is reasoned.
+
+On a quiet machine of 32 cores, `7af7dd32` and `127c404c` took turns at `bin/suite --depth sample paced`, and their threads were read from `/proc` for 20 s. Much else changed between them. Second replicas no longer compute, which also saves turns and messages, so these are upper bounds on the gain of this page and the transport.
+
+| Cores at 2M records/s, three runs each | `7af7dd32` | `127c404c` |
+|---|--:|--:|
+| Calls and tunnels | 1.61, 1.56, 1.59 | 0.92, 0.96, 0.91 |
+| The tasks' thread | 1.46, 1.46, 1.49 | 1.05, 1.13, 1.04 |
+| The collector's pauses | 1.53, 0.37, 0.36 | 0.23, 0.24, 0.23 |
+| The compiler | 0.95, 0.88, 0.93 | 0.86, 0.92, 0.84 |
+| Counting and files | 13.9, 12.9, 13.0 | 8.5, 9.0, 8.5 |
+
+So the counting alone still takes more than the target of 8 cores. One run each of `bin/suite idle` gave 1.86 and 1.25 cores, with the compiler.
 
 **Wrong guesses.**
 
