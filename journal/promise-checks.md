@@ -28,6 +28,7 @@ Its program is not in this repository. `bin/checker` does the same for the main 
 | `45f92cee` | One, with three sites at 4,000 records/s, small limits and retention. It had three backups from every machine at once, while a worker or a machine died, then random faults, and a restore | No batch was lost, and 5,840 answers and the restored graph were exact. **Promises 29, 32 and 41 were broken**, by 0.3, 3.1 and 4.3 s. Each first breach came while two of the three voters were dead, paused or out of reach. The later ones were not read |
 | `5b6cb09d` | One, with three sites, default settings and admission by one debt. It had floods with batches of a million records, and full lanes during a cut | No promise was broken. 10.8 million records were saved, 5,653 answers were exact, and T was at most 13.7 s old |
 | `7b4ed316` | One, with five sites at 3,000 records/s, small limits and random faults. The ten nodes shared four cores, without the optimizing compiler. It was cut short after six minutes, for lack of time | No batch was lost, 5,989 answers were exact, and T never went back. **Promises 29 and 41 were broken**: T was 15 s old before the first fault, and 21 s at most |
+| `127c404c` | One, with three sites at 4,000 records/s, default settings and retention, on six cores that the whole test suite was using too. It had two deaths at once with empty and old disks, two stops of all nodes, backups from every machine, a site that crashed in its replay, and a restore | No batch was lost, 13,680 answers and the restored graph were exact, and T never went back. **Promises 29, 32 and 41 were broken**: T was 15.7 s old after a third node's death, and sites went up to 20 s without an answer and 22 s without an acknowledgement, first just after a stop of all nodes. The cores were 98% busy, which is the likely cause |
 
 ### Small limits
 
@@ -71,7 +72,8 @@ A model then judges every `first_seen`, every `closed_at` and the rounds of the 
 | `7acabab5`; `80197733` with small limits | Six nodes of `7af7dd32`, and six of `789b7753`, were killed while edges were expiring, and started in these two builds. They had a hub, erasures, alerts with verdicts, lists and a revoked token. Twice, two nodes then died, and one returned empty | Each gave the old answers to 450 questions about the past, and kept its alerts, lists, erasures, receipts and revocation. Every edge left within its slack, and every subscriber's counts were exact |
 | The same | Incremental backups of those two clusters, and of one of `7b2bb8de`, were restored | All 85,529 subscribers, all edges, the alerts and the lists were as before |
 | `45f92cee` | `/v1/changes` with the old cluster's watermarks, after a restore | Every node said 410, also with `consistency=local` |
-| `45f92cee` | Bad input at the port for calls between nodes | A missing or foreign certificate, clear text and random frames did no harm. A peer with a node's certificate could exhaust the heap, by announcing large pieces or by not reading the answers to its pings |
+| `45f92cee` | Bad input at the port for calls between nodes | A missing or foreign certificate, clear text and random frames did no harm. A peer with a node's certificate could exhaust the heap, by announcing large pieces or by not reading the answers to its pings. Both were bounded afterwards, and not tried again here |
+| `127c404c` | A backup of 197,000 edges, 87 minutes old, was restored with a retention of one day. The three nodes got 0.7 cores in all | T had covered only 41 of those minutes after nine, and the trial was stopped. That is over a hundred times slower than [the manual's figure](../docs/backup.md#retention) for a window of 30 days. We do not know how much is due to the short window, and how much to starvation |
 
 ## How each promise is judged
 
