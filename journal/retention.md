@@ -77,4 +77,6 @@ So it shows what piles up with time and with turnover, and not what a year of st
 | The global count's history, bytes | 1,860 | 8,364 | 16,140 | not noted |
 
 The last column is from one run with the loop made longer. Two rows grow, as they may. The registry gains about 90 bytes for each erasure, and `ErasureListTest` fills that list beyond its limit. The history is kept for ever, at a point a minute.
+The receipts have since begun to grow too, by 24 bytes for each producer's name in each saved copy of the forgotten sequences, up to 32,768 of them. The test uses a new name each month, and so they grow by 8% in its second half.
+Each erasure once left such a name as well, which nobody could ask about, and which would in time have crowded out the real producers. That took the receipts from 15,682 bytes in month 6 to 19,818 in month 12, and the test failed.
 Tallies and memory creep, probably because a table keeps the size of its busiest month. The test fails if receipts are not forgotten, if their log is not trimmed, or if old rules stay in the registry; each was tried.

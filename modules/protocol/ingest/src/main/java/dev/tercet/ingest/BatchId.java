@@ -15,6 +15,9 @@ record BatchId(long producer, long batch) {
     /** Stands for the sequence of a batch that nobody can look up, or that an earlier release saved. */
     static final long NO_SEQUENCE = -1;
 
+    /** Stands for the sequence in an erasure's receipt. No client knows its name, so it is forgotten without a trace. */
+    static final long OF_AN_ERASURE = -2;
+
     /** Multiplying by an odd number maps different sequences to different values. */
     private static final long ODD = 0x9E3779B97F4A7C15L;
 

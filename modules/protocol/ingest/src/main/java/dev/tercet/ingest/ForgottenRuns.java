@@ -36,6 +36,9 @@ final class ForgottenRuns {
     }
 
     void add(long producer, long sequence) {
+        if (sequence == BatchId.OF_AN_ERASURE) {
+            return;
+        }
         TreeMap<Long, Long> runs = byProducer.computeIfAbsent(producer, _ -> new TreeMap<>());
         Map.Entry<Long, Long> before = runs.floorEntry(sequence);
         if (before != null && sequence <= before.getValue()) {

@@ -138,7 +138,8 @@ final class Receipts {
     void add(StoredBatch batch, long epoch) {
         BatchId id = batch.id();
         if (id != null) {
-            add(new ReceiptTable.Receipt(id, batch.contentHash(), epoch, batch.sender(), batch.sequence()));
+            long sequence = batch.erasures().isEmpty() ? batch.sequence() : BatchId.OF_AN_ERASURE;
+            add(new ReceiptTable.Receipt(id, batch.contentHash(), epoch, batch.sender(), sequence));
         }
     }
 
