@@ -29,4 +29,32 @@ Every question is a task on the protocol's one thread, and often a call to the s
 None failed, no batch was refused, and T stayed 1.0 s old. **The target is met without load, and missed under it.**
 Under load a queue built up early and had drained by the end of each run, so the node then answered more than 20,000 a second. The likely cause is that 9 s is too short a warm-up while ten JVMs compile at once, but that is a guess: the run was too short to show a steady state, which was a mistake.
 
-Two more waits are suspected, and neither is measured. A local answer waits for an fsync each time T advances (`LocalProgress`), and a look-up waits while its tally commits an epoch (`Store.settled`).
+## Where the time goes
+
+We had suspected two waits. A local answer waited for two syncs each time T advanced, so that it could not go back after a restart. That file was needless, since a node answers only once it has read T through the quorum, and it is gone.
+Its gain by itself was not measured. The other suspect, the wait for a tally's commit, is small.
+
+One run without that file had timers inside the node, under 2M records/s, at `7b4ed316`. The table has the range over the last three spans of 15 s, during one of which a profiler ran.
+
+| Step | p50, ms | p99, ms |
+|---|--:|--:|
+| From the HTTP thread to the protocol's turn | 0.1 to 0.3 | 7 to 16 |
+| Waiting for a tally's commit | 0.03 | 1 to 5 |
+| Undoing the changes after T, on another thread | 0.2 to 0.3 | 7 to 14 |
+| The whole call to a tally | 0.9 to 2.2 | 19 to 40 |
+
+**No one step is slow. Every passing of work to another thread has a long tail.** The machine was 80% busy with 44 runnable threads, so we put that down to waits for a core. The node also paused for its collector about twice a second, for 3 to 20 ms.
+The HTTP threads took 2.8 cores, or 140 µs a look-up, and over a third of that in parking and waking.
+
+The seconds are a queue in the client. Each of its 200 connections has 10 ms for a look-up, so whenever the mean is longer, as on a cold JVM, the backlog grows without bound.
+
+| One run each: p50 / p99 in ms | Seconds 0 to 15 | 15 to 30 | 30 to 45 | 45 to 60 | 60 to 75 |
+|---|--:|--:|--:|--:|--:|
+| All on 32 cores, four of which had other work at first | 3,902 / 4,835 | 97 / 3,385 | 26 / 272 | 686 / 2,396, profiled | 5.6 / 424 |
+| The site's two nodes and the client on 10 cores of their own | 14 / 625 | 8.0 / 127 | 12 / 131 | 9.6 / 235 | |
+
+**So the target is missed more than tenfold, also once the JVM is warm.** A warm-up alone, which was our first guess, does not explain it. These are untried, in the order of what we expect from them:
+
+1. Answer without a thread for each request: parse on the selector's thread, and let the thread that has the shared answer write all the replies.
+2. Give the counting threads a lower priority than the protocol's and the HTTP threads.
+3. A collector without pauses, since the present ones alone fill about 1% of the time.

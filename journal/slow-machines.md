@@ -27,10 +27,12 @@ On six real nodes under 70,000 records/s, a node that got SIGTERM was gone after
 The four cores were shared with other work by then, and T had been 2.9 s old before the stop. Twenty seconds later lanes stopped sealing, a node took half a minute to join, and T stood still for the remaining two minutes.
 We put that down to the starved cores, but did not repeat the run on free ones. A slow machine has not been tried on real processes.
 
+In that run two lanes found out only when their writes failed. Open ledgers now leave a stopping node too, and `HandoverTest` checks that none fails over. In [a later trial](../experiments/next-format/README.md#results) with seven stops and two kills on three cores, T's p99 was 2.5 s, and it reached 4.2 s.
+
 ## What is left
 
-- Ledgers do not leave a stopping node. In that run two lanes found out only when their writes failed, and one had just chosen it for a copy. `log.Bookies` should avoid it.
-- Nor does ZooKeeper's leadership, so stopping that voter costs an election.
+- ZooKeeper's leadership does not leave a stopping node, so stopping that voter costs an election.
+- A starting node refuses batches until it has joined. Holding them would delay clients that could go to a neighbour at once, and opening the port later would silence `/livez`. Neither is tried.
 - Replicas and tallies stay on a machine that remains slow.
 - A leader that reads from disk may need more than 20 s to warm its cache after a restart. It could then be taken for slow, and be as cold at its next turn.
 - On ten machines with a graph beyond memory, leaders that were keeping up were taken for slow five times in three minutes, and each handover raised T to 2.5 s or less. In an overload, handovers to cold twins made T 36 s old. A leader that keeps up should perhaps keep its work.
