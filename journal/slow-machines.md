@@ -12,7 +12,7 @@ We had planned to reorder the layout in the registry. Gossip needs no quorum, an
 ## Who is slow
 
 `closing.Slowness` compares the leaders' own working time over 3 s. A node is slow after two such spells in which one of its leaders worked for over half of the time, and together they took twice as long as both their median team mate and the same part at the other site.
-The factor is two because a site's only other node then does the work of both. One node of a site steps back at a time.
+The factor is two because a site's only other node then does the work of both. Beyond memory [it is ten](bugs/handover-to-a-cold-neighbour.md). One node of a site steps back at a time.
 
 It takes its work back after 2 minutes, and that doubles up to 32 while it stays slow. It does so sooner if its successors are busy, and take as long for a byte as it did. No test covers that early return.
 
@@ -35,4 +35,3 @@ In that run two lanes found out only when their writes failed. Open ledgers now 
 - A starting node refuses batches until it has joined. Holding them would delay clients that could go to a neighbour at once, and opening the port later would silence `/livez`. Neither is tried.
 - Replicas and tallies stay on a machine that remains slow.
 - A leader that reads from disk may need more than 20 s to warm its cache after a restart. It could then be taken for slow, and be as cold at its next turn.
-- On ten machines with a graph beyond memory, leaders that were keeping up were taken for slow five times in three minutes, and each handover raised T to 2.5 s or less. In an overload, handovers to cold twins made T 36 s old. A leader that keeps up should perhaps keep its work.

@@ -119,8 +119,17 @@ public final class Slowness {
         // A very slow leader may have to stop and catch up partway through its second spell.
         long busyMillis = tuning.speedReviewMillis / (spells == 0 ? 2 : 4);
         return own.stream().anyMatch(effort -> effort.millis > busyMillis)
-                && own.stream().mapToLong(Effort::millis).sum() > tuning.slowerFactor * usualMillis
+                && own.stream().mapToLong(Effort::millis).sum() > slowerFactor() * usualMillis
                 && !hasWorkToGiveBack();
+    }
+
+    /** Beyond memory, a neighbour that takes over starts cold, and must share its cache with its own leaders. */
+    private int slowerFactor() {
+        long hotBytes = readings.entrySet().stream()
+                .filter(hot -> hot.getKey().node().equals(state.self()))
+                .mapToLong(hot -> hot.getValue().report.diskBytes())
+                .sum();
+        return hotBytes > platform.memoryBytes() ? tuning.coldFactor : tuning.slowerFactor;
     }
 
     /** It is then slow for doing a neighbour's work, and that neighbour would be as slow with the work of both. */

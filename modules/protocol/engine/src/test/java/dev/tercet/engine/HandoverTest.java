@@ -9,6 +9,8 @@ import dev.tercet.platform.Counter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Work leaves a node that is slow, or is about to stop. No batch may be refused, which would fail {@link Cluster#grow}. */
 @Tag("slow")
@@ -53,6 +55,22 @@ class HandoverTest {
         cluster.grow(70);
 
         assertThat(cluster.count(Counter.SLOW_NODE_HANDOVERS)).isZero();
+    }
+
+    @ParameterizedTest(name = "with {0} bytes of memory, it hands over {1} times")
+    @CsvSource({"100000000, 1", "1000, 0"})
+    void aSomewhatSlowMachineKeepsAGraphThatItsNeighbourWouldReadFromDisk(long memoryBytes, int handovers) {
+        cluster.fill(20);
+        Machine slow = world.machine("b-2");
+        slow.kill();
+        slow.setMemoryBytes(memoryBytes);
+        cluster.start(slow);
+        world.runFor(60_000);
+        world.machines().forEach(machine -> machine.setSlowness(20));
+        slow.setSlowness(100);
+        cluster.grow(80);
+
+        assertThat(cluster.count(Counter.SLOW_NODE_HANDOVERS)).isEqualTo(handovers);
     }
 
     @Test

@@ -14,6 +14,9 @@ public final class ClosingTuning extends DerivedSection {
     /** A site or a machine is slow once it takes this many times as long as another. Then the other can do the work of both. */
     public final int slowerFactor = 2;
 
+    /** A leader that must read a page for every lookup takes up to this many times as long as one with a warm cache. */
+    public final int coldFactor = 10;
+
     /** Their times are compared over about this long. That must be over before a slow one has made T late. */
     public final long comparedMillis = 2_000;
 
