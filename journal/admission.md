@@ -74,6 +74,7 @@ The path had used a team's meter, which judges each stretch of epochs alone, and
 
 Small cold nodes start more slowly than before. Ten of two threads each, on ten cores of a full machine, measured 2,000 to 5,000 records a second for their first half minute, and T reached 15 and 18 s in two runs.
 Their epochs were slow with no records too, so refusing cured little. We have no such run of the earlier design.
+Those were runs of `LinkFaultTest.ingestIsRefusedWhenNoPathIsWideEnough`, and both failed. It passed among the other tests on 32 cores, where T reached 12.1 s.
 
 ## Pulses
 
