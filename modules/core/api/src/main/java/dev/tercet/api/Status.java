@@ -32,21 +32,7 @@ public record Status(
         List<Site> sites,
         List<Node> nodes,
         List<Buffer> buffers,
-        List<Link> links,
-        Load load) {
-    public Status {
-        // An older release does not report it.
-        load = Objects.requireNonNullElse(load, Load.NONE);
-    }
-
-    /**
-     * What the whole cluster has lately let in, against what it can count. A costly record counts as several.
-     *
-     * @param capacityPerS as measured; under a light load the true figure is higher
-     */
-    public record Load(int percent, long recordsPerS, long capacityPerS) {
-        public static final Load NONE = new Load(0, 0, 0);
-    }
+        List<Link> links) {
 
     /** The percent of its time that the busiest leader is idle. The cluster falls behind when there is none left. */
     public OptionalInt reservePercent() {

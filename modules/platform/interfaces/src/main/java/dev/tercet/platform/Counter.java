@@ -30,6 +30,11 @@ public enum Counter {
     LEDGER_READ_RETRIES("Reads of a ledger that failed or were slow, and were tried again"),
 
     // Ingest.
+    ADMISSION_NORMAL("Times that admission returned to its normal state"),
+    ADMISSION_SHEDDING("Times that admission began to shed load"),
+    ADMISSION_FAILOVER("Times that admission began to allow for a failover"),
+    ADMISSION_OUTAGE("Times that admission began to allow for an outage"),
+    ADMISSION_CATCHING_UP("Times that admission began to allow for T catching up"),
     BACKLOG_REFUSALS("Batches refused because counting was too far behind"),
     COST_REFUSALS("Batches refused because counting one would have held T back"),
     CAPACITY_REFUSALS("Batches refused for lack of memory, disk, buffer space, bandwidth or a second site"),

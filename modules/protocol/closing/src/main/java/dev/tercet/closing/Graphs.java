@@ -79,9 +79,6 @@ public final class Graphs {
                         .min(Comparator.comparingInt(percents -> percents.get(Stage.IDLE.ordinal())))
                         .orElse(List.of()),
                 stores.stream().mapToLong(PartStore::deltaBytes).sum(),
-                stores.stream().mapToLong(PartStore::cacheBytes).sum(),
-                replicas.all().stream()
-                        .flatMap(replica -> replica.leader().effort().stream())
-                        .toList());
+                stores.stream().mapToLong(PartStore::cacheBytes).sum());
     }
 }

@@ -4,7 +4,6 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Rules;
 import dev.tercet.cluster.RulesInForce;
-import dev.tercet.cluster.Usage;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Feeds;
@@ -157,11 +156,6 @@ final class Leader {
         return copyCost;
     }
 
-    /** Only the leader of a duty's first part reports its team's. */
-    Optional<Usage.Effort> effort() {
-        return part.index() == 0 ? stopwatch.effort(part.duty()) : Optional.empty();
-    }
-
     Stopwatch stopwatch() {
         return stopwatch;
     }
@@ -275,7 +269,7 @@ final class Leader {
     private void close(Stint stint, Merge.Epoch next) {
         long epoch = next.epoch();
         long beganMillis = platform.scheduler().monotonicMillis();
-        stopwatch.begin(epoch);
+        stopwatch.enter(Stage.COMPUTING);
         EpochCloser.Closed closed = new EpochCloser(
                         platform.scheduler(),
                         scope,
@@ -301,7 +295,7 @@ final class Leader {
         stopwatch.enter(Stage.LOGGING);
         credits.append(epochCredits);
         copyCost.addOutput(epochCredits.bytes() + store.commit(epochCredits.through()));
-        stopwatch.finish(epochCredits.through());
+        stopwatch.enter(Stage.IDLE);
     }
 
     /** Every reader at a site asks for the same classes, so that a lane crosses the link to that site only once. */

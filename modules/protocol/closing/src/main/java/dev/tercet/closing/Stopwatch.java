@@ -1,7 +1,6 @@
 package dev.tercet.closing;
 
 import dev.tercet.cluster.Lead;
-import dev.tercet.cluster.Usage;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -9,7 +8,6 @@ import dev.tercet.platform.Stage;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +30,6 @@ final class Stopwatch {
     private long busyMillis;
     private long ownMillis;
 
-    /** The last epoch that it has finished since it last sought, or 0. */
-    private long finished;
-
-    private long finishedMillis;
-    private long openMillis;
-
     Stopwatch(Platform platform) {
         this.scheduler = platform.scheduler();
         this.counters = platform.counters();
@@ -50,14 +42,12 @@ final class Stopwatch {
             counters.spend(stage, now - sinceMillis);
             busyMillis += stage == Stage.IDLE ? 0 : now - sinceMillis;
             ownMillis += OWN_WORK.contains(stage) ? now - sinceMillis : 0;
-            openMillis += stage == Stage.IDLE ? 0 : now - sinceMillis;
             double kept = (double) memoryMillis / (memoryMillis + now - sinceMillis);
             recentMillis[stage.ordinal()] += now - sinceMillis;
             for (int i = 0; i < recentMillis.length; i++) {
                 recentMillis[i] *= kept;
             }
         }
-        finished = next == null || next == Stage.SEEKING ? 0 : finished;
         stage = next;
         sinceMillis = now;
     }
@@ -66,27 +56,6 @@ final class Stopwatch {
     Lead lead(Lead.Role role) {
         enter(stage);
         return new Lead(role, busyMillis, ownMillis);
-    }
-
-    void begin(long epoch) {
-        finished = finished == 0 ? 0 : epoch - 1;
-        enter(Stage.COMPUTING);
-    }
-
-    /** The time of the first epoch after a seek is left out, since it went to waiting for the team. */
-    void finish(long epoch) {
-        enter(Stage.IDLE);
-        finishedMillis = finished == 0 ? 0 : finishedMillis + openMillis;
-        finished = epoch;
-        openMillis = 0;
-    }
-
-    /** Empty while the replica does not lead. */
-    Optional<Usage.Effort> effort(int duty) {
-        enter(stage);
-        return finished == 0
-                ? Optional.empty()
-                : Optional.of(new Usage.Effort(duty, finished, finishedMillis, openMillis));
     }
 
     /** How its recent time divides among the stages. Empty while the replica does not lead. */

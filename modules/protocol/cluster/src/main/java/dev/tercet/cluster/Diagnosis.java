@@ -15,7 +15,7 @@ public final class Diagnosis {
     public enum Kind {
         /** A site that is not retired is out of reach. */
         SITE,
-        /** A lane has no leader, a part or a duty has no replicas that are ready at T, or nobody can or may publish T. */
+        /** A lane has no leader, a part or a duty has no replicas that are ready at T, or nobody can publish T. */
         ROLE,
         /** Nothing is missing. If T is late, there is too much work or a link is too narrow. */
         SLOW
@@ -48,9 +48,7 @@ public final class Diagnosis {
         }
         long gapEpochs = Math.abs(new Frontier(state, peers).counted(tuning.deadlines().lateMillis)
                 - state.progress().watermark());
-        return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis)
-                        || hasLeaderlessLane()
-                        || state.progress().disputed()
+        return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis) || hasLeaderlessLane()
                 ? Kind.ROLE
                 : Kind.SLOW;
     }

@@ -8,8 +8,6 @@ import java.util.List;
  *
  * @param sealed the last epoch whose seal is confirmed at two sites
  * @param records acknowledged since this node became its leader
- * @param sealedWork the part of {@code work} that is in sealed epochs
- * @param work stamped since then, in ordinary records
  * @param partner the node that has the second copy
  * @param laggards the nodes that have lately been slow to store their copies
  */
@@ -21,8 +19,6 @@ public record LaneReport(
         long sealed,
         long backlogBytes,
         long records,
-        long sealedWork,
-        long work,
         String partner,
         boolean redundant,
         List<String> laggards) {}

@@ -161,12 +161,6 @@ public final class Peers {
         return Optional.ofNullable(heard.get(node)).map(Heard::report);
     }
 
-    /** The age of the node's last report. */
-    public long silentMillis(String node) {
-        Heard last = heard.get(node);
-        return last == null ? Long.MAX_VALUE : ageMillis(last.atMillis);
-    }
-
     public List<Report> liveReports() {
         return heard.values().stream().filter(this::isAlive).map(Heard::report).toList();
     }

@@ -8,20 +8,10 @@ import java.util.List;
  * What a node's graphs use. Status shows it, and it limits work whose cost is not known yet.
  *
  * @param stagePercents the recent time of its busiest leader, by {@link Stage}; empty if it has none
- * @param efforts one for each duty whose first part it leads
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-public record Usage(List<Integer> stagePercents, long deltaBytes, long cacheBytes, List<Effort> efforts) {
-    public static final Usage NONE = new Usage(List.of(), 0, 0, List.of());
-
-    /**
-     * A team's time with work at hand, from which admission knows its speed. Its leaders go in step, so one speaks for all.
-     *
-     * @param busyMillis spent on the epochs up to {@code epoch}, since the team last changed
-     * @param openMillis spent so far on the next
-     */
-    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    public record Effort(int duty, long epoch, long busyMillis, long openMillis) {}
+public record Usage(List<Integer> stagePercents, long deltaBytes, long cacheBytes) {
+    public static final Usage NONE = new Usage(List.of(), 0, 0);
 
     /** The share of its time for which the busiest leader is not idle, or 0 if there is none. */
     public int busyPercent() {

@@ -70,7 +70,7 @@ final class ControlPlane implements Operations {
         disputes = new Disputes(platform, state, peers);
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());
-        page = new StatusPage(lateMillis, configured, membership, redundancy, moves, leaps, lanes);
+        page = new StatusPage(lateMillis, configured, membership, redundancy, moves, leaps, lanes::shortages);
         changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
         previews = new Previews(state, changes, lanes, reports);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);

@@ -14,7 +14,6 @@ import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.cluster.Usage;
-import dev.tercet.ingest.Lanes;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Scrubber;
@@ -24,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +41,7 @@ final class StatusPage {
     private final Redundancy redundancy;
     private final MoveReport moves;
     private final Leaps leaps;
-    private final Lanes lanes;
+    private final Supplier<List<String>> ingestShortages;
 
     /** Status shows every part of the membership, so it is given the whole. */
     StatusPage(
@@ -51,7 +51,7 @@ final class StatusPage {
             Redundancy redundancy,
             MoveReport moves,
             Leaps leaps,
-            Lanes lanes) {
+            Supplier<List<String>> ingestShortages) {
         this.lateMillis = lateMillis;
         this.configured = configured;
         this.atJoining = membership.state().record().topology();
@@ -63,7 +63,7 @@ final class StatusPage {
         this.redundancy = redundancy;
         this.moves = moves;
         this.leaps = leaps;
-        this.lanes = lanes;
+        this.ingestShortages = ingestShortages;
     }
 
     Status status() {
@@ -96,8 +96,7 @@ final class StatusPage {
                 sites,
                 nodes,
                 buffers,
-                siteLinks,
-                lanes.load());
+                siteLinks);
     }
 
     private Status.State freshness() {
@@ -116,7 +115,7 @@ final class StatusPage {
 
     private List<String> shortages() {
         return Stream.concat(
-                        lanes.shortages().stream(),
+                        ingestShortages.get().stream(),
                         diagnosis.stuckLanes().stream()
                                 .map(cause -> cause.name() + ": " + cause.detail() + "; " + cause.remedy()))
                 .toList();

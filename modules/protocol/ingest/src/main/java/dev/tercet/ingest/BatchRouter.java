@@ -31,7 +31,6 @@ final class BatchRouter {
             LaneId lane,
             byte[] batch,
             int sender,
-            Tickets.Price price,
             long notAfter,
             long remainingMillis,
             Denials.Heard heard,
@@ -40,7 +39,7 @@ final class BatchRouter {
     record Saved(long stamp) {}
 
     /** @param batch null for one without a producer */
-    record RoomCheck(LaneId lane, @Nullable BatchId batch, long likelyRecords, boolean lacksTicket) {}
+    record RoomCheck(LaneId lane, @Nullable BatchId batch, long likelyRecords) {}
 
     private static final Rpc<Delivery, Saved> SAVE = new Rpc<>("lane-save", Delivery.class, Saved.class);
     private static final Rpc<RoomCheck, Boolean> REFUSES = new Rpc<>("lane-refuses", RoomCheck.class, Boolean.class);
@@ -54,7 +53,6 @@ final class BatchRouter {
     private final Network network;
     private final AgreedClock clock;
     private final ClusterHealth health;
-    private final Tickets tickets;
     private final Leadership leadership;
     private final EdgeCodec codec;
     private int nextLane;
@@ -66,7 +64,6 @@ final class BatchRouter {
             Network network,
             AgreedClock clock,
             ClusterHealth health,
-            Tickets tickets,
             Leadership leadership) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
@@ -77,7 +74,6 @@ final class BatchRouter {
         this.network = network;
         this.clock = clock;
         this.health = health;
-        this.tickets = tickets;
         this.leadership = leadership;
         codec = new EdgeCodec(state.homes());
     }
@@ -92,7 +88,7 @@ final class BatchRouter {
      * with a producer is retried, since another could be saved twice and told the later stamp; and no later failure is
      * reported as a refusal.
      */
-    Ingest.Receipt save(Ingest.Batch batch, CostLimit costs, LongSupplier spentMillis) {
+    Ingest.Receipt save(Ingest.Batch batch, CostGate costs, LongSupplier spentMillis) {
         // The clock is read first, so that a pause in between can only shorten the time.
         Deadline deadline = Deadline.after(scheduler, tuning.replyMillis).minus(spentMillis.getAsLong());
         Deadline stampBy = deadline.minus(tuning.confirmMillis);
@@ -100,16 +96,10 @@ final class BatchRouter {
         if (batch.producer() != null && stampBy.remainingMillis() > 2 * tuning.roomCheckMillis) {
             checkRoom(batch.producer(), batch.sequence(), batch.records().size());
         }
-        long work = costs.check(batch, stampBy);
-        LaneId lane =
-                batch.producer() == null ? new LaneId(state.site(), 0) : laneFor(batch.producer(), batch.sequence());
-        Tickets.Price price =
-                new Tickets.Price(work, tickets.await(lane, work, stampBy.minus(tuning.lastAttemptMillis)));
-        Deadline encodeBy = tickets.isNeededFor(work) ? deadline.minus(tuning.lastAttemptMillis) : stampBy;
-        if (!price.hasTicket() && tickets.isNeededFor(work) && !costs.isSaved(batch, encodeBy)) {
-            throw noted(health.shortage().orElseGet(health.admission::refusal));
-        }
-        return save(encode(batch, encodeBy), price, batch.producer(), batch.sequence(), batch.notAfter(), deadline);
+        return costs.admit(
+                batch,
+                stampBy,
+                () -> save(encode(batch, stampBy), batch.producer(), batch.sequence(), batch.notAfter(), deadline));
     }
 
     Ingest.Receipt erase(String producer, long sequence, List<Erasure> erasures) {
@@ -118,21 +108,16 @@ final class BatchRouter {
         peers.requireNotAbandoned();
         StoredBatch stored = StoredBatch.of(
                 BatchId.of(producer, sequence), erasures, state.record().seed());
-        return save(stored, new Tickets.Price(0, false), producer, sequence, Ingest.ANY_TIME, deadline);
+        return save(stored, producer, sequence, Ingest.ANY_TIME, deadline);
     }
 
     private Ingest.Receipt save(
-            StoredBatch stored,
-            Tickets.Price price,
-            @Nullable String producer,
-            long sequence,
-            long notAfter,
-            Deadline deadline) {
+            StoredBatch stored, @Nullable String producer, long sequence, long notAfter, Deadline deadline) {
         TercetException doubt = null;
         while (true) {
             LaneId lane = laneFor(producer, sequence);
             try {
-                return new Ingest.Receipt(deliver(lane, stored, price, notAfter, deadline), stored.records());
+                return new Ingest.Receipt(deliver(lane, stored, notAfter, deadline), stored.records());
             } catch (TercetException failure) {
                 boolean unknown = failure.code().mayHaveLanded();
                 if (unknown) {
@@ -155,10 +140,9 @@ final class BatchRouter {
     /** Checks only while batches are being refused. The leader must be asked, since a resend still gets its stamp. */
     void checkRoom(@Nullable String producer, long sequence, long likelyRecords) {
         BatchId batch = producer == null ? null : BatchId.of(producer, sequence);
-        if (health.admission.isRefusing()
-                && wouldRefuse(new RoomCheck(
-                        laneFor(producer, sequence), batch, likelyRecords, tickets.areAwaited(likelyRecords)))) {
-            throw noted(health.admission.refusal());
+        if (health.controller.isRefusing()
+                && wouldRefuse(new RoomCheck(laneFor(producer, sequence), batch, likelyRecords))) {
+            throw noted(health.controller.refusal());
         }
     }
 
@@ -202,16 +186,16 @@ final class BatchRouter {
                 : id.leader(peers).filter(state.record().topology().nodeNames(state.site())::contains);
     }
 
-    private long deliver(LaneId id, StoredBatch batch, Tickets.Price price, long notAfter, Deadline deadline) {
+    private long deliver(LaneId id, StoredBatch batch, long notAfter, Deadline deadline) {
         String leader = localLeader(id).orElseThrow(() -> leaderless(id));
         if (leader.equals(state.self())) {
-            return leadership.lane(id).save(batch, price, notAfter, deadline, null);
+            return leadership.lane(id).save(batch, notAfter, deadline, null);
         }
         LaneReport last = id.lastReport(peers).orElseThrow().report();
         Denials.Heard heard = new Denials.Heard(last.term(), last.sealed());
         long sentMillis = clock.nowMillis();
         Delivery delivery = new Delivery(
-                id, batch.bytes(), batch.sender(), price, notAfter, deadline.remainingMillis(), heard, sentMillis);
+                id, batch.bytes(), batch.sender(), notAfter, deadline.remainingMillis(), heard, sentMillis);
         CompletableFuture<Saved> reply =
                 network.call(leader, SAVE, delivery, delivery.remainingMillis + tuning.hopMillis);
         CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
@@ -244,9 +228,7 @@ final class BatchRouter {
             // A late erasure would take later records, so its time on the way counts too.
             deadline = deadline.minus(Math.max(0, clock.nowMillis() - delivery.sentMillis));
         }
-        return new Saved(leadership
-                .lane(delivery.lane)
-                .save(batch, delivery.price, delivery.notAfter, deadline, delivery.heard));
+        return new Saved(leadership.lane(delivery.lane).save(batch, delivery.notAfter, deadline, delivery.heard));
     }
 
     private boolean wouldRefuse(RoomCheck check) {
@@ -261,14 +243,14 @@ final class BatchRouter {
     }
 
     private boolean refuses(RoomCheck check) {
-        return leadership.lane(check.lane).refuses(check.batch, check.likelyRecords, check.lacksTicket);
+        return leadership.lane(check.lane).refuses(check.batch, check.likelyRecords);
     }
 
-    /** Counts a refusal, and tells this node's admission of an overload, which another node may have found. */
+    /** Counts a refusal, and tells this node's controller of an overload, which another node may have found. */
     private TercetException noted(TercetException failure) {
         switch (failure.code()) {
             case FALLING_BEHIND -> {
-                health.admission.noteRefusal();
+                health.controller.noteRefusal();
                 platform.counters().increment(Counter.BACKLOG_REFUSALS);
             }
             case NOT_READY -> platform.counters().increment(Counter.NOT_READY_REFUSALS);

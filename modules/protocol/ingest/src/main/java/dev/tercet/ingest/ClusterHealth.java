@@ -3,51 +3,102 @@ package dev.tercet.ingest;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Diagnosis;
+import dev.tercet.cluster.Frontier;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AdmissionTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
-/** Reads gossip several times a second, for the limits on ingest that disks, heaps and links set. */
+/** Reads gossip several times a second, and passes on what the {@link AdmissionController} needs to know. */
 final class ClusterHealth {
-    final Admission admission;
+    /** Why {@linkplain Counted counting} is standing still, if refusing batches would not cure it. */
+    enum Stall {
+        NONE,
+        /** A node has just died or restarted, and readers are still turning to its replica. */
+        NODE,
+        /** See {@link Diagnosis.Kind#ROLE}. */
+        ROLE,
+        /** A site is out of reach, and the others are not counting on without it. */
+        SITE
+    }
+
+    private record Incarnation(String node, int boot) {}
+
+    final AdmissionController controller;
+    final Throughput throughput;
+    final Counted counted;
+    private final Scheduler scheduler;
     private final AdmissionTuning tuning;
+    private final long lateMillis;
     private final long freshMillis;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
     private final Diagnosis diagnosis;
+    private List<Incarnation> lastLive = List.of();
     private Optional<TercetException> shortage = Optional.empty();
     private EpochLimit.Budget epochBudget;
+    private long nodeLostUntilMillis = Long.MIN_VALUE;
+    private long nothingMissingMillis;
     private LongSupplier roomBytes = () -> 0;
 
     ClusterHealth(Platform platform, ClusterState state, Peers peers, LinkHealth links, Diagnosis diagnosis) {
+        this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
+        this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.freshMillis = platform.tuning().deadlines().freshMillis;
         this.state = state;
         this.peers = peers;
         this.links = links;
         this.diagnosis = diagnosis;
-        admission = new Admission(platform, state, peers, diagnosis);
+        controller = new AdmissionController(platform);
+        counted = new Counted(platform, state, peers);
+        nothingMissingMillis = scheduler.monotonicMillis();
+        throughput = new Throughput(tuning.periodMillis, nothingMissingMillis);
         epochBudget = findEpochBudget();
     }
 
     void refresh() {
+        long nowMillis = scheduler.monotonicMillis();
+        List<Report> reports = peers.liveReports();
+        if (!peers.isSettled() || !hasSecondSite()) {
+            controller.noteAbsence();
+        }
+        long watermark = state.progress().watermark();
+        if (watermark <= state.record().firstEpoch() || new Frontier(state, peers).counted(lateMillis) < watermark) {
+            controller.noteStartingReplicas();
+        }
         shortage = hasSecondSite()
-                ? peers.liveReports().stream()
+                ? reports.stream()
                         .flatMap(report -> shortageAt(report).stream())
                         .findFirst()
                 : refusal(ErrorCode.NO_SECOND_SITE, "no other site is within reach to take a second copy");
+        LaneId.all(state.record())
+                .forEach(id -> id.lastReport(peers).ifPresent(lane -> throughput.hear(id, lane.report())));
+        counted.refresh();
+        // Counting seems to take a step when a site is found to be missing, which says nothing about its speed.
+        boolean isTypical = !controller.hasAllowance() && (peers.missingSites().isEmpty() || counted.isPastFrozenT());
+        throughput.observe(nowMillis, counted.epoch(), isTypical);
         epochBudget = findEpochBudget();
-        admission.refresh();
+        controller.observe(lagMillis() - counted.aheadMillis(), stall(reports, nowMillis));
+        controller.setCountsOn(counted.isPastFrozenT());
+        controller.setSitesLeft(sitesLeft());
+        if (isTypical && counted.stillMillis() < tuning.stalledMillis) {
+            controller.noteBusy(reports.stream()
+                    .mapToInt(report -> report.usage().busyPercent())
+                    .max()
+                    .orElse(0));
+        }
     }
 
     /** The refusal for every new batch at this site, if there is one. */
@@ -100,6 +151,13 @@ final class ClusterHealth {
                 .anyMatch(site -> site != state.site() && links.isLinkUp(state.site(), site));
     }
 
+    private double sitesLeft() {
+        long awaited = IntStream.range(0, state.record().sites())
+                .filter(state.record()::isAwaited)
+                .count();
+        return 1 - (double) peers.missingSites().size() / Math.max(1, awaited);
+    }
+
     /** A node that is down counts too, since it has to go through these epochs when it returns. */
     private EpochLimit.Budget findEpochBudget() {
         ClusterRecord record = state.record();
@@ -122,5 +180,31 @@ final class ClusterHealth {
 
     private static Optional<TercetException> refusal(ErrorCode code, String why) {
         return Optional.of(new TercetException(code, why));
+    }
+
+    private Stall stall(List<Report> reports, long nowMillis) {
+        List<Incarnation> live = reports.stream()
+                .map(report -> new Incarnation(report.node(), report.boot()))
+                .toList();
+        if (!Set.copyOf(live).containsAll(lastLive)) {
+            nodeLostUntilMillis = nowMillis + tuning.failoverMillis;
+        }
+        lastLive = live;
+        Diagnosis.Kind kind = diagnosis.kind();
+        if (kind == Diagnosis.Kind.SLOW) {
+            nothingMissingMillis = nowMillis;
+        }
+        if (counted.stillMillis() < tuning.stalledMillis) {
+            return Stall.NONE;
+        } else if (kind == Diagnosis.Kind.SITE) {
+            // Once the others count on, a short pause is a large epoch or a failover, and no new outage.
+            if (!counted.isPastFrozenT() || counted.stillMillis() >= tuning.failoverMillis) {
+                return Stall.SITE;
+            }
+        } else if (nowMillis - nothingMissingMillis > tuning.stalledMillis) {
+            // A role briefly seems to be missing whenever T jumps ahead of the reports, hence the wait.
+            return Stall.ROLE;
+        }
+        return nowMillis < nodeLostUntilMillis ? Stall.NODE : Stall.NONE;
     }
 }

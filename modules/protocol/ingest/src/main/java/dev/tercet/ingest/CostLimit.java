@@ -40,14 +40,16 @@ final class CostLimit {
         this.stamps = stamps;
     }
 
-    /** Returns the batch's work: its records, and for a costly batch what its further steps are worth in records. */
+    /** Returns the steps of a costly batch. Any other gets 0, since the number of its records says enough. */
     long check(Ingest.Batch batch, Deadline deadline) {
         int records = batch.records().size();
         long steps = scales.steps(batch, deadline);
         long ordinarySteps = records * tuning.costlyRecordSteps;
         long limit = Math.clamp(ordinarySteps, costlySteps, maxSteps);
-        if (steps <= limit || isSaved(batch, deadline)) {
-            return records + Math.max(0, steps - ordinarySteps) / tuning.stepsPerRecord;
+        if (steps <= limit) {
+            return steps > ordinarySteps ? steps : 0;
+        } else if (isSaved(batch, deadline)) {
+            return 0;
         }
         platform.counters().increment(Counter.COST_REFUSALS);
         throw new TercetException(
@@ -55,6 +57,11 @@ final class CostLimit {
                 "this batch links so many subscribers who have many contacts that counting it would delay all"
                         + " answers; send it in batches of at most " + Math.max(1, records * costlySteps / steps / 2)
                         + " records, each once the watermark has passed the one before");
+    }
+
+    /** The most that a costly batch may have. */
+    long costlySteps() {
+        return costlySteps;
     }
 
     /** A resend must get its stamp, although its own edges have made it look costlier since. */

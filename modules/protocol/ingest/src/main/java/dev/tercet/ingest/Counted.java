@@ -15,7 +15,6 @@ final class Counted {
     private final ClusterState state;
     private final Peers peers;
     private final long farAheadMillis;
-    private final long transitMillis;
     private long epoch;
     private long movedMillis;
 
@@ -23,13 +22,12 @@ final class Counted {
         this.scheduler = platform.scheduler();
         this.state = state;
         this.peers = peers;
-        this.farAheadMillis = platform.tuning().admission().farAheadMillis;
-        this.transitMillis = platform.tuning().admission().transitMillis;
+        this.farAheadMillis = platform.tuning().admission().quietestBacklogMillis;
     }
 
     /** To be called several times a second. After a site's return, it follows the tallies until T has come near. */
     void refresh() {
-        if (!peers.missingSites().isEmpty() || aheadMillis() > transitMillis) {
+        if (!peers.missingSites().isEmpty() || isPastFrozenT()) {
             long tallied = new Frontier(state, peers).tallied();
             if (tallied > epoch()) {
                 epoch = tallied;
@@ -42,9 +40,13 @@ final class Counted {
         return Math.max(epoch, state.progress().watermark());
     }
 
+    long stamp() {
+        return state.record().settings().stampOf(epoch());
+    }
+
     /** How far it is ahead of T. */
     long aheadMillis() {
-        return state.record().settings().stampOf(epoch()) - state.watermarkMillis();
+        return stamp() - state.watermarkMillis();
     }
 
     /** Whether it is further ahead than T ever trails the tallies while all sites are there. */

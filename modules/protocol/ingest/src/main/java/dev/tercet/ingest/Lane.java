@@ -93,12 +93,23 @@ final class Lane {
         stamper = new Stamper(platform, clock, record, coarseness, log);
         laggards = new Laggards(platform, log);
         feed = new LaneFeed(platform, record.epochs(tuning.feedCacheMillis), peers::liveNodes, log);
+        long configuredPerS = record.topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
         EpochLimit epochLimit = new EpochLimit(
                 platform.tuning().admission(),
                 settings.parts(),
                 LaneId.all(record).indexOf(id),
                 health::epochBudget);
-        gate = new LaneGate(platform, health.admission, id, stamper, laggards, epochLimit);
+        gate = new LaneGate(
+                platform,
+                health.controller,
+                health.throughput,
+                id,
+                LaneId.all(record).size(),
+                configuredPerS,
+                settings,
+                stamper,
+                laggards,
+                epochLimit);
         uplink = new Uplink(platform, network, log::partner);
         traffic = new TrafficMix(
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());
@@ -115,7 +126,7 @@ final class Lane {
             CompletableFuture<?> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !hasNewerLeader()) {
                 laggards.observe();
-                gate.observe(feed.sealed());
+                gate.observe(health.counted.stamp(), health.counted.stillMillis());
                 coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
                 coarseness.observe(peers.liveReports());
                 // The lane ends with the failure of any of its tasks.
@@ -171,8 +182,6 @@ final class Lane {
                 feed.sealed(),
                 log.storedBytes(),
                 records,
-                gate.workThrough(feed.sealed()),
-                gate.workThrough(Long.MAX_VALUE),
                 log.partner(),
                 redundant,
                 laggards.recent());
@@ -184,17 +193,16 @@ final class Lane {
      * @param heard by the node that passed the batch on, or null if this node has read it
      * @param notAfter the latest stamp that this call may give the batch
      */
-    long save(StoredBatch batch, Tickets.Price price, long notAfter, Deadline deadline, Denials.@Nullable Heard heard) {
-        OptionalLong epoch = attempt(batch, price, notAfter, deadline, heard);
+    long save(StoredBatch batch, long notAfter, Deadline deadline, Denials.@Nullable Heard heard) {
+        OptionalLong epoch = attempt(batch, notAfter, deadline, heard);
         while (epoch.isEmpty()) {
-            epoch = attempt(batch, price, notAfter, deadline, heard);
+            epoch = attempt(batch, notAfter, deadline, heard);
         }
         return settings.stampOf(epoch.getAsLong());
     }
 
     /** Returns the batch's epoch, or nothing if it must be tried again, as when the log has withdrawn it. */
-    private OptionalLong attempt(
-            StoredBatch batch, Tickets.Price price, long notAfter, Deadline deadline, Denials.@Nullable Heard heard) {
+    private OptionalLong attempt(StoredBatch batch, long notAfter, Deadline deadline, Denials.@Nullable Heard heard) {
         // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
         Deadline stampBy =
                 deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.slowConfirmMillis));
@@ -206,7 +214,7 @@ final class Lane {
         if (!isResend(batchId)) {
             checkRoom();
             uplink.requireRoom(batch, stampBy);
-            epoch = gate.awaitTurn(batch, price.hasTicket() ? 0 : price.work(), stampBy);
+            epoch = gate.awaitTurn(batch.records(), batch.bytes().length, stampBy);
         }
         // Another attempt at the same batch may have been stamped while this one waited.
         if (batchId != null && isResend(batchId)) {
@@ -223,7 +231,7 @@ final class Lane {
         requireHome();
         long chosen = stamper.choose(batch, epoch);
         if (settings.stampOf(chosen) <= notAfter) {
-            return awaitSaved(append(batch, price.work(), chosen), deadline);
+            return awaitSaved(append(batch, chosen), deadline);
         }
         confirmLeader(deadline);
         if (isResend(batchId)) {
@@ -244,8 +252,8 @@ final class Lane {
     }
 
     /** @param batch null for one without a producer */
-    boolean refuses(@Nullable BatchId batch, long likelyRecords, boolean lacksTicket) {
-        return receipts != null && !isResend(batch) && (lacksTicket || gate.refusesAtOnce(batch, likelyRecords));
+    boolean refuses(@Nullable BatchId batch, long likelyRecords) {
+        return receipts != null && !isResend(batch) && gate.refusesAtOnce(0, likelyRecords);
     }
 
     /**
@@ -317,13 +325,13 @@ final class Lane {
         }
     }
 
-    private Stamper.Append append(StoredBatch batch, long work, long epoch) {
+    private Stamper.Append append(StoredBatch batch, long epoch) {
         BatchId batchId = batch.id();
         if (batchId != null) {
             receipts().checkRoomFor(batchId, batch.sender());
         }
         Stamper.Append append = stamper.stamp(batch, epoch, uplink.isBulky(batch));
-        gate.stamped(append.epoch(), batch.records(), work);
+        gate.stamped(append.epoch(), batch.records());
         if (batchId != null) {
             inFlight.put(batchId, new Unconfirmed(batch.contentHash(), append));
         }

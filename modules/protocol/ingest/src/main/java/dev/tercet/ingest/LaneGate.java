@@ -2,151 +2,176 @@ package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.AdmissionTuning;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * The queue in which one lane's batches wait for a stamp. A stamped batch holds T back until it is saved and counted;
  * one that waits here can still be refused. A pause and an overload begin alike, so batches are held before any is
- * refused. The queue is fair to producers, and the first batch leaves when all of these hold:
+ * refused. They leave in order, when all of these hold:
  *
  * <ul>
- *   <li>the lane's part of what {@link Admission} allows has paid for it, or it has one of the {@link Tickets};
+ *   <li>counting has room: the lane is under its {@link BacklogLimit}, and has its {@link Turns turn} if the batch is
+ *       large; or the controller's allowance has tokens;
  *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window;
  *   <li>an epoch has room for the batch, under the {@link EpochLimit}.
  * </ul>
+ *
+ * <p>While counting has no room for the first batch, a small one may overtake it, within the lane's {@link Reserve}.
  */
 final class LaneGate {
-    /**
-     * @param place how much work each producer will have had once this batch has left
-     * @param work 0 if it has a ticket
-     */
-    private record Waiting(long place, long number, long producer, long work, Signal turn) {}
-
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
     private final long newUntilMillis;
     private final long safeBytes;
-    private final Admission admission;
+    private final AdmissionController controller;
+    private final Throughput throughput;
     private final LaneId id;
+    private final long configuredPerS;
+    private final Settings settings;
     private final Stamper stamper;
     private final Laggards laggards;
     private final EpochLimit epochLimit;
-    private final TokenBucket bucket;
-    private final TreeSet<Waiting> queue =
-            new TreeSet<>(Comparator.comparingLong(Waiting::place).thenComparingLong(Waiting::number));
+    private final BacklogLimit backlog;
+    private final Turns turns;
+    private final TokenBucket allowance;
+    /** The allowance forgives a debt after a period. A large batch must also wait for this bucket, which does not. */
+    private final TokenBucket largeOnes;
 
-    /** All the work that this leader has stamped, up to each epoch from the last sealed one on. */
-    private final TreeMap<Long, Long> workByEpoch = new TreeMap<>();
+    private final Reserve reserve;
 
-    private long arrivals;
-    private long lastWork;
-    private long servedPlace;
-    private long servedMillis;
+    private record Waiting(Signal turn, int records) {}
+
+    private final Deque<Waiting> queue = new ArrayDeque<>();
+    /** These are in the queue too. */
+    private final Deque<Waiting> smallOnes = new ArrayDeque<>();
+
     private long queuedBytes;
-    private double perS;
+    private long queuedRecords;
     private long windowBytes;
     /** The log's quickest confirmation of late. */
     private long promptMillis;
 
     private long promptUntilMillis = Long.MIN_VALUE;
     private long epochWithRoom;
+    private long stampedMillis;
+    private boolean isOvertaking;
+
+    /** Whether the lane was overloaded when T last moved as usual. */
+    private boolean wasOverloaded;
+
     private boolean closed;
 
+    /**
+     * @param lanes of the whole cluster
+     * @param configuredPerS the lane's share of its site's rate, or 0 if that is not known
+     */
     LaneGate(
             Platform platform,
-            Admission admission,
+            AdmissionController controller,
+            Throughput throughput,
             LaneId id,
+            int lanes,
+            long configuredPerS,
+            Settings settings,
             Stamper stamper,
             Laggards laggards,
             EpochLimit epochLimit) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
-        this.admission = admission;
+        this.controller = controller;
+        this.throughput = throughput;
         this.id = id;
+        this.configuredPerS = configuredPerS;
+        this.settings = settings;
         this.stamper = stamper;
         this.laggards = laggards;
         this.epochLimit = epochLimit;
-        bucket = new TokenBucket(scheduler.monotonicMillis(), admission.largeWork());
-        newUntilMillis = scheduler.monotonicMillis() + platform.tuning().deadlines().lateMillis;
+        backlog = new BacklogLimit(tuning, platform.threads(), lanes, scheduler.monotonicMillis());
+        turns = new Turns(tuning, throughput, id, scheduler.monotonicMillis());
+        reserve = new Reserve(tuning);
+        stampedMillis = scheduler.monotonicMillis();
+        long lateMillis = platform.tuning().deadlines().lateMillis;
+        newUntilMillis = scheduler.monotonicMillis() + lateMillis;
+        allowance = new TokenBucket(lateMillis, tuning.periodMillis);
+        largeOnes = new TokenBucket(lateMillis, tuning.catchUpMillis);
+
         safeBytes = platform.tuning().ingest().safeUplinkBytes;
         windowBytes = tuning.minWindowBytes;
-        servedMillis = scheduler.monotonicMillis();
-        workByEpoch.put(Long.MIN_VALUE, 0L);
     }
 
-    /**
-     * Returns the batch's epoch, or anything if the gate is closed. The caller must stamp it without waiting again.
-     *
-     * @param work 0 if the batch has a ticket
-     */
-    long awaitTurn(StoredBatch batch, long work, Deadline deadline) {
-        int records = batch.records();
-        int bytes = batch.bytes().length;
-        lastWork = work;
-        if (work > 0 && refusesAtOnce(batch.id(), work)) {
-            throw admission.refusal();
+    /** Returns the batch's epoch, or anything if the gate is closed. The caller must stamp it without waiting again. */
+    long awaitTurn(int records, int bytes, Deadline deadline) {
+        reserve.note(scheduler.monotonicMillis(), records);
+        if (refusesAtOnce(records, records)) {
+            throw controller.refusal();
         }
         if (queue.size() >= tuning.maxQueuedBatches || queuedBytes + bytes > tuning.maxQueuedBytes) {
             throw refusal(records);
         }
-        long producer = producerOf(batch.id());
-        Waiting own = new Waiting(placeOf(producer, work), ++arrivals, producer, work, new Signal(scheduler));
-        queue.add(own);
+        Waiting batch = new Waiting(new Signal(scheduler), records);
+        queue.add(batch);
+        if (reserve.isSmall(records)) {
+            smallOnes.add(batch);
+        }
         queuedBytes += bytes;
+        queuedRecords += records;
         try {
-            if (!own.turn.await(
-                    () -> closed
-                            || (own.equals(queue.first())
-                                    && (bucket.tokens() >= tokensFor(work) || isStarved(work))
-                                    && logHasRoom()
-                                    && findsEpoch(records)),
+            if (!batch.turn.await(
+                    () -> closed || (isNext(batch) && logHasRoom() && findsEpoch(records)),
                     deadline.remainingMillis())) {
                 // At a new leader, the batch has spent its time on the failover, which is no sign of overload.
                 throw scheduler.monotonicMillis() < newUntilMillis
                         ? new TercetException(ErrorCode.NOT_READY, "the lane's leader was not ready in time")
                         : refusal(records);
             }
-            bucket.take(isStarved(work) ? 0 : work);
-            servedMillis = scheduler.monotonicMillis();
-            servedPlace = Math.max(servedPlace, own.place);
             return epochWithRoom;
         } finally {
             queuedBytes -= bytes;
-            queue.remove(own);
+            queuedRecords -= records;
+            queue.remove(batch);
+            smallOnes.remove(batch);
             wakeFirst();
         }
     }
 
-    /** @param likelyWork 0 if nothing is known of the batch's size */
-    boolean refusesAtOnce(@Nullable BatchId batch, long likelyWork) {
-        long work = likelyWork == 0 ? lastWork : likelyWork;
-        if (!admission.isRefusing() || closed) {
-            return false;
-        }
-        long place = placeOf(producerOf(batch), work);
-        long ahead = queue.stream()
-                .takeWhile(other -> other.place <= place)
-                .mapToLong(Waiting::work)
-                .sum();
-        return ahead > 0 && ahead + work > bucket.tokens() + perS * tuning.queueMillis / 1_000;
+    /**
+     * @param records 0 if the batch has not been read yet
+     * @param likelyRecords 0 if nothing is known of its size
+     */
+    boolean refusesAtOnce(int records, long likelyRecords) {
+        return controller.isRefusing()
+                && !closed
+                && !reserve.hasRoom(likelyRecords, backlog.backlog())
+                && !hasTokens(likelyRecords)
+                && (awaitsTurn(records) || !backlog.hasRoomSoon(scheduler.monotonicMillis(), queuedRecords));
     }
 
-    void stamped(long epoch, int records, long work) {
+    void stamped(long epoch, int records) {
+        stampedMillis = scheduler.monotonicMillis();
         epochLimit.add(epoch, records);
-        workByEpoch.put(epoch, workThrough(Long.MAX_VALUE) + work);
-    }
+        if (isOvertaking) {
+            reserve.take(settings.stampOf(epoch), records);
+            backlog.addSmall(settings.stampOf(epoch), records);
+            return;
+        }
+        backlog.add(scheduler.monotonicMillis(), settings.stampOf(epoch), records, controller.isRefusing());
 
-    /** @param epoch no earlier than the last sealed one */
-    long workThrough(long epoch) {
-        return workByEpoch.floorEntry(epoch).getValue();
+        double usualPerS = throughput.perS(id);
+        if (controller.hasAllowance()) {
+            double perS = Math.min(
+                    controller.allowancePerS(usualPerS, (double) configuredPerS, wasOverloaded),
+                    controller.unseenPerS(usualPerS, throughput.meanPerS(), backlog.trustedPerS()));
+            allowance.take(scheduler.monotonicMillis(), records, perS);
+        }
+        double largePerS = controller.largePerS(usualPerS, throughput.meanPerS());
+        largeOnes.take(scheduler.monotonicMillis(), records, largePerS);
     }
 
     /** @param bytes all that was in flight once the record was appended, and so was confirmed while it waited */
@@ -162,14 +187,23 @@ final class LaneGate {
         wakeFirst();
     }
 
-    /** To be called several times a second, with the lane's last sealed epoch. */
-    void observe(long sealed) {
-        perS = admission.perS(id);
-        double depth = Math.max(
-                perS * tuning.burstMillis / 1_000,
-                tokensFor(Math.max(tuning.leastBurst, queue.isEmpty() ? 0 : queue.first().work)));
-        bucket.fill(scheduler.monotonicMillis(), perS, depth);
-        workByEpoch.headMap(workByEpoch.floorKey(sealed)).clear();
+    /** To be called several times a second, with T as a stamp, and how long it has stood still. */
+    void observe(long watermark, long stillMillis) {
+        long nowMillis = scheduler.monotonicMillis();
+        // In an overload, T moves in large steps anyway.
+        boolean isFull = controller.isRefusing() || backlog.isPaced(nowMillis);
+        long overdueMillis = isFull ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
+        boolean isWanted = controller.isRefusing() || !queue.isEmpty();
+        backlog.setTrickle(controller.wantsATrickle());
+        backlog.observe(nowMillis, watermark, throughput.shareOfBusiest(id), overdueMillis, isWanted);
+        if (!controller.hasAllowance() && stillMillis < tuning.stalledMillis) {
+            wasOverloaded = backlog.isOverloaded(nowMillis);
+        }
+        if (backlog.hasRoom(nowMillis)) {
+            largeOnes.fill();
+        }
+        turns.observe(nowMillis);
+        reserve.observe(watermark);
         wakeFirst();
     }
 
@@ -178,28 +212,34 @@ final class LaneGate {
         wakeFirst();
     }
 
-    /** A batch goes behind its producer's others. One without a producer stands alone, so a small one overtakes large ones. */
-    private long placeOf(long producer, long work) {
-        return work
-                + queue.descendingSet().stream()
-                        .filter(other -> other.producer == producer && producer != 0 && work > 0)
-                        .mapToLong(Waiting::place)
-                        .findFirst()
-                        .orElse(servedPlace);
+    private boolean isNext(Waiting batch) {
+        isOvertaking = !countingHasRoom(queue.getFirst().records);
+        return isOvertaking
+                ? batch.equals(smallOnes.peekFirst()) && reserve.hasRoom(batch.records, backlog.backlog())
+                : batch.equals(queue.getFirst());
     }
 
-    private static long producerOf(@Nullable BatchId batch) {
-        return batch == null ? 0 : batch.producer();
+    private boolean countingHasRoom(int records) {
+        return (backlog.hasRoom(scheduler.monotonicMillis()) && !awaitsTurn(records)) || hasTokens(records);
     }
 
-    /** However long one epoch takes, a lane must go on acknowledging. So one batch that is not large is free in each period. */
-    private boolean isStarved(long work) {
-        return work <= admission.largeWork() && scheduler.monotonicMillis() - servedMillis >= tuning.periodMillis;
+    private boolean awaitsTurn(int records) {
+        return controller.isRefusing() && turns.keepOut(records);
     }
 
-    /** A large batch that comes without a ticket overdraws the bucket. */
-    private double tokensFor(long work) {
-        return work == 0 ? Double.NEGATIVE_INFINITY : Math.min((double) work, admission.largeWork());
+    /** While an outage is in doubt, a lane that was not overloaded still takes a batch now and then. */
+    private boolean hasTokens(long records) {
+        long nowMillis = scheduler.monotonicMillis();
+        if (isLarge(records) && !largeOnes.hasTokens(nowMillis)) {
+            return false;
+        }
+        return controller.hasAllowance()
+                ? allowance.hasTokens(nowMillis)
+                : controller.doubtsAnOutage() && !wasOverloaded && nowMillis - stampedMillis >= tuning.periodMillis;
+    }
+
+    private boolean isLarge(long records) {
+        return records > tuning.minBacklogRecords;
     }
 
     /** Coarse stamps leave epochs unused, which a lane whose share is small cannot afford. */
@@ -219,12 +259,12 @@ final class LaneGate {
     }
 
     private TercetException refusal(int records) {
-        if (logHasRoom() && findsEpoch(records)) {
-            return admission.refusal();
+        if (!countingHasRoom(records)) {
+            return controller.refusal();
         }
         return new TercetException(
                 ErrorCode.BUFFERS_FULL,
-                logHasRoom()
+                logHasRoom() && !findsEpoch(records)
                         ? "this lane's share of an epoch is " + epochLimit.records(epochWithRoom)
                                 + " records just now; it grows with the smallest heap of any node"
                         : "batches arrive faster than " + laggards.names() + " can store their copies");
@@ -232,7 +272,10 @@ final class LaneGate {
 
     private void wakeFirst() {
         if (!queue.isEmpty()) {
-            queue.first().turn.fire();
+            queue.getFirst().turn.fire();
+        }
+        if (!smallOnes.isEmpty()) {
+            smallOnes.getFirst().turn.fire();
         }
     }
 }

@@ -2,7 +2,6 @@ package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Operations;
-import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CrossSiteCalls;
@@ -45,8 +44,7 @@ public final class Lanes implements Ingest {
     private final Leadership leadership;
     private final BatchRouter router;
     private final BatchLookup lookup;
-    private final CostLimit costs;
-    private final Tickets tickets;
+    private final CostGate costs;
     private Function<List<Long>, Map<Long, Long>> contacts = _ -> Map.of();
     private ErasureLister erasureLister = (_, _, _) -> {};
 
@@ -63,7 +61,6 @@ public final class Lanes implements Ingest {
         this.crossSite = membership.crossSite();
         this.feeds = feeds;
         health = new ClusterHealth(platform, state, peers, membership.links(), membership.diagnosis());
-        tickets = new Tickets(platform, state, peers, crossSite, health.admission);
         readers = new LaneReaders(platform, state, peers, crossSite);
         Leadership.Logs logs = (scope, key, rolling, observer, checkEnd) ->
                 ReplicatedLog.takeOver(platform, membership, scope, key, rolling, observer, checkEnd);
@@ -88,14 +85,15 @@ public final class Lanes implements Ingest {
                         permitted,
                         new SavedErasures(
                                 platform, (erasures, epoch) -> erasureLister.list(erasures, epoch, id.logKey()))));
-        router = new BatchRouter(platform, state, peers, network, membership.clock(), health, tickets, leadership);
+        router = new BatchRouter(platform, state, peers, network, membership.clock(), health, leadership);
         lookup = new BatchLookup(platform, state, peers, crossSite, leadership);
         String site = state.record().topology().sites().get(state.site()).name();
-        costs = new CostLimit(
+        CostLimit limit = new CostLimit(
                 platform,
                 state.record().layout().parts(),
                 subscribers -> contacts.apply(subscribers),
                 batch -> stampOf(site, Objects.requireNonNull(batch.producer()), batch.sequence()));
+        costs = new CostGate(platform, state, peers, crossSite, health, limit);
         membership.reporter().lanes(leadership::reports);
         membership.reporter().laneWaits(leadership::waits);
     }
@@ -118,7 +116,7 @@ public final class Lanes implements Ingest {
     public void start() {
         feeds.resolveWith(new LocalCopies(platform));
         router.serve();
-        tickets.serve(network);
+        costs.serve(network);
         lookup.serve(network);
         Uplink.serve(network);
         readers.serve(network, feeds, leadership);
@@ -128,7 +126,7 @@ public final class Lanes implements Ingest {
             Deadlines deadlines = platform.tuning().deadlines();
             while (true) {
                 health.refresh();
-                tickets.refresh();
+                costs.refresh();
                 leadership.review(
                         peers.isSettled() && health.hasSecondSite(), health.lagMillis() < deadlines.lateMillis);
                 platform.scheduler().sleep(deadlines.pollMillis);
@@ -208,10 +206,6 @@ public final class Lanes implements Ingest {
     /** What is too full for more batches to be taken, in words. */
     public List<String> shortages() {
         return health.shortages();
-    }
-
-    public Status.Load load() {
-        return health.admission.load();
     }
 
     /** Edges an hour, by ingesting site and class. A lane that does not reply counts as having no traffic. */

@@ -21,9 +21,8 @@ import java.util.stream.Stream;
 /**
  * Weighs every batch that a node is sent, in steps. That needs the contacts of its subscribers, which only the tallies
  * know. <b>They are asked only when many edges link subscribers who are both busy</b>, in that batch or in those just
- * before it. Other edges are too thinly spread to add up to much. <b>A producer whose dense batches
- * have turned out cheap does not wait for the answer</b>, unless a batch could make T stale by itself. It is asked about
- * now and then, and loses that trust if a batch was costly after all.
+ * before it. Other edges are too thinly spread to add up to much. A producer whose dense batch has turned out cheap is
+ * not asked about again for a moment, unless a batch could make T stale by itself.
  */
 final class Scales {
     /** What is known of a subscriber who has lately been in a sample. */
@@ -71,11 +70,8 @@ final class Scales {
         if (needsAnswer(sample, weight, producer)) {
             awaitAnswer(sample, producer, deadline);
             weight = weigh(sample);
-            judge(producer, weight);
-        } else if (isTrusted(producer) && isDense(sample, weight)) {
-            judge(producer, weight);
-            if (question.isDone() && scheduler.monotonicMillis() - askedMillis >= tuning.contactsMillis) {
-                ask(sample, producer);
+            if (!weight.isCostly) {
+                trustedUntilMillis.putLast(producer, scheduler.monotonicMillis() + tuning.contactsMillis);
             }
         }
         unweighed += weight.unweighedEdges;
@@ -103,7 +99,7 @@ final class Scales {
                 return;
             }
         }
-        ask(sample, producer);
+        ask(sample);
         isAnsweredWithin(deadline.remainingMillis());
     }
 
@@ -122,22 +118,12 @@ final class Scales {
         if (weight.isCostly) {
             return !ends(sample).allMatch(this::isKnown);
         }
-        return isDense(sample, weight)
-                && !(isTrusted(producer) && weight.unweighedEdges * tuning.maxEdgeSteps <= tuning.batchStepsPerPart);
-    }
-
-    private boolean isDense(BatchSample sample, Weight weight) {
-        return weight.unweighedEdges * tuning.maxEdgeSteps > sample.records() * tuning.costlyRecordSteps
-                && unweighed + weight.unweighedEdges > tuning.unweighedEdges;
-    }
-
-    private boolean isTrusted(String producer) {
-        return scheduler.monotonicMillis() < trustedUntilMillis.getOrDefault(producer, Long.MIN_VALUE);
-    }
-
-    private void judge(String producer, Weight weight) {
-        trustedUntilMillis.putLast(
-                producer, weight.isCostly ? Long.MIN_VALUE : scheduler.monotonicMillis() + tuning.contactsMemoryMillis);
+        double edges = weight.unweighedEdges;
+        boolean isTrusted = scheduler.monotonicMillis() < trustedUntilMillis.getOrDefault(producer, Long.MIN_VALUE)
+                && edges * tuning.maxEdgeSteps <= tuning.batchStepsPerPart;
+        return !isTrusted
+                && edges * tuning.maxEdgeSteps > sample.records() * tuning.costlyRecordSteps
+                && unweighed + edges > tuning.unweighedEdges;
     }
 
     private double unweighedEdges(BatchSample sample) {
@@ -170,7 +156,7 @@ final class Scales {
     }
 
     /** A small batch asks about the busy subscribers of earlier ones too, or each would need its own question. */
-    private void ask(BatchSample sample, String producer) {
+    private void ask(BatchSample sample) {
         Stream<Long> busy = seen.reversed().entrySet().stream()
                 .filter(subscriber -> subscriber.getValue().isBusy)
                 .map(Map.Entry::getKey);
@@ -180,19 +166,16 @@ final class Scales {
                 .limit(tuning.subscribersInAQuestion)
                 .toList();
         askedMillis = scheduler.monotonicMillis();
-        question = platform.scope().async(() -> {
-            learn(subscribers, tallies.apply(subscribers));
-            judge(producer, weigh(sample));
-            return true;
-        });
+        question = platform.scope().async(() -> learn(subscribers, tallies.apply(subscribers)));
     }
 
-    private void learn(List<Long> subscribers, Map<Long, Long> contacts) {
+    private boolean learn(List<Long> subscribers, Map<Long, Long> contacts) {
         for (long subscriber : subscribers) {
             answers.putLast(subscriber, new Answer(contacts.getOrDefault(subscriber, 0L), scheduler.monotonicMillis()));
         }
         keepNewest(answers, tuning.knownSubscribers);
         unweighed = 0;
+        return true;
     }
 
     private boolean isAnsweredWithin(long millis) {

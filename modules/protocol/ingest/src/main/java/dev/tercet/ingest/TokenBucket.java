@@ -1,28 +1,30 @@
 package dev.tercet.ingest;
 
-/** A token bucket whose rate and depth may change freely, and which may be overdrawn. It starts full. */
+/**
+ * A token bucket that counts in time, so that its rate may change freely. A batch of any size may overdraw it, but the
+ * debt is bounded: even at a rate of zero it lets a batch through once in {@code maxDebtMillis}.
+ */
 final class TokenBucket {
-    private double tokens = Double.POSITIVE_INFINITY;
-    private long filledMillis;
+    private final long burstMillis;
+    private final long maxDebtMillis;
+    private double emptyUntilMillis = Double.NEGATIVE_INFINITY;
 
-    TokenBucket(long nowMillis, double depth) {
-        fill(nowMillis, 0, depth);
+    TokenBucket(long burstMillis, long maxDebtMillis) {
+        this.burstMillis = burstMillis;
+        this.maxDebtMillis = maxDebtMillis;
     }
 
-    void fill(long nowMillis, double perS, double depth) {
-        tokens = Math.min(depth, tokens + perS * (nowMillis - filledMillis) / 1_000);
-        filledMillis = nowMillis;
+    boolean hasTokens(long nowMillis) {
+        return emptyUntilMillis <= nowMillis;
     }
 
-    double tokens() {
-        return tokens;
+    void fill() {
+        emptyUntilMillis = Double.NEGATIVE_INFINITY;
     }
 
-    void take(long count) {
-        tokens -= (double) count;
-    }
-
-    void forgiveBeyond(double owed) {
-        tokens = Math.max(tokens, -owed);
+    void take(long nowMillis, int records, double perS) {
+        double costMillis = records == 0 ? 0 : 1_000.0 * records / perS;
+        emptyUntilMillis =
+                Math.min(Math.max(emptyUntilMillis, nowMillis - burstMillis) + costMillis, nowMillis + maxDebtMillis);
     }
 }

@@ -11,7 +11,6 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Schedule;
 import dev.tercet.cluster.TallyReport;
-import dev.tercet.cluster.Usage;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.feed.FeedId;
@@ -55,19 +54,6 @@ final class Cluster implements AutoCloseable {
     static final class Reader {
         final Map<Long, List<Sighting>> batches = new TreeMap<>();
         long cursor;
-        long busyMillis;
-
-        /** The epoch that it is working on, or 0. */
-        long open;
-
-        long openedMillis;
-
-        Usage usage(int duty, long nowMillis) {
-            Usage.Effort effort = open == 0
-                    ? new Usage.Effort(duty, cursor, busyMillis, 0)
-                    : new Usage.Effort(duty, open - 1, busyMillis, nowMillis - openedMillis);
-            return new Usage(List.of(), 0, 0, List.of(effort));
-        }
     }
 
     final World world;
@@ -136,8 +122,6 @@ final class Cluster implements AutoCloseable {
         membership
                 .reporter()
                 .tallies(() -> List.of(new TallyReport(part, reader.cursor, reader.cursor, false, 0, new byte[0])));
-        reader.open = 0;
-        membership.reporter().usage(() -> reader.usage(part.duty(), world.nowMillis()));
         platform.scope().spawn("reader", () -> {
             ErrorCode failure = failureOf(() -> read(platform, feeds, reader));
             assertThat(record.isRetired(machine.site()))
@@ -262,11 +246,7 @@ final class Cluster implements AutoCloseable {
                 for (int i = 0; i < edges.size(); i++) {
                     sizes.merge(edges.first(i), 1, Integer::sum);
                 }
-                reader.open = epoch.epoch();
-                reader.openedMillis = world.nowMillis();
                 platform.scheduler().sleep(millisPerBatch * sizes.size() + millisPerEdge * edges.size());
-                reader.busyMillis += world.nowMillis() - reader.openedMillis;
-                reader.open = 0;
                 long stamp = record.settings().stampOf(epoch.epoch());
                 sizes.forEach((number, size) -> reader.batches
                         .computeIfAbsent(number, _ -> new ArrayList<>())

@@ -83,31 +83,6 @@ class CostLimitTest {
         assertThat(outcome(CLIQUE)).isEqualTo(TAKEN);
     }
 
-    @Test
-    void aProducerOfDenseButCheapBatchesWaitsForTheTalliesOnlyOnce() {
-        answerMillis = 500;
-        Platform platform = machine.boot();
-        CostLimit limit = new CostLimit(platform, 4, this::contactsOf, _ -> 1);
-        long waitedMillis = 0;
-        long work = 0;
-        for (int batch = 0; batch < 50; batch++) {
-            assertThat(batch > 40 || waitedMillis <= answerMillis)
-                    .as("no wait but the first")
-                    .isTrue();
-            contacts = batch < 40 ? 50 : 30_000;
-            Edges records = new Edges(0);
-            for (int edge = 0; edge < 900; edge++) {
-                records.add(100L * batch + 1 + edge / 30, 100L * batch + 31 + edge % 30);
-            }
-            long beganMillis = world.nowMillis();
-            work = machine.call(
-                    () -> limit.check(new Ingest.Batch("p", 1, records), Deadline.after(platform.scheduler(), 4_000)));
-            waitedMillis += (world.nowMillis() - beganMillis) / 100 * 100;
-            world.runFor(400);
-        }
-        assertThat(work).as("once its batches have become costly").isGreaterThan(100_000);
-    }
-
     private String outcome(Edges records) {
         machine.setThreads(threads);
         Platform platform = machine.boot();

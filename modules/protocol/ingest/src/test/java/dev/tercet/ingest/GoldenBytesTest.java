@@ -100,24 +100,14 @@ class GoldenBytesTest {
     @Test
     void messages() {
         message(
-                new BatchRouter.Delivery(
-                        LANE,
-                        new byte[] {1, 2},
-                        5,
-                        new Tickets.Price(6, true),
-                        900,
-                        4_800,
-                        new Denials.Heard(3, 9),
-                        700),
+                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 5, 900, 4_800, new Denials.Heard(3, 9), 700),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368420102"
-                        + "6673656e64657205657072696365bf64776f726b06696861735469636b6574f5ff"
-                        + "686e6f7441667465721903846f72656d61696e696e674d696c6c69731912c0"
+                        + "6673656e64657205686e6f7441667465721903846f72656d61696e696e674d696c6c69731912c0"
                         + "656865617264bf647465726d03667365616c656409ff6a73656e744d696c6c69731902bcff");
         message(new BatchRouter.Saved(700), "bf657374616d701902bcff");
         message(
-                new BatchRouter.RoomCheck(LANE, null, 5, true),
-                "bf646c616e65bf64736974650265696e64657801ff656261746368f66d6c696b656c795265636f72647305"
-                        + "6b6c61636b735469636b6574f5ff");
+                new BatchRouter.RoomCheck(LANE, null, 5),
+                "bf646c616e65bf64736974650265696e64657801ff656261746368f66d6c696b656c795265636f72647305ff");
         message(
                 new BatchLookup.Question(LANE, ID, 7),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368bf6870726f64756365723b4a7093ff118ef8"

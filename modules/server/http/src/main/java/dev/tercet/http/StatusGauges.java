@@ -64,14 +64,6 @@ final class StatusGauges {
                 "The share of its time that the cluster's busiest leader is idle",
                 status -> status.reservePercent().stream().mapToObj(percent -> row(Tags.empty(), percent / 100.0)));
         add(
-                "load.ratio",
-                "The work that the cluster has lately let in, as a share of its capacity",
-                status -> Stream.of(row(Tags.empty(), status.load().percent() / 100.0)));
-        add(
-                "capacity.records.per.second",
-                "The ordinary records that the cluster has shown it can count in a second",
-                status -> Stream.of(row(Tags.empty(), (double) status.load().capacityPerS())));
-        add(
                 "memory.held.bytes",
                 "This node's memory, by what holds it",
                 status -> status.nodes().stream()

@@ -231,8 +231,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
                         "1.2.3+abc",
                         new Status.Usage(Map.of("idle", 60), Map.of("deltas", 10L)))),
                 List.of(new Status.Buffer("oslo/0", "oslo-1", "lagos", watermark, 1, 2, 3)),
-                List.of(new Status.Link("oslo", "lagos", 99, true, 120, 300)),
-                new Status.Load(40, 2_000_000, 5_000_000));
+                List.of(new Status.Link("oslo", "lagos", 99, true, 120, 300)));
     }
 
     @Override

@@ -41,8 +41,7 @@ record LinkCounters(Path file) implements UnaryOperator<Status> {
                 status.sites(),
                 status.nodes(),
                 status.buffers(),
-                links,
-                status.load());
+                links);
     }
 
     private static long bytes(List<Counter> counters, Status.Link link) {

@@ -29,8 +29,7 @@ class LinkCountersTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                links,
-                Status.Load.NONE);
+                links);
         LinkCounters counters = new LinkCounters(folder.resolve("counters.json"));
         assertThat(counters.apply(status)).isEqualTo(status);
         Files.writeString(counters.file(), "[{\"from\": \"b\", \"to\": \"a\", \"bytes\": 70}]");

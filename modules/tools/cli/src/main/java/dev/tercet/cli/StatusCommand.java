@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -97,12 +96,6 @@ final class StatusCommand implements Callable<Integer> {
         if (!status.moves().isEmpty()) {
             lines.add(progress(status.moves()));
         }
-        lines.add(String.format(
-                Locale.ROOT,
-                "Load: %,d records a second, which is %d%% of the %,d that it has shown it can count.",
-                status.load().recordsPerS(),
-                status.load().percent(),
-                status.load().capacityPerS()));
         status.reservePercent()
                 .ifPresent(percent -> lines.add("Reserve: the busiest leader is idle " + percent + "% of the time."));
         lines.add(versions(status));

@@ -49,8 +49,7 @@ class BackupStartTest {
                         List.of(),
                         List.of(),
                         List.of(),
-                        List.of(),
-                        Status.Load.NONE),
+                        List.of()),
                 () -> now += BackupStart.POLL_MILLIS,
                 notes::add);
     }

@@ -2,71 +2,77 @@ package dev.tercet.platform.tuning;
 
 /** Backpressure: when batches are held back or refused. */
 public final class AdmissionTuning extends DerivedSection {
-    /** The debt, as counting time, at which the lanes admit just what is counted. An overload settles there. */
-    public final long targetDebtMillis = deadlines.freshMillis * 4 / 15;
+    /** The backlog that the busiest lane may hold, as counting time. T settles at this age under overload. */
+    public final long busiestBacklogMillis = deadlines.freshMillis * 7 / 30;
 
-    /** The same while a site is missing. */
-    public final long outageDebtMillis = deadlines.freshMillis * 2 / 5;
+    /** The quietest lane may hold more. All lanes wait for the same T, so it grows at the others' cost. */
+    public final long quietestBacklogMillis = deadlines.freshMillis / 2;
 
-    /** No overload alone makes T this old. */
-    public final long outageLagMillis = 2 * deadlines.freshMillis;
+    /** A large batch gets a turn only while all lanes together hold less than this. */
+    public final long turnBacklogMillis = deadlines.freshMillis / 3;
 
-    /** A lane may save up what it is allowed for this long. */
-    public final long burstMillis = 750;
+    /** A paced lane takes this long to make up the difference between its backlog and its limit. */
+    public final long paceMillis = 2_000;
 
-    /** It may always save up this much, unless the cluster is slow. So a hiccup does not hold a light load up. */
-    public final long leastBurst = 10_000;
+    /** It may make up for this much unused time at once, since it is looked at only once in each poll. */
+    public final long paceBurstMillis = 3 * deadlines.pollMillis;
 
-    /** Once batches are being refused, only those are held that would get in within this time. A batch that is worth more of a lane's time needs a ticket. */
-    public final long queueMillis = 2_000;
+    /** When lanes take turns with large batches, each waits this long for news of the one before. */
+    public final long turnMillis = 750;
 
-    /** News of other lanes is about this old. So each is taken to owe its part of this time at least. */
-    public final long newsMillis = 500;
+    /** A full lane still takes batches this many times smaller than its largest, up to the same share of its backlog. */
+    public final int reserveOneIn = 16;
 
-    /** A stage's speed is that of about this much of its latest work. */
-    public final long speedMillis = 2_000;
+    /** Counting speed is measured over at least this long, since a few records can pass in an instant. */
+    public final long minMeasureMillis = 600;
 
-    /** No stage is believed to manage more than this many times what it was given, since the rest may not. */
-    public final int mostHeadroom = 8;
+    /** A lane may hold this many records above T whatever its speed, or it could never show that counting has got faster. */
+    public final long minBacklogRecords = 10_000;
 
-    /** On the smallest machines, the capacity starts here. Each epoch that is counted promptly multiplies it. */
-    public final double firstPerS = 2_000;
+    /** That shrinks to this while T works its way over a stop, and on machines that count too slowly for more. */
+    public final long trickleRecords = minBacklogRecords / 10;
 
-    /** Each of a node's threads beyond two adds this to the first capacity. It is about a third of what one counts. */
-    public final double firstPerSPerThread = 30_000;
+    /** A lane that was idle has no measured speed. It may hold this much for each thread that is free to count. */
+    public final long startRecordsPerThread = 300_000;
 
-    /** Until T is nearly stale, the links and tallies are believed to manage this much, since a late seal may have other causes. */
-    public final double firstPathPerS = 10_000;
+    /** The least initial allowance of all lanes together, for nodes whose few threads are busy compiling. */
+    public final long minStartRecords = 100_000;
 
-    /** It never falls lower than this, or nothing would get in to show that counting has got faster. */
-    public final double leastPerS = 100;
+    /** The greatest initial allowance, since the links may be slower than the threads. */
+    public final long maxStartRecords = 2_000_000;
 
-    /** What a cluster is taken to count, for each thread of a node, if a fault stops it before it has shown its speed. */
-    public final double assumedPerSPerThread = 200_000;
+    /** How long the initial allowance lasts: until the first batches have been counted and timed. */
+    public final long startMillis = 4_000;
 
-    /** An epoch may take this much longer than its work explains before fewer batches are let in. */
-    public final long hiccupMillis = 200;
+    /** A lane counts as idle after this long without a backlog. It is longer than any batch is held. */
+    public final long idleMillis = 6_000;
 
-    /** A sealed epoch that is not counted after this long is waiting in some queue. */
-    public final long transitMillis = 1_500;
-
-    /** A seal or an epoch that takes this much longer than usual is late. */
-    public final long unusualMillis = 750;
-
-    /** A delay that lasts this long becomes the usual one. */
-    public final long newUsualMillis = 60_000;
-
-    /** How long a refusal or a rate is remembered. */
+    /** The controller's one period: how long it remembers a refusal or a rate, and how often it checks T's progress. */
     public final long periodMillis = deadlines.freshMillis / 3;
 
-    /** T usually moves twice in this time. */
-    public final long stalledMillis = 1_000;
+    /** A lane that has been full for this long was not just working off a pause, and its rate is what can be counted. */
+    public final long overloadMillis = 2 * periodMillis;
 
-    /** After this long a stop, nothing is soon to be learnt about the speed of counting. */
-    public final long blindMillis = deadlines.lateMillis;
+    /** A leader that is busy for less of its time spends that on empty rounds, and has not shown how fast it counts. */
+    public final int leastBusyPercent = 10;
 
-    /** T never trails the tallies by this much while all sites are there. */
-    public final long farAheadMillis = deadlines.freshMillis / 2;
+    /** Nor has it if the average lane takes fewer records a second than this. It is then busy with something else. */
+    public final int leastShownPerS = 200;
+
+    /** T usually moves at least this often. */
+    public final long usualStillMillis = 500;
+
+    /** It counts as stalled only when it has missed a step. */
+    public final long stalledMillis = 2 * usualStillMillis;
+
+    /** T has caught up when it is younger than this. */
+    public final long caughtUpMillis = 2_000;
+
+    /** After an outage, T must move fast enough to catch up in this time, or less is admitted. */
+    public final long catchUpMillis = 60_000;
+
+    /** But a gain of this many seconds each second is always enough. It works off ten minutes in four. */
+    public final double mostNeededGain = 2.5;
 
     /** A failover must end this soon for T to stay fresh. A longer stall is an overload, or else an outage. */
     public final long failoverMillis = deadlines.freshMillis * 2 / 3;
@@ -120,8 +126,11 @@ public final class AdmissionTuning extends DerivedSection {
     /** On small machines, a costly batch may have only this many steps for each thread and part. */
     public final long batchStepsPerThread = 50_000_000;
 
-    /** So many steps take as long as an ordinary record. */
-    public final long stepsPerRecord = costlyRecordSteps / 10;
+    /** All costly batches together may hold this much counting time. It is less than makes any lane refuse. */
+    public final long costlyBacklogMillis = deadlines.lateMillis;
+
+    /** Until their speed is known, they may hold one in this many of the steps that a single one may have. */
+    public final int firstCostlyOneIn = 5;
 
     /** No edge counts for more. Longer rows belong to hubs, which are too few for a sample to judge. */
     public final long maxEdgeSteps = 1 << 16;
@@ -152,11 +161,13 @@ public final class AdmissionTuning extends DerivedSection {
         requireOrder(
                 "overload is refused long before T is stale",
                 stalledMillis,
-                transitMillis,
-                queueMillis,
-                targetDebtMillis,
-                farAheadMillis,
+                caughtUpMillis,
+                costlyBacklogMillis,
+                busiestBacklogMillis,
+                turnBacklogMillis,
+                quietestBacklogMillis,
                 failoverMillis,
                 deadlines.freshMillis - periodMillis);
+        requireOrder("a lane that holds batches back is not idle", deadlines.refusalMillis, idleMillis);
     }
 }
