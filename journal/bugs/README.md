@@ -375,6 +375,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Two backups at once both succeeded, and the result could not be restored](two-backups-at-once.md)
 - [Two builds of format 6 misread each other](two-builds-of-format-6.md)
 - [Two builds of format 5 could not be upgraded one node at a time](two-builds-of-one-format.md)
+- [`upgrade check` found no node of an old local cluster](upgrade-check-found-no-local-node.md)
 - [A backup copied over a data folder mixed two snapshots](two-snapshots-mixed.md)
 
 ## Security and the audit log

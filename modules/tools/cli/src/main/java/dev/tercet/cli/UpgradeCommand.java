@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -71,10 +72,12 @@ final class UpgradeCommand {
             Path directory = target.directory();
             if (e.code() != ErrorCode.NOT_FOUND) {
                 throw e;
-            } else if (config != null) {
-                return fromMetrics(client, TopologyFile.read(config));
             } else if (directory != null && LocalCluster.exists(directory)) {
-                return fromMetrics(client, LocalCluster.open(directory).topology());
+                // Its nodes serve clients at another host than the one at which they reach each other.
+                String host = client.nodes().getFirst().url().getHost();
+                return fromMetrics(client, LocalCluster.open(directory).topology(), _ -> host);
+            } else if (config != null) {
+                return fromMetrics(client, TopologyFile.read(config), Topology.Node::host);
             }
             throw new TercetException(
                     ErrorCode.BAD_REQUEST, "a cluster of format 8 or older cannot describe itself; add --config");
@@ -82,12 +85,13 @@ final class UpgradeCommand {
     }
 
     /** Metrics do not name the JDK. */
-    private static Releases fromMetrics(TercetClient client, Topology topology) {
+    private static Releases fromMetrics(
+            TercetClient client, Topology topology, Function<Topology.Node, String> hostOf) {
         List<Releases.Node> nodes = new ArrayList<>();
         List<String> silent = new ArrayList<>();
         for (String name : topology.nodeNames()) {
             Topology.Node node = topology.node(name).orElseThrow();
-            described(name, client.nodes().getFirst().at(node.host(), node.httpPort()))
+            described(name, client.nodes().getFirst().at(hostOf.apply(node), node.httpPort()))
                     .ifPresentOrElse(nodes::add, () -> silent.add(name));
         }
         int format = nodes.stream().mapToInt(Releases.Node::format).min().orElse(Build.OLDEST_LIVE_FORMAT - 1);
