@@ -23,7 +23,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [containers](containers.md): an image without a daemon, and nodes behind forwarded addresses.
 - [routine](routine.md): warnings of expiring tokens and stalled sources, and dry runs.
 - [local-password](local-password.md): keeping a machine's other users out of a local cluster.
-- [admission](admission.md): one debt of work against a measured capacity. It replaced [admission-by-t](admission-by-t.md).
+- [admission](admission.md): refusing by work in flight, and only when refusing helps.
+- [admission-by-debt](admission-by-debt.md): admission as one debt against a measured capacity, which was merged and taken out again.
 - [files-as-they-come](files-as-they-come.md): reading real call-record files without misreading a number.
 - [kafka-topics-as-they-come](kafka-topics-as-they-come.md): finding a message's schema, and telling a bad message from a misread topic.
 - [kafka-quiet-partitions](kafka-quiet-partitions.md): one batch for many partitions, which any consumer can replay in part.

@@ -1,103 +1,89 @@
-# Admission: one debt against a measured capacity
+# Admission: refuse by work, and only when refusing helps
 
-T must stay within 15 s under any overload, yet a failover or a ten-minute outage should refuse nothing. A configured rate cannot do the first, since one record may cost a million times another.
-Nor can a limit on T's age: by the time T is 10 s old under eightfold load, 80 s of work has been acknowledged.
-
-**Problem.** [The earlier design](admission-by-t.md) inferred speed from T. But T stops both when machines are full and when input is missing, so 24 rules, five states and five estimates guessed which it was. They had 25 pages in `bugs/`, five of them open.
+T must stay within 15 s under any overload, yet a failover or a ten-minute outage should refuse nothing. A rate limit
+cannot do the first, since one record may cost a million times another. Nor can a limit on T's age: by the time T is 10 s
+old under eightfold load, 80 s of work has been acknowledged. It would also refuse everything during an outage.
 
 ## The rule
 
-**The lanes together admit capacity × 4 s / debt, between half of the capacity and 2.5 times it.** Beyond 4 s the rate falls only with the root of that ratio. While a site is missing, the target is 6 s.
-A node that is refusing also *brakes*: once T is 5 s old, its rate falls with the cube of that age or of the debt ([why](bugs/capacity-that-kept-falling.md)).
+A batch waits in its lane's queue (`LaneGate`), without a stamp, until counting, the log and [the open epoch](bounded-heap.md#an-epochs-records) all have room for it.
 
-| Word | What it is | Class |
+**Counting has room while the lane's records above T are fewer than T passes in 3.5 s** (`BacklogLimit`). The speed is
+measured from the arrival of the newest counted batch up to now, so it fades while T stands still and is not overstated
+when T jumps. Whatever its speed, a lane may hold 10,000 records. That shrinks to 1,000 [after a stop](bugs/fresh-and-stale-again-after-a-stop.md), and [in an overload that keeps T over 10 s old](bugs/least-backlog-on-slow-machines.md). An idle lane has no measured speed, so for 4 s it may hold 300,000
+records for each thread beyond two (2 million at most, and at least [its share of 100,000](bugs/cold-lanes-let-in-too-much.md)), [unless its node is refusing](bugs/moved-lane-taken-for-idle.md). Quieter lanes may hold up to 7.5 s of work, so they
+grow at the busier lanes' cost until the shares are even, and a site that keeps to its usual rate is not refused for another's backlog.
+
+**A lane that has been full for 2 s admits evenly** (`Pace`): at T's speed, and faster or slower so as to reach its limit in another 2 s. After 10 s it counts as *overloaded*.
+[Capacity](capacity.md) has the reasons and the measurements.
+
+**A batch may overdraw that limit. But in an overload, a large one waits for its lane's turn** (`Turns`). It is large if one in every lane would take over 5 s to count. A turn comes when all lanes together hold less than 5 s of work,
+and goes first to the lane that has lately had least ([the bug](bugs/flood-that-was-absorbed.md)).
+
+**A full lane keeps a sixteenth more for batches that are far smaller than its largest** (`Reserve`), and [lets them overtake](bugs/small-producer-starved.md).
+
+**A batch among hubs needs a ticket before it joins the queue** ([costly batches](costly-batches.md#many-costly-batches)).
+
+**While a site is missing, all of this goes by the epoch that the tallies have passed** (`Counted`), since T is frozen on purpose ([the bug](bugs/overload-during-an-outage.md)). Below, T stands for that epoch too.
+
+**The log has room while less is in flight than it confirms in 1 s.** A stamped batch holds T back until it is saved,
+and a longer queue makes a narrow link look dead ([the bug](bugs/starved-links.md)). Beyond 192 kB, it has none while an append is [much slower than usual](bugs/small-batches-on-a-narrowing-uplink.md).
+
+A pause and an overload begin alike, so a batch is held for as long as [its deadline](bugs/batches-that-hung.md) allows, about 4.5 s.
+Once one has been refused, those that would not come in within 2 s are refused at once for 5 s, and large ones before they are parsed.
+
+## The controller
+
+When T is late for a reason that refusing would not cure, a lane may also admit at a rate, through a token bucket that
+holds 3 s. Each node has one `AdmissionController`, which holds the table of transitions. Every transition is
+logged and counted. The *usual* rate is how fast T passed the lane's records before the trouble (`Throughput`). It
+comes from gossip, so the lane's next leader knows it too.
+
+| State | Meaning | Rate beyond the backlog limit |
 |---|---|---|
-| Work | A batch's records. A [costly](costly-batches.md) one counts one more for each 100 steps beyond 1,000 a record | `CostLimit` |
-| Debt | All work that is stamped and not yet counted, in seconds at the capacity. Lanes gossip their totals by epoch | `Debts`, `Counted` |
-| Speed | The cluster's work in the epochs that a team has finished, over that team's busy time. A team that waits for input is not busy, so its speed does not fade | `Meter` |
-| Capacity | The speed of the slowest duty at its faster site, or that of the *path*, which is the links, gateways and tallies | `Capacity`, `PathMeter` |
-| A lane's part | Its max-min fair share of the debt. Its queue is fair to producers, so small batches overtake large ones | `Admission`, `LaneGate` |
-| Ticket | A batch that is worth over 2 s of an even share needs one, from one node for the whole cluster. Sites take turns | `Tickets` |
+| `NORMAL` | | None |
+| `SHEDDING` | A batch was refused in the last 5 s | None. Overload makes nodes look dead, so no fault is allowed for until T is 15 s old. From 10 s on, [a batch every 5 s](bugs/one-refusal-hid-an-outage.md) may get in |
+| `FAILOVER` | T stands still after a node's death or for an election, and is under 10 s old | 1.25 times the usual |
+| `OUTAGE` | A site is out of reach and the others do not count on yet, or a role has been missing until T is 15 s old | The cap, once T is 15 s old. While a site is missing, also [what the leaders had to spare](bugs/flood-as-an-outage-begins.md), for a minute at most |
+| `CATCHING_UP` | T is moving again, and is still late | The cap, halved for each 5 s over which T [gained too slowly](bugs/overload-kept-t-stale.md), and doubled again for each good 5 s |
 
-The capacity starts at 2,000 records a second, and 30,000 more for each thread that a node has beyond two. So ten nodes of eight cores let in 4.5M/s at once. No team is believed to manage more than eight times what it was given.
-An epoch that takes over twice as long as its work explains holds batches back until it ends. If the epochs behind it then pass at once, it was a pause, and the speed is kept.
-A batch is held for as long as its deadline allows. Once one has been refused, those that would wait over 2 s are refused at once.
-Whatever the debt, a lane takes one batch that needs no ticket every 5 s ([why](bugs/long-epoch-shut-every-lane.md)).
+The cap is twice the usual rate, or 1.25 times the lane's share of the site's `records_per_s` if that is more. It spreads
+out the backlog that producers bring back from an outage ([why](catching-up.md#the-cap)). Without `records_per_s` there is a cap
+only while T loses ground. While a site is missing and the others count on, the cap is 1.25 times the usual rate. A lane that was overloaded when the trouble began is capped at its usual rate, which is then what can be counted.
+A node that has just started, or whose site was cut off, has a rate of zero until T has caught up, for a minute at most, unless another site is missing or [a lane is stuck](bugs/restarted-node-starves-its-lanes.md). However low the rate, the bucket lets a batch through every 5 s ([why](bugs/ingest-stopped-while-catching-up.md)).
+A batch of over 10,000 records must also wait until the lane has [paid for what it took](bugs/large-batches-as-an-outage-begins.md), at the rate that can be counted.
 
-## What was tried
+## What it replaced
 
-The figures here are T's worst age in `AdmissionTest`, on the simulated runtime.
+The figures here were measured with a window of 0.7 s, which was later widened for lossy links.
+The earlier design had the same backlog limit and window, but in two queues in series, with two more estimates of a lane's rate, two
+timers for "lately refused" that fed each other, and states that had no names. `AdmissionTest` runs real lanes and feeds
+on the fake network, against stand-in counters of a set speed. T's worst age in virtual time, and the batches counted, one seed each:
 
-| Attempt | Result |
-|---|---|
-| Buckets that hold 2 s of the settled capacity | 37 s when counting became twelve times too slow: the rate fell in time, but the saved tokens went in. They now hold 0.75 s of the present rate: 13 to 15.3 s over eight seeds, where the earlier design had 11.7 s with one |
-| An overdue epoch bounds the speed by its work over twice its time | 17 s. The bound now falls with the square of its time |
-| Averaging a pause into the speed | Refusals after a pause of 5 s, since the speed took a second to recover |
-| The path is fully busy whenever T is 1.5 s old | It took a long way for a full one. With round trips of 400 ms, it measured its own admissions, and refused an easy load. Its busy share now rises from 1.5 to 3 s |
-| The root of the ratio below the target too | Teams that are saturated by each epoch's fixed cost got only 1.1 times their rate, and refused what larger epochs could count |
-| A floor of 2,000 a second under the capacity | Machines that count under 400 never caught up. Once T is 10 s old, the floor is 100 |
-| A first capacity of 2,000 on all machines | By arithmetic, 2M/s took three rounds of measuring, which is about as long as a batch can be held |
-| One target in an outage too | Two sites of three count at 75% load, and refused while they worked off the first 15 s. With 7.5 s, a flood left T 15.4 s old after a retirement |
+| | Before (`80fd9a5`) | One controller |
+|---|--:|--:|
+| 8 times capacity for 40 s | 5.8 s; 1,465 | 6.2 s; 1,475 |
+| Costly records, at 2.5 times capacity | 5.1 s; 239 | 5.0 s; 239 |
+| Counting suddenly 5 times too slow | 5.3 s; 913 | 5.6 s; 914 |
+| 8 times | 8.1 s; 791 | 8.5 s; 794 |
+| 12 times | 11.4 s; 728 | 11.7 s; 728 |
+| A lane's leader dies during an overload | 6.9 s; 224 | 6.8 s; 224 |
+| A burst on an idle cluster | 6.6 s; 98 | 6.6 s; 99 |
+| One site's links at 2 Mbit/s | 8.3 s; 680 | 6.4 s; 682 |
+| Every link at 0.5 Mbit/s | 5.5 s; 655 | 6.3 s; 646 |
 
-**Narrow links were the hardest.** Feeds that queue on a full link give up and change routes, so throughput collapses once T is about 4 s old. The earlier rule happened to stay below that. With one site's links at 2 Mbit/s:
+The fault tests with real processes passed unchanged, one run each, on 32 cores at load averages of up to 122. The longest staleness
+was 5.3 s under the flood, 7.9 s with a node killed in the middle of it, and 6.9 s when no path was wide enough.
 
-| Rule | T's worst age, by seed, in seconds |
-|---|---|
-| The earlier design | 5 to 10, over eight seeds |
-| The path's busy share alone, full while the wait grows | 15, 20, 39, 44 |
-| A lane with slow confirmations gives way | 31 to 45. The debt came from the *other* site's lanes |
-| Any seal over 1 s old holds T at 1.6 s | 4 to 12. Not kept: large clusters have such seals all the time |
-| Seals 0.75 s later than usual, beside idle teams, hold T near its usual age plus 0.75 s | 8 to 18 |
-| The same, with half of that allowance | 4.5 to 17, over ten seeds |
-| Also, late gossip does not end that state, and a leap after a stop is left out | 4.5 to 36, over fifteen |
-| **The path has a meter of its own, which divides two fading sums** | **3.8 to 5.3**, over fifteen |
-
-We had taken the fault to be in noticing a full link, and tuned that four times. A trace of one bad seed showed that it was noticed every time.
-The path had used a team's meter, which judges each stretch of epochs alone, and forgives one that was a pause. But a link holds several epochs at once, so a leap of T seemed to have taken no time, and the capacity jumped to twice the truth.
-
-## On real processes
-
-`45f92cee`, with the earlier design, and `54ab60c5`, which had no brake yet, took three turns each on 32 cores and one disk. Every answer was right, by a sampled recount.
-
-    bin/suite --depth sample overload --capacity 4M --seconds 60 --cluster-options '--jvm-warm-up 10'
-
-| | Earlier design | One debt |
-|---|---|---|
-| M/s in the first 5 s | 2.9, 4.6, 4.5 | 5.5, 5.3, 5.9 |
-| The worst 5 s of the first 25 | 1.1, 4.6, 4.3 | 4.9, 4.6, 4.4 |
-| M/s from 30 to 60 s | 3.33, 1.95, 2.32 | 2.30, 2.58, 1.97 |
-| The smallest site's share of the mean | 0.97, 0.94, 0.98 | 0.81, 0.88, 0.87 |
-| Oldest T, s | 10.2, 8.3, 8.8 | **19.0**, 10.4, 12.9 |
-| Copies between sites | 2.46, 2.57, 2.78 | 3.16, 2.63, 2.60 |
-
-**Neither holds 90% of its best rate, which was the aim.** Both fall about when the first rewrites begin. The new rule let T go stale then, which led to [the brake](bugs/capacity-that-kept-falling.md).
-
-Small cold nodes start more slowly than before. Ten of two threads each, on ten cores of a full machine, measured 2,000 to 5,000 records a second for their first half minute, and T reached 15 and 18 s in two runs.
-Their epochs were slow with no records too, so refusing cured little. We have no such run of the earlier design.
-Those were runs of `LinkFaultTest.ingestIsRefusedWhenNoPathIsWideEnough`, and both failed. It passed among the other tests on 32 cores, where T reached 12.1 s.
-
-## Pulses
-
-An epoch of a settled graph reads most pages, however few records it has. Admitting less then lowers the measured speed, which admits less again. Stamps allow no step longer than 500 ms, but batches can wait without one.
-[A patch](../experiments/pulses/README.md) therefore opens all lanes for one step in three. Three nodes on five cores had 33 million edges, and switched every 30 s:
-
-| Seconds | Pulses | k records/s |
-|---|---|--:|
-| 40 to 70 | No | 460 |
-| 70 to 100 | Yes | 680 |
-| 100 to 130 | No | 510 |
-| 130 to 160 | Yes | 770 |
-| 160 to 190 | No | 220 |
-
-In the fourth spell the rate overshot to 1.6M/s, the shadows began to compute too, and the cluster had not recovered by the end. The patch now limits the overshoot. One more pair of runs, beside other work, showed no gain. So it is not merged.
+Bucket4j and Netflix's concurrency-limits were considered and not tried. Neither looks at T, and the bucket is ten lines.
+The rule's earlier mistakes are in [narrow-everywhere](bugs/narrow-everywhere.md) and [overload-and-a-death](bugs/overload-and-a-death.md).
 
 ## What it cannot do
 
-- A cluster that has counted nothing since it started has no speed. If a fault stops it then, it is taken to count 200,000 records a second for each thread, [which slow machines do not](bugs/idle-cluster-flooded-as-an-outage-begins.md).
-- A batch that takes over a second to count [waits while counting is far behind](bugs/large-batches-as-an-outage-begins.md).
-- About a second of traffic is in before anything shows, so a sudden drop in capacity to a thirtieth can just make T stale.
-- If T is over 4 s old for a reason that no fault explains and no lighter load cures, the rate sinks towards 10,000 records a second.
-- The aim was 600 fewer lines. It has about 200 fewer, since the measuring took more than foreseen.
+- About a second of traffic is in before anything shows. So a sudden drop in capacity to much under a twelfth can put T
+  over 15 s behind once, and so can a first batch in every lane, if together they take that long to count.
+- A site's outage is known only after 4.5 s, and a node that is already refusing goes on refusing until T is 15 s old.
+- After an outage, a cluster that cannot count even 1,000 records and a batch from each lane in 5 s does not catch up until its producers send less.
 
 ## Which lane
 

@@ -15,7 +15,7 @@ were refused for ten seconds. See [cold-start.md](cold-start.md).
 **2. A returning site's own backlog.** After ten minutes down, T gained about six seconds a second, and then stuck two to three
 minutes behind for a minute and a half, with every site refused. The returning site's feed had sent its ten minutes in twenty
 seconds, so those few epochs held 13M records a second of stamps. T was still 41 s old 320 s after the return. A lane now
-takes little more than its usual rate while T is far behind ([the cap](admission-by-t.md#the-controller)). The second run was within 15 s after 300 s, with
+takes little more than its usual rate while T is far behind ([the cap](admission.md#the-controller)). The second run was within 15 s after 300 s, with
 ingest at about 3.5M/s meanwhile. That is on the limit, not inside it: the machines were 60-90% busy, and slower replicas fetch
 feeds again on their own, which took the WAN from 8 to 19 bytes a record. One 20 s stall in that replay, during which all
 sites were refused, was unexplained then. [catching-up.md](catching-up.md) goes on from here.

@@ -28,7 +28,7 @@ The price is that redundancy takes longer: after that cut of 90 s, about two min
 
 With every process killed and started again, T was fresh after 61 s. The JVMs took 8 s to start, and replaying the change logs took until 25 s. Two things could be mended.
 
-- The lanes let in 2.5M records/s from 16 s on, which cold leaders then had to count before T could be fresh. A node that has been away now [takes only a trickle](admission-by-t.md#the-controller) until T has caught up.
+- The lanes let in 2.5M records/s from 16 s on, which cold leaders then had to count before T could be fresh. A node that has been away now [takes only a trickle](admission.md#the-controller) until T has caught up.
 - Credits were only in memory, so every team rewound 13 s, to the archived epoch. Under load they now go to disk after 3 s.
 
 With both, T was fresh after 39 s. That run had a third less in its logs, so not all of the gain is theirs. The producers' backlog is refused for longer, and then comes in while T is fresh.
@@ -37,7 +37,7 @@ With both, T was fresh after 39 s. That run had a third less in its logs, so not
 
 Offered 7M/s, the cluster took 5.4M/s, in swings between 2.8 and 7.3. Feeds changed their route 50 times a second, and the busiest leaders were idle for a quarter of the time.
 
-- **Room came in lumps,** whenever T moved, and made a few huge epochs. A site that finished one a moment sooner seemed seconds ahead, and all tallies turned to it. Lanes now keep [a pace](admission-by-t.md#the-rule).
+- **Room came in lumps,** whenever T moved, and made a few huge epochs. A site that finished one a moment sooner seemed seconds ahead, and all tallies turned to it. Lanes now keep [a pace](admission.md#the-rule).
   A reader stays with a site while that has epochs for it, and returns to a nearer one only once that has kept up for 5 s.
 - **T follows the faster of a duty's two sites,** so admission does too. The slower one then falls 7.5 s behind, and begins to copy. In one run, with copies not yet throttled, intake then fell from 4.8M/s to about 2, with 84 starts of leaders in 35 s.
 

@@ -32,14 +32,12 @@ under the limit could still make T older than 15 s. A lower limit would begin to
 | Add the steps to a lane's records | Ordinary batches would queue behind costly ones, and one costly batch in every lane is already too much |
 | **One backlog of costly batches for the whole cluster** | Chosen. Only they pay the round trip to the node that keeps it |
 
-That backlog has since become part of [the one debt](admission.md): a costly batch counts as more records, and takes a ticket if that makes it large. A fair queue keeps ordinary batches from waiting behind it.
-
-Trust for one second made a producer wait for the tallies every other second, which set the p99 of acknowledgements on `warm` at 1.2 s. A producer whose dense batches were cheap now stays trusted, and is asked about in the background.
-`CostLimitTest` shows that it waits only once. The gain was not timed.
+That backlog may hold what T passes in 3 s, at the speed that it has shown for such batches. So traffic that only looks costly, such as repeats among hubs, soon gets the room that it needs.
+The backlog is kept in memory only. If its node dies, the next one begins with an empty one, and until then each node keeps its own.
 
 ## What it does not catch
 
 - Edges between hubs of far more than 65,536 contacts, and costly edges that are spread over so many subscribers that few of them recur in the samples. The limit on a lane's backlog adapts to those only once T has slowed.
-- The first second or two of costly batches from a producer whose traffic was dense but cheap just before.
+- The first second of costly batches from a producer whose traffic was dense but cheap just before.
 - Batches that arrive while the tallies do not answer, unless the node has asked about their subscribers before.
 - It takes every distinct edge for a new one, so it may refuse a large, dense batch of edges that the graph already has.

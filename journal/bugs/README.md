@@ -179,16 +179,16 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Large batches passed the limit on what an outage lets in](large-batches-as-an-outage-begins.md) (**open**)
 - [A paused node's old request undid a later setting](late-setting-undid-a-later-one.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
-- [The least backlog is too much for machines that count very slowly](least-backlog-on-slow-machines.md)
+- [The least backlog is too much for machines that count very slowly](least-backlog-on-slow-machines.md) (**open**)
 - [A lane that moved during an overload was taken for idle](moved-lane-taken-for-idle.md)
 - [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
 - [After an overload during an outage, a retirement left T stale for minutes](overload-during-an-outage.md)
 - [An overload after an outage kept T stale](overload-kept-t-stale.md)
-- [Batches that could have been buffered are sometimes refused as an outage begins](refusals-as-an-outage-begins.md)
+- [Batches that could have been buffered are sometimes refused as an outage begins](refusals-as-an-outage-begins.md) (**open**)
 - [A node that restarted while a stuck lane held T refused most batches for a minute](restarted-node-starves-its-lanes.md)
 - [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
-- [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md)
+- [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md) (**open**)
 - [A node that returns does not catch up while rewrites limit the cluster](slow-recovery-beyond-memory.md)
 - [A node that had done its neighbour's work did not catch up after that neighbour's return](survivor-kept-its-neighbours-work.md)
 - [Twenty batches of 1,000 records made T 27 to 46 s old](small-batches-among-hubs.md)

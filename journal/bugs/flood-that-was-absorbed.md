@@ -51,7 +51,7 @@ That test has no HTTP, heap or recount. So the old flood is back beside it, as a
 It starts with the old 72 senders, and adds more in every second in which all batches were saved, so that a fast machine is overloaded too.
 
 **The 19.7 s were a bug.** A lane that had room took one more batch of any size, so six lanes brought six million records at once each time that T moved, and a new leader added a seventh.
-Lanes now [take turns](../admission-by-t.md#the-rule) with such batches. The 12.3 s that remain are the first six, which an idle cluster takes before anything has been measured.
+Lanes now [take turns](../admission.md#the-rule) with such batches. The 12.3 s that remain are the first six, which an idle cluster takes before anything has been measured.
 
 **Other tests.** All that use real time were then read for the same mistake. `WarmUpTest` needed a record acknowledged within 15 s, and
 now runs once, until 50,000 are. `WanTest` needed a small transfer to end within 2 s, and now allows it 20 s. `LinkFaultTest` also expects refusals,

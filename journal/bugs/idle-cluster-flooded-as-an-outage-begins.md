@@ -4,11 +4,9 @@ A cluster of slow machines is nearly idle. It loses a site, is flooded in the ne
 
 **Found by** a developer, while mending [the same flood of a busy cluster](flood-as-an-outage-begins.md), and shown on the simulated runtime. It was not seen on real processes.
 
-**Cause.** The other sites count on only about 15 s after the loss, and an idle cluster has shown no speed before it. So each lane may take its [initial allowance](../admission-by-t.md) every 4 s, which is at least 75,000 records a second.
+**Cause.** The other sites count on only about 15 s after the loss, and an idle cluster has shown no speed before it. So each lane may take its [initial allowance](../admission.md) every 4 s, which is at least 75,000 records a second.
 Machines that count more slowly than that have too much left to count at the retirement.
 
-**Partly fixed.** A cluster that has been busy once [keeps its capacity](../admission.md) while it is idle (`UnpacedWorkTest.aClusterThatHasFallenIdleStillKnowsItsCapacity`).
-
-**Still open** for one that has counted hardly anything since it started. Smaller fixed limits were tried for that fix, and one refused ordinary traffic that began during an outage. Any constant only moves the threshold. An idle cluster would have to measure its speed on work of its own, which was not built.
+**Still open.** Smaller fixed limits were tried for that fix, and one refused ordinary traffic that began during an outage. Any constant only moves the threshold. An idle cluster would have to measure its speed on work of its own, which was not built.
 
 **Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterSuchAFloodOfAnIdleCluster` is expected to fail.

@@ -16,8 +16,6 @@ A batch of over 10,000 records gets in beyond the backlog limit only if this buc
 **Still open.** Because of this fix, a site that gets only large batches can go over 15 s without an acknowledgement, which breaks [promise 41](../promise-checks.md). Send batches of at most 10,000 records to avoid that.
 The fix stays, because these refusals are explicit and touch one producer, while the old bug made every answer stale.
 
-[The present design](../admission.md) has the same conflict, but only for batches that take over a second to count.
-
 **Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterAFloodOfLargeBatches` and `itStaysFreshIfTheFloodOfLargeBatchesHasEnded`. `aSiteThatGetsOnlyLargeBatchesGoesOnAcknowledgingInAnOutage` is expected to fail.
 
 **Cost.** During and after a fault, a producer of batches of over 10,000 records can be refused for up to a minute, if the lane has taken more than seems countable. Smaller batches get in as before.

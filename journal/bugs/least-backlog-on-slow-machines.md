@@ -10,11 +10,14 @@ The runs took exactly that many at once, and then nothing for 10 s. A cluster th
 
 A later check gave ten nodes a memory budget of 6 MB, so that they counted 2,200 to 7,600 records a second. The lanes kept filling up again, and T was stale for five minutes, until the producers stopped.
 
-**A first fix.** A long overload no longer keeps T stale. While batches are waiting, records that took over 10 s to be counted make room for only half as many, until the lane holds 1,000 (`BacklogLimit`).
+**Partly fixed.** A long overload no longer keeps T stale. While batches are waiting, records that took over 10 s to be counted make room for only half as many, until the lane holds 1,000 (`BacklogLimit`).
 Records that take under 7.5 s let that least backlog grow back. On the simulated runtime T had stayed 20 s old, and is now fresh again within a minute. This was not tried on real processes.
 
-**Fix.** [The capacity](../admission.md) starts at 2,000 records a second for the whole cluster, and grows with each epoch that is counted promptly.
+**Still open.** T can be stale as the overload begins. A smaller constant would only move the threshold, and would hold ordinary bursts back on every small cluster.
+The first backlog is taken before anything is known, so shrinking it comes too late. It would have to start small and grow, which changes how every cluster starts.
 
-**Cost.** A new cluster holds its first batches for a round or two.
+Until then, fewer lanes (`lanes_per_site`) or more cores avoid it.
 
-**Test.** `LeastBacklogTest.aLongOverloadOfSlowMachinesDoesNotKeepTStale`. `UnweighedBatchesTest.aClusterThatCountsVerySlowlyLetsInNoMoreThanItCanCount` covers the start.
+**Cost.** A lane that has refused batches while T was over 10 s old may hold a burst back sooner, until up to 9,000 more of its records have been counted promptly.
+
+**Test.** `LeastBacklogTest.aLongOverloadOfSlowMachinesDoesNotKeepTStale`. `UnweighedBatchesTest.aClusterThatCountsVerySlowlyLetsInNoMoreThanItCanCount` is expected to fail.

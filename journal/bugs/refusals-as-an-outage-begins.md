@@ -13,6 +13,6 @@ It is older than that fix: without it, one of twelve seeds had three refusals in
 
 If the `AdmissionController` learns of the outage at its next look, only a few batches are refused: three, with seed 4. Otherwise that one refusal makes it shed load, and a node that sheds believes in an outage only once T is stale. It then refuses for about 10 s: over 200 batches, with seeds 13 and 21.
 
-**Fix.** [The capacity](../admission.md) no longer fades while T stands still, so no batch is held as an outage begins.
+**Still open.** No fix was tried. A producer that sends a refused batch again loses only time.
 
-**Test.** `AdmissionTest.norWithAnyOtherTimingOfTheOutage`. It has not been seen on real processes.
+**Test.** `AdmissionTest.norWithAnyOtherTimingOfTheOutage` is expected to fail. It has not been seen on real processes.

@@ -7,6 +7,9 @@ That can also happen after a retirement: T was fresh, the flood went on, and T w
 
 **Cause.** A lane that is under its backlog limit takes one more batch of any size. Lanes [take turns](flood-that-was-absorbed.md) with large batches only once one has been refused, and by then each may hold one.
 
-**Fix.** A batch that is large for the measured capacity [takes a ticket](../admission.md) from the start, so the cluster holds only one until it knows how long one takes. On fast machines, no batch is large for long.
+**Still open.** Nothing was built. A lane does not know how long a batch will take until it has counted some. It could refuse a large batch until smaller ones have shown the speed, but a producer that has only large ones would then never get in.
+Lanes could take turns from the start, but that would slow every burst on machines that have time to spare.
 
-**Test.** `UnweighedBatchesTest.batchesThatEachTakeSecondsLeaveTFresh` and `UnpacedWorkTest.itStaysFreshIfTheFloodOfLargeBatchesGoesOn`.
+Until then, send batches that the cluster counts within a second or so.
+
+**Test.** `UnweighedBatchesTest.batchesThatEachTakeSecondsLeaveTFresh` and `UnpacedWorkTest.itStaysFreshIfTheFloodOfLargeBatchesGoesOn` are expected to fail.
