@@ -29,6 +29,25 @@ The kernel's own threads, which did the reading on this file system, take no sig
 **That ratio of 2.5 overstates the gain.** Departures go by the clock, so a window for 2M/s is too hard for the old build, and somewhat too easy for the new one. With a window for 1.5M/s, the old build had taken 2.2M/s on another host.
 These are peaks with refusals, and the first run's host was busy.
 
+## With no refusals
+
+`TMPDIR=/dev/shm bin/suite --depth sample settled --rate RATE --seconds 120`, in turn on 32 cores (M). Each window suits its rate, and each rate was run once. All sampled answers were right.
+
+| | `7af7dd32` | | | `127c404c` | | |
+|---|--:|--:|--:|--:|--:|--:|
+| M records/s offered | 0.7 | 0.9 | 1.1 | 2.0 | 2.4 | 2.8 |
+| Refusals, from the first second on | 0 | 0 | 167,342 | 0 | 0 | 0 |
+| p99 in the second minute, s | 2.76 | 2.85 | 54 | 1.32 | 1.57 | 1.73 |
+| µs a record | 27.8 | 24.9 | 27.3 | 10.5 | 9.8 | 9.1 |
+| Bytes rewritten for a record | 367 | 353 | 502 | 87 | 87 | 85 |
+| Deltas, MB | 1,037 | 1,048 | 1,080 | 655 | 671 | 673 |
+| M edges that arrived / departed | 4.2 / 4.3 | 5.4 / 5.5 | 6.6 / 4.4 | 12.0 / 12.2 | 14.4 / 14.5 | 16.8 / 17.0 |
+| Window, hours | 13.3 | 10.4 | 8.5 | 4.7 | 3.9 | 3.3 |
+| Seconds that the cores waited for the host | 66 | 2 | 30 | 12 | 24 | 3 |
+
+So the rate is **3.1 times the highest that the baseline held**, and 2.5 times the one at which it failed. That run had a busier host and a change of pace. Nothing above 2.8M/s was tried. Rewriting times memory fell to under a sixth.
+`127c404c` also has faster passes, messages and tallies, and a new admission, so this is not the store's gain alone.
+
 ## Each change
 
 | | Change | Its gain by itself | At the real size |
