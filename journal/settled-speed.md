@@ -47,6 +47,7 @@ These are peaks with refusals, and the first run's host was busy.
 
 So the rate is **3.1 times the highest that the baseline held**, and 2.5 times the one at which it failed. That run had a busier host and a change of pace. Nothing above 2.8M/s was tried. Rewriting times memory fell to under a sixth.
 `127c404c` also has faster passes, messages and tallies, and a new admission, so this is not the store's gain alone.
+That admission was taken out again, and these runs were not repeated with the old one. T was 2.6 s old while the nodes were cold, so it may refuse some batches then.
 
 ## Each change
 
