@@ -67,7 +67,7 @@ final class BacklogLimit {
             newestCounted = passed;
         }
         double backlogMillis = share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
-        long measuredMillis = Math.max(tuning.minMeasureMillis, nowMillis - newestCounted.atMillis + overdueMillis);
+        long measuredMillis = Math.max(tuning.minMeasureMillis, nowMillis - newestCounted.atMillis + 2 * overdueMillis);
         double perMilli = (double) (newestCounted.admitted - newestCounted.counted) / measuredMillis;
         limit = (long) (perMilli * backlogMillis);
         pace.observe(nowMillis, limit(nowMillis) - backlog() + (long) (perMilli * tuning.paceMillis));

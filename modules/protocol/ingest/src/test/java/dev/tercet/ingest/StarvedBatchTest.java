@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * One producer sends small batches, and another a large one each second, which is also the pause that Retry-After
- * asks for. Counting stalls once, for eight seconds, and afterwards costs nothing.
+ * asks for. Counting stalls once, for eight seconds for each batch of an epoch, and afterwards costs nothing. Refusals
+ * must end within a period after T has caught up.
  */
 @Tag("slow")
 class StarvedBatchTest {
@@ -58,8 +59,8 @@ class StarvedBatchTest {
         cluster.millisPerBatch = stallMillis;
         world.runFor(1_000);
         cluster.millisPerBatch = 0;
-        world.runFor(30_000);
         cluster.awaitFresh();
+        world.runFor(machine.platform().tuning().admission().periodMillis);
         largeSaved = 0;
         largeRefused = 0;
         cluster.worstLagMillis = 0;
