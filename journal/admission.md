@@ -14,6 +14,9 @@ when T jumps. Whatever its speed, a lane may hold 10,000 records. That shrinks t
 records for each thread beyond two (2 million at most, and at least [its share of 100,000](bugs/cold-lanes-let-in-too-much.md)), [unless its node is refusing](bugs/moved-lane-taken-for-idle.md). Quieter lanes may hold up to 7.5 s of work, so they
 grow at the busier lanes' cost until the shares are even, and a site that keeps to its usual rate is not refused for another's backlog.
 
+The time for which T stands still beyond its usual half second counts three times in that speed. While it counted twice, `AdmissionTest`'s sudden slowing by thirty times passed only narrowly, and a change in the order in which tasks wake took T to 15.4 s. It is now 13.6 s.
+A limit of 3 s in place of 3.5 gave 13.2 s, but refused batches in a mere pause.
+
 **A lane that has been full for 2 s admits evenly** (`Pace`): at T's speed, and faster or slower so as to reach its limit in another 2 s. After 10 s it counts as *overloaded*.
 [Capacity](capacity.md) has the reasons and the measurements.
 
