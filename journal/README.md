@@ -94,7 +94,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 - [layers](layers.md): a shard's changes packed and saved, so that a start need not replay them; the format, and what it costs.
 - [settled-speed](settled-speed.md): what held the rate on a settled graph back, and what each cure gained.
-- [real size](real-size.md): the question and the machines for 900 million subscribers; not yet run.
+- [real size](real-size.md): 900 million subscribers on 120 machines held 2M records/s, but not 6M.
 - [replicas-plan](replicas-plan.md): the invariants of those three, their checks, and five steps that can be built side by side.
 
 ## Evidence

@@ -1,21 +1,117 @@
 # Nine hundred million subscribers
 
-**These runs are prepared, and have not been made.**
+A graph of 900 million subscribers and 30 billion edges took **2M records/s for 20 minutes, with no refusals and a p99 of 2.2 s**. The goal was 2 s.
+That was the second attempt, and the first one failed. It did **not** hold 6M/s. What stops it is a team's slowest machine, and neither the disks nor the processors of the others.
+
+Every figure is of a single run. **All runs had [admission by debt](admission-by-debt.md), which was taken out afterwards**, so today's admission has not run at this size.
 
 ## The question
 
 On one machine, [`settled`](settled.md) has 224 million edges, and its files lie in memory. Every page is then read in nearly every epoch, so more records cost few more reads.
-At the customer's size each lookup has a page to itself, on a real disk, and a duty has five times the parts, which go in step. One machine can show neither.
+At the customer's size each lookup has a page to itself, on a real disk, and a duty has six times the parts, which go in step. One machine can show neither.
 
 **Does a graph of 900 million subscribers and 30 billion edges take 2M records/s with a p99 of 2 s, under retention, and then 6M/s? If not, do the disks, the processors or the waiting between parts stop it?**
 
-## The smallest cluster
+## The machines
 
-The disks decide. Each machine has 32 GiB, system included. One node's preload [showed](layers.md#limits-at-size) that all replicas take 2.0 TiB with their logs and tallies.
-That is 25 GiB on each of 80 machines, which leaves too little for the logs of a run, and 20 GiB on each of 100. So each site gets 20 machines of four cores, 20 parts, and one more machine for its driver.
+The disks decide their number. We had planned 100 machines, but each had only 24 GiB free, so it took **120 of four cores and 16 GiB**, with 24 parts and one more machine at each site for its driver.
+They are virtual AMD EPYC machines. Their hosts took 0.2 of the four cores on average, and up to 2.6 from single ones. The links had the reference delays and caps, packets of 60,000 bytes, no loss and no TLS.
 
-## First, a tenth of it
+| `disk.sh` on ten machines | Least | Most |
+|---|--:|--:|
+| Writing, MB/s | 1,352 | 5,643 |
+| One random read of a page, µs | 51 | 97 |
+| Such reads a second, 256 at a time. That fills the one core that asks | 90,000 | 203,000 |
 
-**With one node's share of the files, the cache and the rate, does its disk or its processors stop it, and at what rate?**
-One machine cannot say, since its ten nodes share a disk. Two nodes at each site are the fewest with four replicas, so this takes ten machines of four cores, 90 million subscribers, two parts, and 200,000 to 600,000 records/s.
-What the whole size then loses against ten times that rate is the price of having 20 parts.
+The window was 26.1 days, and 40 analysts asked. Two options were not the default: `--jvm-warm-up 15`, and `--memory-mb 6300`, which keeps the caches under a quarter of a node's 16 to 17.5 GB of files.
+**That quarter is kinder than it sounds.** A node computes on only one of its four replicas, so its cache holds about 85% of what it looks up.
+
+```sh
+describe.py config HOST... --settings '{"parts": 24, "retention_s": 2251338}'
+tercet preload --subscribers 900M --density 3 --config config/topology.json --name NAME --data DATA --at MS
+node.sh release config/topology.json NAME DATA results --jvm-warm-up 15 --memory-mb 6300
+step.sh release config SITE results --workload settled --subscribers 900M --density 3 --records 1000G --timeout 400 --rate 2M --seconds 1210
+```
+
+Those are [these scripts](../experiments/machines/README.md). The preload took 2.7 to 4.4 minutes, and T was fresh 80 s after the nodes' start. Each delta began at a random share of its shard's own threshold, so rewrites went on from the first minute.
+The preload had been halved for this, from 38 to 22 s at a fiftieth of the size. It had looked at every subscriber five times, and worked out ages for the ends that keep none.
+
+## First, a twelfth of it
+
+**With one node's share of the files, the cache and the rate, does its disk or its processors stop it?** Ten machines are the fewest with four replicas. They held 75 million subscribers in two parts.
+
+**The first try was void.** The drivers had an old script, and sent the records of another graph, so two fifths of them were new edges. We drew two wrong conclusions before the largest hub's 74,000 contacts gave it away. `tercet load` now refuses that.
+It did find [a cache that never filled](bugs/resized-cache-never-filled.md). The second try had that fix on `7b4ed316`, and caches of 25% to 27% of the files.
+
+| Records/s | Which stand for | Seconds | Refusals | Median and p99, s | Cores a node | Reads a second on a node | Leaders idle |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 167,000 | 2M | 100 | 0 | 1.0, 1.3 | 0.64 | 4,600 | 74% |
+| 500,000 | 6M | 70 | 0 | 1.0, 3.7 | 0.64 | 3,100 | 78% |
+| 5M, in the best 13 s of a minute | 60M | 13 | 0 | | 1.62 | 7,800 | 33% |
+
+So neither stops it. The first two rows include the first scrub. In the third, a record cost 3.2 µs, without any rewrite.
+**Cold caches stop it.** A pause in the traffic between two steps ended the shadows' standby, which emptied the caches and made the p99 of 3.7 s. [That was mended](settled-speed.md).
+And that minute at 5M/s averaged only 1.65M/s, with T up to 36 s old, because a slow node handed its lead to a cold neighbour. We saw that, and went on to the large run without mending it.
+
+## The whole size
+
+The steps followed each other on one cluster, at `d97341ef`. From the restart on, it also had [the fix for handovers](bugs/handover-to-a-cold-neighbour.md). Refusals count attempts.
+
+| Step | Seconds | Taken, M/s | Refusals | Record to answer: median, p99, s | Oldest T, s |
+|---|--:|--:|--:|--:|--:|
+| 2M/s, from cold caches | 750 | 2.0 | 0 | 1.46, 3.77 | 5.6 |
+| It went on, and **failed** | 120 | 2.0 | 128,120 | 9.2, 46 | 7.0 |
+| All nodes were killed and started again, under that load | 290 | 2.0 | 410,460 | 53, 91 | **58.7** |
+| It went on | 160 | 2.0 | 0 | 1.42, 3.33 | 3.3 |
+| **2M/s** | **1,210** | **2.0** | **0** | **1.34, 2.21** | 3.0 |
+| 6M/s, which **failed** | 325 | 5.5 | 338,148 | 45, 111 | 7.9 |
+| 2M/s, with two faults | 450 | 2.0 | 2,948 | 1.41, 5.64 | 6.7 |
+
+`tercet verify` found **all 891,505 counts of these steps right**, while 388 million edges arrived and 336 million departed. That took it 19 minutes of processor time.
+It recounts the whole graph and 40 subscribers, among them a hub of 5 million contacts, at every T that was answered. Surges, lists and alerts were not checked.
+
+| In the 20 minutes | |
+|---|--:|
+| Busy cores: the nodes; the machines, with their virtual network | 42; 82 of 480 |
+| Reads a record | 0.21 |
+| Files; caches; deltas; tallies, GB | 2,020; 436; 115; 212 |
+| Bytes rewritten for a record, taken files included | 56 |
+| Edges that arrived, and about as many departed | 121 million |
+| Bytes of a record between sites; as copies, where broadcasting is 4 | 18.2; 3.33 |
+| A leader's time: idle; computing; waiting for its team | 60%; 11%; 32% |
+| Old generation of the heap at the end: mean; most, MB | 218; 840 |
+
+## The bottlenecks
+
+**1. A handover costs more than a slow node.** The median leader computed for 10% of its time. One whose host took 1.5 cores needed 40%, and gave its leads away. Its neighbour began cold, shared its cache between two parts, and computed for 85% to 108%.
+That happened 16 times in 13 minutes, and the last ones set each other off. With the fix there was none in 36 minutes.
+
+**2. A team goes at the pace of its slowest machine.** At 6M/s the median leader computed for a sixth of its time. But the host of one machine took 2.3 to 2.6 of its cores, and that machine also led a lane. It was five to seven times as slow as the median, which the fix now tolerates.
+Refusals began after a minute, and the cluster took 2.8M/s for 155 s. Once the host took only about 1.5 cores, it made up its backlog at **8.6M/s** for 90 s. So neither rule is right. A twin should warm its cache before it takes over, and a slow node should give up its lane first.
+
+**3. The p99.** From 16 parts on, lanes fill one epoch in 500 ms, and the median is 0.37 s above that of two parts. Then 3% of the batches took over 2 s. They were 9% of those in an epoch with a step of the sweep, which comes every 2.5 s, and 4%, 1%, 0% and 0% in the next four.
+A step reads about a million entries of a part on one thread, inside the epoch. The seconds after the shadows' sample, once a minute, had as many slow batches. Taking both off the epoch's path is the next thing to try.
+Oslo's driver also saw a few stalls of up to 5 s that no other did, and its own p99 was 3.7 s. We did not find their cause.
+
+**4. A cold start under load.** Admission guessed 7.2M/s from the threads, and let the producers' backlog in on cold caches. T stayed over 15 s old for more than two minutes after ingest had resumed, which breaks a promise.
+
+## Faults
+
+| At 2M/s | Oldest T, s | Refusals | Caught up after | Verified after |
+|---|--:|--:|--:|--:|
+| A lane's leader loses power, and starts 15 s later | 6.4 | 13 | 43 s | 94 s |
+| 70 s later, a node at another site loses its disk, and starts empty after 10 s | 6.7 | 2,935 | 164 s | Not in the 6 minutes that were left |
+
+The goal was 8 s with no refusals. The 2,935 were all at the first node's site, where one acknowledgement took 15.6 s. Each fault left 16 questions unanswered.
+The second node was still reading its 16 GB back at the end. A woken twin computed for up to 93% of its time, and for about 40% a minute later.
+**Unsynced writes were not dropped**, because the machines can drop them only in a folder of 8 GiB. So this times a recovery, and does not test the syncs.
+
+## A backup
+
+No machine had room for the whole graph's 210 GB, so [the backup by parts](backup-by-parts.md) ran on the twelfth, at `448349ac`, with the same work for each node. **It did not finish.**
+The workers read their 250 million edges each in 11 to 19 minutes. In the first 15 of those the p99 was 3.03 s, against a goal of 3, with no refusals and over a dozen handovers.
+Sorting then filled the disks of four machines, which had about 5 GB free. The nodes shared those disks, and refused batches. So give `--scratch` a disk of its own. Nothing was restored. The 340,419 counts through those 15 minutes were right.
+
+## Not run
+
+A hundred billion edges wait until 30 billion meet their goals. Ten against 40 machines on `carrier`, and growth from the one to the other, wait until one machine holds its rate through the first rewrites. No export or rolling restart was timed at this size.

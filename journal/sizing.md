@@ -2,7 +2,7 @@
 
 It finds the fewest machines at each site for which the goal uses at most half of the disks, the reads and the cores. A site counts as full when its memory is used up, or 90% of its disks, reads or cores.
 
-**Problem.** The first costs came from single threads. For [the real size](real-size.md) they gave 970,000 reads a second at one site, where it makes about a tenth of that, and a quarter too little disk.
+**Problem.** The first costs came from single threads, and had never been held against [nodes of the real size](real-size.md).
 They left out departures, outside numbers, change logs and half pages. They also charged shadows for lookups, and storing replicas for deltas.
 
 | Cost | Value | From |
@@ -17,6 +17,22 @@ They left out departures, outside numbers, change logs and half pages. They also
 | A machine at any rate | Half a core | 0.23 while idle, and 0.64 at both 17,000 and 50,000 records/s for each |
 | A record | 0.5 µs to ingest. In each duty 0.5 to look it up, 0.9 more under retention, and 6 for a change | Fitted to 3.2 µs at ten machines' peak on `settled`, and to 7.1 µs on `paced` |
 | A read | 10 µs | 46,000 reads a second took half a core more. `fio` takes 6 µs on those virtual disks |
+
+These were fitted to a twelfth of the real size, before the whole had run. The same formulas give this for its 120 machines at 2M records/s.
+
+| | Planned | Measured |
+|---|--:|--:|
+| Busy cores | 71 | 42 in the nodes, and 82 in the machines |
+| Reads a second | 520,000 | 415,000 |
+| Least memory at Oslo, GB | 62 | 67 |
+| Disk at Oslo, GB | 580 | About 500 |
+
+**So the cores miss by more than a quarter.** The short runs on the twelfth included the first scrub and cold caches, and half of their nodes were voters. `CORES_PER_MACHINE` should be 0.26, which has not been changed yet. The plan has not been held against `settled` on one machine.
+
+| With a retention of 90 days | 100 billion edges | 780 billion |
+|---|--:|--:|
+| Machines of 8 cores, 32 GiB and 1,800 GiB of disk | 25 | 107 |
+| With 16 cores and 128 GiB | 10 | 52 |
 
 **Not measured:** the default machine's 500,000 reads a second are an assumption about a local NVMe disk, so measure yours. No page is taken to be hotter than another, which is the cautious side.
 The rate of new edges is taken to be steady. With retention, the graph is taken to settle at the new edges of one window, which is a lower bound.
