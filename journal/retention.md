@@ -80,3 +80,18 @@ The last column is from one run with the loop made longer. Two rows grow, as the
 The receipts have since begun to grow too, by 24 bytes for each producer's name in each saved copy of the forgotten sequences, up to 32,768 of them. The test uses a new name each month, and so they grow by 8% in its second half.
 Each erasure once left such a name as well, which nobody could ask about, and which would in time have crowded out the real producers. That took the receipts from 15,682 bytes in month 6 to 19,818 in month 12, and the test failed.
 Tallies and memory creep, probably because a table keeps the size of its busiest month. The test fails if receipts are not forgotten, if their log is not trimmed, or if old rules stay in the registry; each was tried.
+
+## 140 minutes on real nodes
+
+Three nodes of `7acabab5` took 300 records a second, with a retention of 60 s, a history of 30 s and an `erasure_s` of 300, on two cores that other work shared. One request failed. These are sums over the nodes.
+
+| Minute | 6 | 44 | 84 | 116 | 140 |
+|---|--:|--:|--:|--:|--:|
+| Live heap, MB | 123 | 163 | 192 | 201 | 204 |
+| Threads | 444 | 461 | 444 | 452 | 444 |
+| Descriptors | 1,616 | 2,061 | 2,522 | 2,921 | 3,202 |
+
+The heap flattens. Most of its growth was in the bounded caches of `Dealer` and `Scales`, but some tree map, which we have not identified, gained 16,000 entries on a node in the last hour.
+
+**The descriptors do not level off.** We had expected them to after two hours, when the first receipts expire. They are the bookies' entry logs, and a node gains about four for every five purges, of which this run had one every 12.5 s.
+By arithmetic, the default settings would give about one an hour. Why the old files stay is not known.
