@@ -59,6 +59,15 @@ These were kept although **they gained nothing that we could measure**:
 
 A small tally now takes slabs of an eighth of the size, because up to half of its memory lay unused. That was not measured.
 
+## In a cluster
+
+With these changes and many others, `8de9ebd5` has [1.56 times the baseline's peak on `young`, and 1.41 times on `kronecker`](../docs/performance.md#on-one-machine). Earlier, `d8051cd4` had taken 3.20, 3.24 and 3.23M records/s of `young`, against 2.53, 3.00 and 2.96. `warm` and the other workloads were not timed.
+
+Both peaks keep only 24 cores busy in the nodes, against the baseline's 26. On `kronecker` T still grows 16 to 19 s old, and a record still crosses between sites more often than broadcasting would take it.
+
+The core also ran once against [the Flink peer](flink-peer.md), on four cores of a very busy machine and with the short streams above. Their answers agreed. It took 2.27M records/s of `carrier` against 2.02, 6.08 of `warm` against 9.19, and 0.55 of `kronecker` against 0.47.
+That does not replace the race on a quiet machine, but the goal of twice the peer's rate on `warm` is plainly missed.
+
 ## The roofline
 
 We read the compiled code of the hottest loops, with `perf` and `gdb`. Two limits explain most of the time.
