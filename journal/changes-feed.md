@@ -33,4 +33,7 @@ A snapshot does not say who has left. For Kafka, the command therefore reads the
 | 3 | 7.5M | 10 | 130, 142, 127 |
 
 The cost is within the drift of the load. The quietest run, the third, puts it at 13 processor-seconds, or 1.4% of a minute's work. No batch was refused, and T was at most 1.9 s old, against about 1.1 s before.
-A round scans every id, so 900M subscribers will cost more. That, and the rate into Kafka, have not been measured.
+A round scans every id, so 900M subscribers will cost more. That has not been measured.
+
+One shortened run of `463406fb` wrote to a real broker on the same machine, from cold nodes at 2M records/s. Its round covered about half a minute and at most 6.0M subscribers, and took 19.7 s. No batch was refused, and T was at most 4.3 s old, the cold start included.
+The nodes kept 17.0 cores busy, against 15.6 before, which is 3% of a minute's work. But the load ended at about the same time as the round, so that may be too low.

@@ -31,3 +31,9 @@ Every subscriber's row equalled that of `tercet count --per-vertex` on the input
 Hardwood, which reads Parquet, cannot write it. Apache's writer needs Hadoop, so we use it through parquet-floor, which stands in for those few classes. The test of the command reads one's output with the other.
 
 The first scan of edges never ended: it asked a log for the epoch before its first, and got an empty page and the same position each time. The simulated test showed it as an export that ran out of history.
+
+## Side by side
+
+`bin/time-calls` showed that the slowest calls wait for one distant page after another. In two runs of `7b4ed316`, Python looked 100,000 numbers up in 11.7 and 11.9 s, 44,188 triangles took 9.3 and 9.5 s, and 9.5M edges 20.5 and 20.8 s.
+A third run failed while it filled its topic. The export of subscribers by then read twelve shares at once, and took 2.2 and 2.3 s for 1.5M rows. Python now asks eight questions at once, and takes 2.1 s.
+Triangles and edges still come page by page. A share of edges that has ended would have to follow T until the others end, as a backup's drafts do.
