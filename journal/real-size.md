@@ -115,3 +115,9 @@ Sorting then filled the disks of four machines, which had about 5 GB free. The n
 ## Not run
 
 A hundred billion edges wait until 30 billion meet their goals. Ten against 40 machines on `carrier`, and growth from the one to the other, wait until one machine holds its rate through the first rewrites. No export or rolling restart was timed at this size.
+
+## The next questions
+
+1. **Does the same graph hold 2M/s and 6M/s with today's admission, which follows T?** A team of 24 parts is more uneven than any on one machine, and that rule takes a pause of T for a lack of capacity. The disks again ask for 120 machines.
+   The same run repeats the two faults, with the logs in a folder that really loses unsynced writes, and times an export and some steps of a rolling restart.
+2. **Do 40 machines of eight cores hold 3.2 times the rate of ten on `carrier`, for five minutes? Does a cluster that grew from ten to 40 under load reach 80% of that?** One machine has too few cores for either.
