@@ -180,6 +180,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A paused node's old request undid a later setting](late-setting-undid-a-later-one.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
 - [The least backlog is too much for machines that count very slowly](least-backlog-on-slow-machines.md) (**open**)
+- [A flood of costly records made an idle cluster stale](first-allowance-too-large.md)
 - [A lane that moved during an overload was taken for idle](moved-lane-taken-for-idle.md)
 - [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
 - [After an overload during an outage, a retirement left T stale for minutes](overload-during-an-outage.md)

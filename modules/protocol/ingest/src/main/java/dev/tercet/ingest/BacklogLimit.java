@@ -145,9 +145,9 @@ final class BacklogLimit {
         totalsByStamp.put(stamp, totals);
     }
 
-    /** The rate that stands for the initial allowance, with at least one thread counting. */
+    /** The rate that the initial allowance carries while T keeps up, with at least one thread counting. */
     double trustedPerS() {
-        return 1_000.0 * Math.max(startRecords, tuning.startRecordsPerThread) / tuning.startMillis;
+        return 1_000.0 * Math.max(startRecords, tuning.startRecordsPerThread) / tuning.caughtUpMillis;
     }
 
     long backlog() {

@@ -210,6 +210,32 @@ class AdmissionTest {
         }
     }
 
+    /** Each lane's share is 71,000 records a second, as when nodes of seven threads share a machine and count a dense graph. */
+    @Test
+    void aFloodOfCostlyRecordsOnIdleNodesWithManyThreadsIsHeldBack() {
+        floodIdleNodesWithManyThreads(70);
+    }
+
+    @Test
+    @KnownBug(page = "first-allowance-too-large", failsWith = "the oldest T in the flood")
+    void alsoIfTheyCostTwiceAsMuch() {
+        floodIdleNodesWithManyThreads(140);
+    }
+
+    private static void floodIdleNodesWithManyThreads(int millisPerBatch) {
+        try (Cluster cluster = new Cluster(16, Topologies.of(3, 2))) {
+            cluster.world.machines().forEach(machine -> machine.setThreads(7));
+            cluster.world.machines().forEach(cluster::boot);
+            cluster.millisPerBatch = millisPerBatch;
+            cluster.world.runFor(30_000);
+            cluster.worstLagMillis = 0;
+            Senders senders = new Senders(cluster, 20_000, 1);
+            senders.offer(30, "a-1", 100, "b-1", 100);
+            assertThat(senders.refused()).isPositive();
+            assertThat(cluster.worstLagMillis).as("the oldest T in the flood").isLessThan(15_000);
+        }
+    }
+
     @Test
     void theWatermarkStaysFreshWhenEveryLinkTurnsNarrow() {
         try (Cluster cluster = new Cluster(10, Topologies.of(3, 2))) {

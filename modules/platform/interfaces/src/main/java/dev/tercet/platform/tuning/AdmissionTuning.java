@@ -32,8 +32,11 @@ public final class AdmissionTuning extends DerivedSection {
     /** That shrinks to this while T works its way over a stop, and on machines that count too slowly for more. */
     public final long trickleRecords = minBacklogRecords / 10;
 
-    /** A lane that was idle has no measured speed. It may hold this much for each thread that is free to count. */
-    public final long startRecordsPerThread = 300_000;
+    /**
+     * A lane that was idle has no measured speed. It may hold this much for each thread that is free to count, which is
+     * half of the time that T may lag if the records are those of a dense graph, at 50 µs each.
+     */
+    public final long startRecordsPerThread = 150_000;
 
     /** The least initial allowance of all lanes together, for nodes whose few threads are busy compiling. */
     public final long minStartRecords = 100_000;
