@@ -95,10 +95,13 @@ A pause just as a spell ends can still end the standby. Caches that change hands
 
 ## A young graph's first rewrites
 
-`carrier` fell from 5M records/s to under 2M as its first rewrites began, with ten nodes on one virtual disk (M). The following is only reasoned.
+`carrier` fell from 5M records/s to under 2M as its first rewrites began, with ten nodes on one virtual disk (M). We found two causes by reasoning.
 
 - All 320 hot shards come due within 24 s. With their twins they write about 7 GB, and read as much back. The files have about 11 MB, so the syncs after 16 MB play no part.
-- A part's cache is at most twice its files, and each of eight strands gets an equal share. So a strand with one of the first files has room for a quarter of it, and reads it again in every epoch. [A patch](../experiments/uneven-caches/README.md) for that awaits a measurement.
+- A part's cache is at most twice its files, and each of eight strands gets an equal share. So a strand with one of the first files has room for a quarter of it, and reads it again in every epoch.
+
+The second cause is real. In `UnevenFilesTest`, a node with 4 GB to spare read 1,474 pages of its one large file again in an epoch of 200,000 repeats. The cache is now sized by the strand with the most bytes, and that epoch reads none.
+The other cure, a share for each strand by its files, would empty the caches at every rewrite. What this gains on `carrier` by itself was not timed.
 
 ## A rewrite held up the disk
 

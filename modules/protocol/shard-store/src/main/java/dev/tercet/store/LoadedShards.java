@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -119,6 +120,15 @@ final class LoadedShards implements AutoCloseable {
 
     long cacheBytes() {
         return cacheBudgetBytes;
+    }
+
+    /** The cache that would hold every page. Strands get equal shares of it, but a young graph's first files come one by one. */
+    long ampleCacheBytes() {
+        long[] byStrand = new long[caches.size()];
+        for (LoadedShard loaded : shards.values()) {
+            byStrand[grouping.strandOf(loaded.number, byStrand.length)] += loaded.file.bytes();
+        }
+        return byStrand.length * LongStream.of(byStrand).max().orElseThrow();
     }
 
     boolean hasHalfPages() {

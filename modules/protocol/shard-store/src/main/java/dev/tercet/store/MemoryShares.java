@@ -144,9 +144,10 @@ final class MemoryShares {
         long allowed = Math.max(LoadedShards.LEAST_CACHE_BYTES, (long) shareBytes);
         // A resize empties a small cache, which therefore changes only in large steps. Half pages outlast it.
         long margin = Math.clamp(replica.shards.hasHalfPages() ? 0 : tuning.wholePageBytes, allowed / 50, allowed / 10);
-        long wanted = Math.max(LoadedShards.LEAST_CACHE_BYTES, Math.min(2 * fileBytes, allowed - margin));
+        long ampleBytes = fileBytes == 0 ? 0 : Math.max(fileBytes, replica.shards.ampleCacheBytes());
+        long wanted = Math.max(LoadedShards.LEAST_CACHE_BYTES, Math.min(2 * ampleBytes, allowed - margin));
         long size = replica.shards.cacheBytes();
-        boolean isOutgrown = size < fileBytes + fileBytes / 10
+        boolean isOutgrown = size < ampleBytes + ampleBytes / 10
                 && wanted > size + Math.min(size / 4, margin * 2)
                 && wanted + otherCacheBytes <= allCacheBytes;
         long next = size > allowed || isOutgrown ? wanted : size;

@@ -1,0 +1,48 @@
+package dev.tercet.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.model.Edges;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A young graph's first files come one by one, so for a while one strand has all the pages. */
+class UnevenFilesTest {
+    private static final int EDGES = 200_000;
+
+    @Test
+    void aNodeWithMemoryToSpareReadsItsOnlyLargeFileOnce() {
+        try (Rig rig = new Rig(1, true)) {
+            Machine machine = rig.machine("a-1");
+            machine.setMemoryBytes(4L << 30);
+            rig.leaders.remove("b-1");
+            rig.pause("a-1");
+            PartStore store = rig.start().store("a-1");
+            rig.await("a-1 is whole", store::isWhole);
+            Edges edges = edgesWithinTheFirstShard(store);
+            machine.run(() -> Rig.close(store, edges));
+            rig.resume("a-1");
+            rig.world.runFor(30_000);
+            rig.pause("a-1");
+            rig.world.runFor(5_000);
+            machine.run(() -> Rig.close(store, edges));
+            long reads = store.pagesRead();
+            assertThat(reads).isPositive();
+
+            machine.run(() -> Rig.close(store, edges));
+
+            assertThat(store.pagesRead()).isEqualTo(reads);
+        }
+    }
+
+    private static Edges edgesWithinTheFirstShard(PartStore store) {
+        long[] ends = new Random(1)
+                .longs(100_000_000_000L, 900_000_000_000L)
+                .filter(number -> store.sharding().shardOfNumber(number) == 0)
+                .limit(2 * EDGES)
+                .sorted()
+                .toArray();
+        return Edges.wrap(ends);
+    }
+}
