@@ -296,6 +296,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A double-click closed an unread alert](double-click-closed-an-unread-alert.md)
 - [The console's exports and listings were cut short in silence](console-exports-were-cut-short.md)
 - [Listing a number again erased a colleague's reason](listing-again-erased-a-reason.md)
+- [The console never showed the reserve](console-showed-no-reserve.md)
 - [The console cut long notes and lost drafts](console-cut-notes-and-lost-drafts.md)
 - [The console showed the past as the present](console-showed-the-past-as-present.md)
 - [The console misread pasted numbers](console-misread-pasted-numbers.md)

@@ -2,10 +2,10 @@
 /* global d3 */
 
 import {byId, element, update} from './dom.js';
-import {age, brief, bytes, percent, plural} from './words.js';
+import {age, bytes, percent, plural} from './words.js';
 
-/** Above this share of its capacity, a cluster is slow to catch up after a fault. */
-const BUSY_PERCENT = 75;
+/** With less reserve than this, a cluster is slow to catch up after a fault. */
+const LOW_RESERVE_PERCENT = 25;
 
 const WORDS = {
   T: 'The moment up to which every call is counted. All answers are exact at T.',
@@ -20,13 +20,11 @@ const findings = element('div');
 byId('health').append(findings, glossary);
 
 export function showHealth(status) {
-  const [health, headline, detail] = judge(status);
-  const {load} = status;
+  const reserve = d3.min(status.nodes, node => node.usage.leader_time.idle);
+  const [health, headline, detail] = judge(status, reserve);
   const fullest = d3.max(status.buffers, buffer => buffer.bytes / buffer.limit_bytes) ?? 0;
   const facts = {
-    'Records a second': load ? brief(load.records_per_s) : '–',
-    'Capacity in use': load ? `${load.percent}%` : '–',
-    'Could take': load?.capacity_per_s ? `about ${brief(Number(load.capacity_per_s.toPrecision(2)))} a second` : 'not known yet',
+    'Reserve': reserve === undefined ? '–' : `${reserve}% of the time`,
     'Fullest queue': percent(fullest),
     'Least disk free': bytes(d3.min(status.nodes.filter(node => node.up), node => node.disk_free_bytes) ?? 0),
   };
@@ -38,13 +36,13 @@ export function showHealth(status) {
 }
 
 /** The worst that holds, as its colour, a headline and a sentence. */
-function judge({state, now, watermark, shortages, redundant, nodes, sites, load}) {
+function judge({state, now, watermark, shortages, redundant, nodes, sites}, reserve) {
   const down = nodes.filter(node => !node.up && !sites.some(site => site.retired && site.name === node.site));
   if (state === 'frozen') return ['down', 'Counting has stopped', `Answers are exact, but ${age(now - watermark)} old. What it waits for is listed under the map.`];
   if (shortages.length) return ['down', 'Some records are being refused', 'Their senders must send them again. What is short is listed under the map.'];
   if (state === 'lagging') return ['degraded', 'Counting is behind', `Answers are exact, but ${age(now - watermark)} old.`];
   if (down.length) return ['degraded', `Counting goes on without ${plural(down.length, 'node')}`, 'Answers are exact and current, but another failure could stop them.'];
   if (!redundant) return ['degraded', 'Spare copies are being made', 'Answers are exact and current. Until the copies are done, a failure could stop them.'];
-  if (load?.percent > BUSY_PERCENT) return ['degraded', 'There is little reserve', 'Answers are current, but a rise in traffic or a lost node would make them late.'];
-  return ['healthy', 'All is well', `Every node is up, answers are current, and everything has a spare copy.${load ? ` ${100 - load.percent}% of the capacity is in reserve.` : ''}`];
+  if (reserve < LOW_RESERVE_PERCENT) return ['degraded', 'There is little reserve', 'Answers are current, but a rise in traffic or a lost node would make them late.'];
+  return ['healthy', 'All is well', 'Every node is up, answers are current, and everything has a spare copy.'];
 }

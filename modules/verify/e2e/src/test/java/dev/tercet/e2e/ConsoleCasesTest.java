@@ -66,7 +66,8 @@ class ConsoleCasesTest {
             aReopenedAlertAndItsMembersShowTheVerdict();
             aNumberIsFollowedLiveAndByDate();
             browser.click("#pages [data-page=operations]");
-            browser.awaitCount("#health dd", 5);
+            browser.awaitCount("#health dd", 3);
+            browser.awaitText("#health dl", "% of the time");
             assertThat(browser.errors()).isEmpty();
         }
     }
