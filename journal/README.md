@@ -1,7 +1,9 @@
 # Journal
 
 Why Tercet is as it is: each problem, the options, what was measured, and what went wrong. For how it works today, read
-[the architecture](../docs/dev/architecture.md) first.
+[the architecture](../docs/dev/architecture.md) first. A page describes the code of its time, and [docs/performance.md](../docs/performance.md) has the present figures.
+The testers, reviewers and developers in these pages were language models. The code of designs that were not kept is in [experiments](../experiments/README.md).
+
 ## Eight pages to read first
 
 1. [alternatives](alternatives.md): what Tercet takes from ZooKeeper and BookKeeper, and why it is not Kafka with Flink.
@@ -58,6 +60,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [backup](backup.md): a backup as plain numbers, read while T moves on, and a restore that counts nothing again.
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk, the steps of an epoch, hubs, and what they cost.
+- [layers](layers.md): a shard's changes packed and saved, so that a start need not replay them.
+- [replicas-plan](replicas-plan.md): the plan and the invariants behind layers, storing replicas and a backup by parts.
 - [bounded-heap](bounded-heap.md): what an epoch may hold, so that no acknowledged batch kills every replica that replays it.
 - [backup-by-parts](backup-by-parts.md): a backup from each part's own node, in drafts that move along with T.
 - [costly-batches](costly-batches.md): refusing a batch that would hold T back by itself.
@@ -90,19 +94,14 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [sites-and-prefixes](sites-and-prefixes.md): adding a site as a retired one; moving a region; how a prefix was moved, and why that was removed.
 - [sizing](sizing.md): the unit costs behind `tercet plan`.
 
-## Designed, and not built yet
-
-- [layers](layers.md): a shard's changes packed and saved, so that a start need not replay them; the format, and what it costs.
-- [settled-speed](settled-speed.md): what held the rate on a settled graph back, and what each cure gained.
-- [real size](real-size.md): 900 million subscribers on 120 machines held 2M records/s, but not 6M.
-- [replicas-plan](replicas-plan.md): the invariants of those three, their checks, and five steps that can be built side by side.
-
 ## Evidence
 
 - [evidence](evidence.md): what has been checked, how, and with what result.
 - [promise-checks](promise-checks.md): each check of the promises under load, and how it judges.
 - [workloads](workloads.md): reference traffic, and knowing that a run too large to store was right.
 - [settled](settled.md): a graph after months, at any size, and how its counts are checked while edges depart.
+- [settled-speed](settled-speed.md): what held the rate on a settled graph back, and what each cure gained.
+- [real-size](real-size.md): 900 million subscribers on 120 machines.
 - [past-runs](past-runs.md): every measured run up to `7af7dd32`, on one machine and on many.
 - [flink-peer](flink-peer.md): the counting core against a hand-written Flink job.
 - [one-machine](one-machine.md): where a local cluster's cores went, and how most of the loss was won back.

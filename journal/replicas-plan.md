@@ -1,6 +1,6 @@
 # The plan for layers and storing replicas
 
-**This was the plan, and what was built differs from it in places.** The present design is in [layers](layers.md), [storing replicas](storing-replicas.md) and [a backup by parts](backup-by-parts.md). This page says what must stay true, and how five people can build it at once.
+**This was the plan, and what was built differs from it in places.** The present design is in [layers](layers.md), [storing replicas](storing-replicas.md) and [a backup by parts](backup-by-parts.md). This page says what must stay true, and how it divides into five steps.
 
 ## Invariants
 
@@ -26,9 +26,9 @@ The simulation has no processor time, so invariants 7 and 8 also need a run on r
 
 ## Steps
 
-Each file has one owner. `StoreTuning`, `Counter` and the simulation's lists of faults go by turns, and each step adds its checks in a file of its own.
+The steps change different files, except for `StoreTuning`, `Counter` and the simulation's lists of faults.
 
-| | Step | Owns | Done when |
+| | Step | Files | Done when |
 |--:|---|---|---|
 | 1 | Pack in hot replicas, and spread the rewrites | All of `core/graph`. In `shard-store`: `LoadedShard`, `LoadedShards`, `Rewriter`, `RewriteRule`, `Replayer`, `MemoryShares` | Invariants 1 and 11 hold, and `settled` is timed |
 | 2 | Save and load layers, bound the debt, and remember scrubs | `ShardFolder`, `StoredFile`, `Loader`, `Stores`, and new `LayerFolder`, `Debt` and `ScrubRecord`. `platform.Scrubber` | 2, 3, 4, 7 and 10 hold, and a rolling restart is timed |
@@ -36,9 +36,9 @@ Each file has one owner. `StoreTuning`, `Counter` and the simulation's lists of 
 | 4 | Who wakes, and when a shadow copies | All of `closing`. `GraphReport`, `PackedReport`, and what reads them: `Frontier`, `Copies`, `Agreement`, `Nearest`, `Sources`, `LossAcceptance`, `CopyThrottle`. The planner's sizing | 6, 8, 12 and the rest of 9 hold, and a cold shadow is timed |
 | 5 | Back up by parts | `tools/backup`, `graph-reads`, the exports in `query` and `http`, `BackupCommand`, and a new `ShardStream` in `shard-store` | 13 holds, and older backups are restored |
 
-These are all the calls between the steps. Their owners add them first, in the simplest form that is right, so that nobody waits.
+These are all the calls between the steps. They come first, in the simplest form that is right, so that no step waits for another.
 
-| Owner | Call | Its simplest form |
+| Step | Call | Its simplest form |
 |--:|---|---|
 | 1 | `LoadedShards.load(file, saved layer or none)`, and `withLayer(shard, work)`, which packs and then lends the layer | The patch has `Shard`'s side of both |
 | 2 | `LayerFolder.save`, `load`, `place` for a copied draft, and `deleteFor(file)`. `Debt.due()`, which names a part to renew or a shard to rewrite | Nothing is saved, and nothing is due |

@@ -9,7 +9,7 @@ Yet the two suit each other: a real cluster must have idle cores at hand to meet
 
 ## The design
 
-Maven builds once, and `modules/verify/runner` starts JVMs on JUnit's own launcher. [CONTRIBUTING.md](../CONTRIBUTING.md#how-the-tests-share-the-machine) says how it shares the machine.
+Maven builds once, and `modules/verify/runner` starts JVMs on JUnit's own launcher. [The page on testing](../docs/dev/testing.md#how-the-tests-share-the-machine) says how it shares the machine.
 Several runs of Maven side by side would have needed no new code, but they would have rebuilt jars under running nodes. Surefire's forks know neither a test's length nor its need for cores, and cannot span modules.
 
 Nodes start in sessions of their own, and Linux shares the processors among sessions before it looks at a thread's priority. So the idle jobs lower their session's weight too. A control group would do that better, but needs root.
