@@ -356,6 +356,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 ## Backups, restores and upgrades
 
 - [A restored cluster took the old cluster's watermarks and cursors for its own](old-watermark-after-a-restore.md)
+- [A backup filled the disks of nodes](backup-filled-a-nodes-disk.md)
 - [A backup with retention failed on numbers of 13 digits](backup-failed-on-long-numbers.md)
 - [Backups to S3 failed in ordinary setups](backups-to-s3-failed-in-ordinary-setups.md)
 - [A backup that began as a site was lost stored nothing](backup-as-a-site-went.md)

@@ -8,4 +8,4 @@ It ended with "packed numbers are cut short or too long", and stored nothing. No
 
 **Fix.** `Spool` sets the lowest bit apart.
 
-**Test.** `BackupTest.numbersOfAnyLengthAreKeptWithTheirAges`.
+**Tests.** `BackupTest.numbersOfAnyLengthAreKeptWithTheirAges` and `scratchFilesHoldMoreThanOneRunOfTheLongestPairs`.

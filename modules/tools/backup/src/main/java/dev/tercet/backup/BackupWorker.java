@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Read each part into a {@link Draft}, which moves along with T, until all drafts have every edge.
  *   <li>Close them at the first watermark at which all are whole. Only this step stays at one T.
- *   <li>Once all are closed there, and their {@link Sums} match, sort and store them.
+ *   <li>Once all are closed there, and their {@link Sums} match, merge and store them.
  *   <li>Whoever has the first part writes the manifest.
  * </ol>
  *
@@ -43,8 +44,11 @@ public final class BackupWorker implements AutoCloseable {
 
     private static final int MAX_RESTARTS = 3;
 
-    /** The heap for sorting one part, and comparing it with a chain of earlier backups. */
+    /** The heap for merging one part, and comparing it with a chain of earlier backups. */
     private static final long STORING_BYTES = 400 << 20;
+
+    /** A draft takes about 8 bytes an edge, as does a full backup. The rest is for changes, and for uneven parts. */
+    private static final long ROOM_PER_EDGE = 10;
 
     /** The cluster, as a worker needs it. Any thread may call. */
     public interface Source {
@@ -108,6 +112,7 @@ public final class BackupWorker implements AutoCloseable {
     private final DraftFolder drafts;
     private final Board board;
     private final Map<Integer, Part> parts = new TreeMap<>();
+    private final long roomPerPart;
     private long watermark;
     private long roundPages;
     private Object awaitedNews = "";
@@ -115,6 +120,10 @@ public final class BackupWorker implements AutoCloseable {
 
     /** Fails with CONFLICT if the location is another cluster's. */
     public BackupWorker(Source source, Job job, Executor executor, Progress progress) {
+        this(source, job, executor, progress, DiskRoom::of);
+    }
+
+    BackupWorker(Source source, Job job, Executor executor, Progress progress, Function<Path, DiskRoom> disks) {
         this.source = source;
         this.job = job;
         this.executor = executor;
@@ -124,8 +133,9 @@ public final class BackupWorker implements AutoCloseable {
         writer = new BackupWriter(job.location, identity, job.chainMillis, source::warn);
         Answers.Count start = source.clients().getFirst().count(job.start);
         watermark = start.watermark();
+        roomPerPart = ROOM_PER_EDGE * start.edges() / source.parts();
         progress.begin("reading edges", start.edges() * source.ownParts().size() / source.parts());
-        drafts = DraftFolder.open(job.scratch, cluster + " " + job.location.describe("") + " " + job.name);
+        drafts = DraftFolder.open(job.scratch, cluster + " " + job.location.describe("") + " " + job.name, disks);
         board = new Board(job.name == null ? drafts.files() : job.location, cluster, source.parts());
     }
 
@@ -136,9 +146,15 @@ public final class BackupWorker implements AutoCloseable {
      * @param pause is called if there is nothing to do, and returns the milliseconds that it has lasted
      */
     public OptionalLong step(LongSupplier pause) {
-        List<Part> own = source.ownParts().stream().map(this::part).toList();
-        parts.values().retainAll(own);
+        List<Integer> indexes = source.ownParts();
+        boolean hasNewParts = !parts.keySet().containsAll(indexes);
+        List<Part> own;
         try {
+            own = indexes.stream().map(this::part).toList();
+            parts.values().retainAll(own);
+            if (hasNewParts) {
+                requireRoomFor(own);
+            }
             if (own.stream().anyMatch(part -> part.draft.wholeAt() == null)) {
                 readRound(own);
                 return OptionalLong.empty();
@@ -154,8 +170,8 @@ public final class BackupWorker implements AutoCloseable {
                 return at;
             }
         } catch (TercetException e) {
-            if (e.code() == ErrorCode.INTERNAL) {
-                // The next backup must not go on from rows that have failed a check.
+            // The next backup must not go on from rows that have failed a check.
+            if (e.code() == ErrorCode.INTERNAL || (e.code() == ErrorCode.DISK_FULL && !areDraftsWorthTheirRoom())) {
                 drafts.discard("");
             }
             throw e;
@@ -185,6 +201,29 @@ public final class BackupWorker implements AutoCloseable {
             part.post(false);
             return part;
         });
+    }
+
+    /** Nobody knows yet how large a difference will be, so for that the place need only have room for one file. */
+    private void requireRoomFor(List<Part> own) {
+        FolderLocation scratch = drafts.files();
+        long draftBytes = own.stream()
+                .filter(part -> part.draft.state().cursor() != null)
+                .mapToLong(part -> Math.max(0, roomPerPart - part.draft.bytes()))
+                .sum();
+        scratch.room().require(job.scratch, draftBytes);
+        if (job.location instanceof FolderLocation place) {
+            boolean isFull = job.chainMillis == 0 || Backup.watermarks(place).isEmpty();
+            long unstored = own.stream().filter(part -> part.stored == null).count();
+            long storedBytes = isFull ? roomPerPart * unstored : BackupWriter.FILE_BYTES;
+            boolean sharesDisk = place.room().device().equals(scratch.room().device());
+            place.room().require(place.root(), storedBytes + (sharesDisk ? draftBytes : 0));
+        }
+    }
+
+    /** They are only copies, so they go once their disk is down to its reserve, which a node may be using up. */
+    private boolean areDraftsWorthTheirRoom() {
+        return drafts.files().room().fits(BackupWriter.FILE_BYTES)
+                && parts.values().stream().anyMatch(part -> part.draft.state().pages() > 0);
     }
 
     /** Parts that have been begun move along with the others, so that the cluster need keep no old changes for them. */
@@ -234,7 +273,7 @@ public final class BackupWorker implements AutoCloseable {
                 some,
                 watermark,
                 windows,
-                (part, reader) -> part.draft.read(reader, watermark, windows.slackMillis(), rows -> {
+                (part, reader) -> part.draft.read(reader, watermark, windows, rows -> {
                     progress.advance(rows);
                     source.giveWay();
                 }));
@@ -251,7 +290,7 @@ public final class BackupWorker implements AutoCloseable {
             watermark = Math.max(watermark, at);
             moveEach(open, at, windows, (part, reader) -> {
                 part.stored = null;
-                part.draft.close(reader, at, windows.slackMillis());
+                part.draft.close(reader, at, windows);
                 progress.advance(1);
             });
         }
@@ -290,16 +329,13 @@ public final class BackupWorker implements AutoCloseable {
         progress.begin("storing the backup", some.size());
         EdgeCode code = codeAt(at);
         forEach(some, Runtime.getRuntime().maxMemory() / STORING_BYTES, (part, _) -> {
-            try (PartRows rows = new PartRows(code, job.scratch)) {
-                part.draft.into(rows);
-                part.stored = writer.store(code, part.index, source.parts(), rows);
-            }
+            part.stored = writer.store(code, part.index, source.parts(), part.draft.rows(code));
             part.post(false);
         });
     }
 
     private EdgeCode codeAt(long at) {
-        return new EdgeCode(at, new Windows(source.retention()).secondsAt(at), EdgeCode.DATE_BITS);
+        return new Windows(source.retention()).codeAt(at);
     }
 
     private static Sums sumOf(List<Board.Note> notes) {

@@ -1,19 +1,15 @@
 package dev.tercet.backup;
 
-import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
-import dev.tercet.model.Crc;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
-import dev.tercet.model.PackedReader;
-import dev.tercet.model.PackedWriter;
-import dev.tercet.model.TercetException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,21 +72,25 @@ final class Draft {
     /**
      * Moves on to the watermark, and reads one more round of edges if it lacks any.
      *
-     * @param slackMillis for so long an edge may be seen again without a change of its age
      * @param afterPage is given the number of rows
      */
-    void read(ShareReader reader, long watermark, long slackMillis, IntConsumer afterPage) {
+    void read(ShareReader reader, long watermark, Windows windows, IntConsumer afterPage) {
         if (state.cursor != null || state.watermark < watermark) {
             pages = state.pages;
             sums = state.sums;
             String from = Objects.requireNonNullElse(state.cursor, share() + "/" + state.watermark);
             int most = state.cursor == null ? Integer.MAX_VALUE : ShareReader.PAGES_A_ROUND;
+            EdgeCode code = windows.codeAt(watermark);
+            // For so long an edge may be seen again without a change of its age.
+            long slackMillis = windows.slackMillis();
             String next = reader.read(ExportTable.AGES, from, watermark, most, page -> {
                 for (long[] row : page.rows()) {
-                    sums = sums.plusEdge(row[0], row[1], PartRows.signOf(row));
+                    sums = sums.plusEdge(row[0], row[1], DraftPage.signOf(row));
                     row[2] += row[2] == page.watermark() ? slackMillis : 0;
                 }
-                keep("edges-", page);
+                if (page.rows().length > 0) {
+                    folder.files().write(name("edges-" + pages++), DraftPage.ofEdges(page.rows(), code));
+                }
                 afterPage.accept(page.rows().length);
             });
             save(new State(parts, Math.min(state.began, watermark), watermark, next, pages, sums));
@@ -101,25 +101,32 @@ final class Draft {
     }
 
     /** Reads the last changes, and the subscribers. The watermark must not be before {@link #wholeAt}. */
-    void close(ShareReader reader, long watermark, long slackMillis) {
+    void close(ShareReader reader, long watermark, Windows windows) {
         whole.tailMap(watermark, false).clear();
         save(whole.lastEntry().getValue());
-        read(reader, watermark, slackMillis, _ -> {});
+        read(reader, watermark, windows, _ -> {});
         pages = 0;
         sums = state.sums;
         reader.read(ExportTable.SUBSCRIBERS, share(), watermark, Integer.MAX_VALUE, page -> {
             Arrays.stream(page.rows()).forEach(row -> sums = sums.plusSubscriber(row[0], row[1], row[2]));
-            keep("counts-", page);
+            if (page.rows().length > 0) {
+                folder.files().write(name("counts-" + pages++), DraftPage.ofSubscribers(page.rows()));
+            }
         });
         closed = new Closed(watermark, state.pages, pages, sums);
     }
 
     /** It must be closed. */
-    void into(PartRows rows) {
+    PartRows rows(EdgeCode code) {
         Closed at = Objects.requireNonNull(closed);
-        forEachRow("edges-", at.edgePages, ExportTable.AGES, rows::addEdge);
-        forEachRow("counts-", at.countPages, ExportTable.SUBSCRIBERS, rows::addSubscriber);
+        PartRows rows = new PartRows(code, files("edges-", at.edgePages), files("counts-", at.countPages));
         Sums.require(rows.sums().equals(at.sums), "the sorted rows of a part differ from those that were read");
+        return rows;
+    }
+
+    /** What it takes on the disk. */
+    long bytes() {
+        return folder.bytesIn(name(""));
     }
 
     private String share() {
@@ -147,38 +154,10 @@ final class Draft {
         state = next;
     }
 
-    /** Each number is a zigzag varint of its difference from the one above it. A checksum ends the file. */
-    private void keep(String kind, Answers.ExportPage page) {
-        if (page.rows().length > 0) {
-            PackedWriter out = new PackedWriter(0);
-            long[] above = new long[page.rows()[0].length];
-            for (long[] row : page.rows()) {
-                for (int column = 0; column < above.length; column++) {
-                    out.varint(PairCodec.zigzag(row[column] - above[column]));
-                }
-                above = row;
-            }
-            out.fixed(Integer.toUnsignedLong(Crc.of(out.toArray())), Integer.BYTES);
-            folder.files().write(name(kind + pages++), out.toArray());
-        }
-    }
-
-    private void forEachRow(String kind, int count, ExportTable table, Consumer<long[]> sink) {
-        for (int page = 0; page < count; page++) {
-            byte[] file = folder.files().read(name(kind + page)).orElse(new byte[0]);
-            byte[] body = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
-            PackedReader checksum = new PackedReader(Arrays.copyOfRange(file, body.length, file.length));
-            if (body.length == 0 || (int) checksum.fixed(Integer.BYTES) != Crc.of(body)) {
-                throw new TercetException(
-                        ErrorCode.INTERNAL,
-                        folder.files().describe(name(kind + page))
-                                + " does not read back as it was written; take the backup again");
-            }
-            long[] row = new long[table.columns().size()];
-            for (PackedReader in = new PackedReader(body); in.hasMore(); sink.accept(row)) {
-                Arrays.setAll(row, column -> row[column] + PairCodec.unzigzag(in.varint()));
-            }
-        }
+    private List<Path> files(String kind, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(page -> folder.files().root().resolve(name(kind + page)))
+                .toList();
     }
 
     private String name(String file) {

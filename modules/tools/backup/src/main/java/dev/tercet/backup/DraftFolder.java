@@ -11,43 +11,52 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A private folder that outlives a backup which fails, so that the next one with the same purpose goes on from there. */
 final class DraftFolder implements AutoCloseable {
     private final Path path;
+    private final Function<Path, DiskRoom> disks;
     private final FileChannel lock;
     private final boolean canBeFoundAgain;
 
-    private DraftFolder(Path path, boolean canBeFoundAgain) throws IOException {
+    private DraftFolder(Path path, Function<Path, DiskRoom> disks, boolean canBeFoundAgain) throws IOException {
         this.path = path;
+        this.disks = disks;
         this.canBeFoundAgain = canBeFoundAgain;
         lock = FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
 
     /** If the usual folder is in use, or is another user's, this is a new one. */
-    static DraftFolder open(Path scratch, String purpose) {
+    static DraftFolder open(Path scratch, String purpose, Function<Path, DiskRoom> disks) {
         try {
             Path fresh = Files.createTempDirectory(scratch, "tercet-backup-");
             String name =
                     "tercet-backup-" + Manifest.sha256(purpose.getBytes(UTF_8)).substring(0, 16);
-            new FolderLocation(scratch).claim(name);
+            new FolderLocation(scratch, disks).claim(name);
             if (Files.getOwner(scratch.resolve(name), LinkOption.NOFOLLOW_LINKS).equals(Files.getOwner(fresh))) {
-                DraftFolder usual = new DraftFolder(scratch.resolve(name), true);
+                DraftFolder usual = new DraftFolder(scratch.resolve(name), disks, true);
                 if (usual.tryLock()) {
                     Files.delete(fresh);
                     return usual;
                 }
                 usual.close();
             }
-            return new DraftFolder(fresh, false);
+            return new DraftFolder(fresh, disks, false);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    Location files() {
-        return new FolderLocation(path);
+    FolderLocation files() {
+        return new FolderLocation(path, disks);
+    }
+
+    long bytesIn(String folder) {
+        return files().files(folder).stream()
+                .mapToLong(file -> path.resolve(folder, file).toFile().length())
+                .sum();
     }
 
     /** @param folder one within this one, or empty for everything */

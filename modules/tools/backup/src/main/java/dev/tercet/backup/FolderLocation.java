@@ -13,12 +13,21 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Backups in a folder. The folders that it creates are closed to other users, since a backup says who called whom. */
-record FolderLocation(Path root) implements Location {
+/**
+ * Backups in a folder. The folders that it creates are closed to other users, since a backup says who called whom.
+ *
+ * @param disks measures the disk of a folder, which it does before every write
+ */
+record FolderLocation(Path root, Function<Path, DiskRoom> disks) implements Location {
     private static final FileAttribute<?> PRIVATE =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+    DiskRoom room() {
+        return disks.apply(root);
+    }
 
     @Override
     public boolean claim(String folder) {
@@ -34,6 +43,7 @@ record FolderLocation(Path root) implements Location {
 
     @Override
     public void write(String name, byte[] bytes) {
+        room().require(root, bytes.length);
         Path file = root.toAbsolutePath().resolve(name);
         Path folder = file.resolveSibling("");
         try {

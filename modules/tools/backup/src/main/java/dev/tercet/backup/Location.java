@@ -8,7 +8,7 @@ import java.util.Optional;
 public interface Location extends AutoCloseable {
     /** @param text a folder, or {@code s3://BUCKET/PREFIX} */
     static Location of(String text) {
-        return text.startsWith("s3://") ? S3Location.of(text) : new FolderLocation(Path.of(text));
+        return text.startsWith("s3://") ? S3Location.of(text) : new FolderLocation(Path.of(text), DiskRoom::of);
     }
 
     /** The file appears whole or not at all, and is durable once this returns. */

@@ -5,6 +5,15 @@ abstract class Pairs {
     long first;
     long second;
 
+    static Pairs none() {
+        return new Pairs() {
+            @Override
+            boolean next() {
+                return false;
+            }
+        };
+    }
+
     /** Moves to the next pair, and returns false if there is none. */
     abstract boolean next();
 

@@ -17,6 +17,10 @@ record Windows(Privacy.Retention retention) {
                 .orElse(0L);
     }
 
+    EdgeCode codeAt(long watermark) {
+        return new EdgeCode(watermark, secondsAt(watermark), EdgeCode.DATE_BITS);
+    }
+
     boolean changeBetween(long from, long to) {
         return retention.eras().stream()
                 .anyMatch(era -> !hasBegun(era, from) && hasBegun(era, to) && era.seconds() != secondsAt(from));

@@ -174,9 +174,9 @@ class BackupTest {
         OnePart part = new OnePart(100, 0, scratch);
         for (long i = 0; i < count; i++) {
             long smaller = 1 + i * 1_000_003 % count;
-            part.rows.addEdge(smaller, farFrom(smaller), 0, 0);
-            part.rows.addSubscriber(smaller, 0, 1);
-            part.rows.addSubscriber(farFrom(smaller), 0, 1);
+            part.addEdge(smaller, farFrom(smaller), 0, 0);
+            part.addSubscriber(smaller, 0, 1);
+            part.addSubscriber(farFrom(smaller), 0, 1);
         }
         assertThat(part.finish(location, graph.cluster, false, _ -> {})
                         .edgeTable()
@@ -205,11 +205,26 @@ class BackupTest {
     }
 
     @Test
+    void scratchFilesHoldMoreThanOneRunOfTheLongestPairs() {
+        long count = Sorter.RUN_PAIRS + 1_000;
+        long[] expected = {0};
+        try (Sorter sorter = new Sorter(scratch)) {
+            for (long first = count - 1; first >= 0; first--) {
+                sorter.add(first, first % 2 * Long.MAX_VALUE);
+            }
+            sorter.sorted()
+                    .forEach((first, second) ->
+                            expected[0] += first == expected[0] && second == first % 2 * Long.MAX_VALUE ? 1 : 0);
+        }
+        assertThat(expected[0]).isEqualTo(count);
+    }
+
+    @Test
     void edgesThatDoNotMatchTheTalliesAreNotStored() {
         OnePart part = new OnePart(100, 0, scratch);
-        part.rows.addEdge(5, 301, 0, 0);
-        part.rows.addSubscriber(5, 0, 1);
-        part.rows.addSubscriber(300, 0, 1);
+        part.addEdge(5, 301, 0, 0);
+        part.addSubscriber(5, 0, 1);
+        part.addSubscriber(300, 0, 1);
         assertThatThrownBy(() -> part.finish(location, graph.cluster, false, _ -> {}))
                 .hasMessageContaining("do not match");
         assertThat(folder).isEmptyDirectory();
@@ -219,9 +234,9 @@ class BackupTest {
     @Test
     void goldenBytes() throws IOException {
         OnePart part = new OnePart(100, 0, scratch);
-        part.rows.addEdge(5, 300, 0, 0);
-        part.rows.addSubscriber(5, 0, 1);
-        part.rows.addSubscriber(300, 0, 1);
+        part.addEdge(5, 300, 0, 0);
+        part.addSubscriber(5, 0, 1);
+        part.addSubscriber(300, 0, 1);
         part.finish(location, graph.cluster, false, _ -> {});
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("100/edges-0"))))
                 .isEqualTo("8014d80400");
@@ -262,17 +277,17 @@ class BackupTest {
         long longAgo = midnight - 91 * day;
         OnePart part = new OnePart(midnight + 90_000, 0, scratch);
         for (long other = 2; other <= 4; other++) {
-            part.rows.addEdge(1, other, 0, yesterday);
-            part.rows.addEdge(1, Numbers.MAX - other, 0, longAgo);
+            part.addEdge(1, other, 0, yesterday);
+            part.addEdge(1, Numbers.MAX - other, 0, longAgo);
         }
         for (long other = 3; other <= 4; other++) {
-            part.rows.addEdge(1, other, ExportTable.NONE, midnight - 2 * day);
-            part.rows.addEdge(1, Numbers.MAX - other, ExportTable.NONE, 0);
+            part.addEdge(1, other, ExportTable.NONE, midnight - 2 * day);
+            part.addEdge(1, Numbers.MAX - other, ExportTable.NONE, 0);
         }
-        part.rows.addEdge(1, 4, 0, midnight + 60_000);
-        part.rows.addEdge(1, Numbers.MAX - 4, 0, midnight - 90 * day);
-        part.rows.addSubscriber(1, 0, 4);
-        Stream.of(2L, 4L, Numbers.MAX - 4, Numbers.MAX - 2).forEach(other -> part.rows.addSubscriber(other, 0, 1));
+        part.addEdge(1, 4, 0, midnight + 60_000);
+        part.addEdge(1, Numbers.MAX - 4, 0, midnight - 90 * day);
+        part.addSubscriber(1, 0, 4);
+        Stream.of(2L, 4L, Numbers.MAX - 4, Numbers.MAX - 2).forEach(other -> part.addSubscriber(other, 0, 1));
         part.finish(location, graph.cluster, false, _ -> {});
         Backup backup = Backup.open(location, null);
         EdgeCode code = backup.manifest().edgeCode();

@@ -84,9 +84,9 @@ final class Model {
     Manifest backUp(Location location, long watermark, Path scratch, boolean full) {
         OnePart part = new OnePart(watermark, retentionS, scratch);
         edges().reversed()
-                .forEach(edge -> part.rows.addEdge(
+                .forEach(edge -> part.addEdge(
                         edge.getFirst(), edge.getLast(), Math.min(lastSeen, watermark), firstSeen.applyAsLong(edge)));
-        rows.forEach((number, row) -> part.rows.addSubscriber(number, triangles(number), row.size()));
+        rows.forEach((number, row) -> part.addSubscriber(number, triangles(number), row.size()));
         part.alerts.addAll(alerts);
         part.chainMillis = chainMillis;
         return part.finish(location, cluster, full, warnings::add);

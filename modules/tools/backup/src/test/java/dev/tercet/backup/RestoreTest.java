@@ -74,6 +74,7 @@ class RestoreTest {
     private long watermark;
     private Moment moment = Moment.LATEST;
     private int pagesToFail;
+    private Function<Path, DiskRoom> disks = DiskRoom::of;
 
     @BeforeEach
     void backUp() {
@@ -587,6 +588,59 @@ class RestoreTest {
         assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
     }
 
+    /** With 15 bytes an edge there is room for the drafts, but not for a first backup on the same disk. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 15})
+    void aBackupThatWillNotFitIsRefusedBeforeItReadsAPage(int bytesAnEdge) {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        long roomBytes = (long) bytesAnEdge * graph.edges().size();
+        disks = _ -> diskWith(roomBytes);
+        location = new FolderLocation(folder.resolve("first"), disks);
+
+        assertThatThrownBy(() ->
+                        backUpWithAges(arguments -> assertThat(arguments[0]).isNotInstanceOf(ExportTable.class)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.DISK_FULL)
+                .hasMessageContainingAll(folder.toString(), "--scratch");
+        assertThat(folder).isDirectoryNotContaining("glob:**/tercet-backup-*");
+    }
+
+    @Test
+    void draftsGiveTheirRoomBackWhenTheirDiskRunsShort() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        int[] calls = {0};
+        disks = _ -> diskWith(calls[0] < 10 ? 1L << 30 : 0);
+
+        assertThatThrownBy(() -> backUpWithAges(_ -> calls[0]++))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.DISK_FULL);
+        assertThat(calls[0]).isEqualTo(10);
+        assertThat(folder).isDirectoryNotContaining("glob:**/tercet-backup-*");
+    }
+
+    @Test
+    void aBackupLeavesTheReserveOfItsPlaceAndGoesOnOnceThereIsRoom() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        long[] roomBytes = {1L << 30};
+        location = new FolderLocation(folder.resolve("backups"), _ -> diskWith(roomBytes[0]));
+        List<Object> asked = new ArrayList<>();
+        Consumer<Object[]> noting = arguments -> asked.add(arguments[0] == ExportTable.AGES ? arguments[2] : "");
+        Consumer<Object[]> filling = arguments -> roomBytes[0] = arguments[0] == ExportTable.AGES ? 0 : roomBytes[0];
+
+        assertThatThrownBy(() -> backUpWithAges(noting.andThen(filling)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.DISK_FULL);
+        roomBytes[0] = 1L << 30;
+        long taken = backUpWithAges(noting).watermark();
+
+        assertThat(asked).as("a part is begun only once").containsOnlyOnce("0/6");
+        assertThat(Model.edgesOf(Backup.open(location, taken))).isEqualTo(graph.edges());
+    }
+
+    private static DiskRoom diskWith(long bytesAboveTheReserve) {
+        return new DiskRoom("disk", (2L << 30) + bytesAboveTheReserve, 100L << 30);
+    }
+
     private Manifest backUpWithAges(Consumer<Object[]> beforeEachCall) {
         try (BackupWorker worker = worker(cluster(beforeEachCall), null, 300, _ -> true)) {
             return Backup.open(location, finish(worker)).manifest();
@@ -657,7 +711,8 @@ class RestoreTest {
                 source,
                 new BackupWorker.Job(location, name, moment, Long.MAX_VALUE, folder, pageRows),
                 Runnable::run,
-                new Progress());
+                new Progress(),
+                disks);
     }
 
     private void assertExactAt(long stamp) {

@@ -1,0 +1,177 @@
+package dev.tercet.backup;
+
+import dev.tercet.api.ExportTable;
+import dev.tercet.model.Crc;
+import dev.tercet.model.Dates;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The file of one page of a {@link Draft}. It is sorted, and packed as in a backup. So a draft takes about as much room as
+ * its part of a full backup, and its pages are merged without a second copy.
+ *
+ * <p>A file is a series of blocks, each after its length and checksum. A length of -1 ends it.
+ */
+final class DraftPage {
+    /** A merge holds one block of every page, and a large part has thousands of pages. */
+    private static final int BLOCK_BYTES = 4 << 10;
+
+    /** A block's length and checksum, its last pair and the next length all fit in this much more. */
+    private static final int MOST_EXTRA_BYTES = 64;
+
+    private static final int END = -1;
+
+    /**
+     * The first block of a page of edges. Their pairs are {@link Edits} with one more bit below the first number.
+     *
+     * @param latest when an edge with that bit was last seen, since the code has no stamp beyond its watermark
+     */
+    private record Header(EdgeCode code, long latest) {}
+
+    private DraftPage() {}
+
+    /** 1 if a row of {@link ExportTable#AGES} adds its edge, -1 if it removes it, and 0 if it only gives it a new age. */
+    static int signOf(long[] row) {
+        return row[2] == ExportTable.NONE ? -1 : row[3] == ExportTable.NONE ? 0 : 1;
+    }
+
+    /** @param rows of {@link ExportTable#AGES}, with those of one edge in the order of time */
+    static byte[] ofEdges(long[][] rows, EdgeCode code) {
+        long latest = Arrays.stream(rows).mapToLong(row -> row[2]).max().orElse(0);
+        return fileOf(blocks -> {
+            blocks.accept(Json.write(new Header(code, latest)));
+            PairCodec.Writer pairs = new PairCodec.Writer(BLOCK_BYTES, code.dateBits(), blocks);
+            sorted(rows).forEachOrdered(row -> {
+                int sign = signOf(row);
+                int kind = sign > 0 ? Edits.ADDS : sign < 0 ? Edits.REMOVES : Edits.RENEWS;
+                int isLatest = row[2] > code.watermark() ? 1 : 0;
+                code.add(
+                        row[0],
+                        row[1],
+                        row[2],
+                        sign > 0 ? Dates.of(row[3]) : Dates.NONE,
+                        (first, second) -> pairs.add((first << Edits.KIND_BITS | kind) << 1 | isLatest, second));
+            });
+            pairs.flush();
+        });
+    }
+
+    /** @param rows of {@link ExportTable#SUBSCRIBERS} */
+    static byte[] ofSubscribers(long[][] rows) {
+        return fileOf(blocks -> {
+            PairCodec.Writer pairs = new PairCodec.Writer(BLOCK_BYTES, 0, blocks);
+            sorted(rows).forEachOrdered(row -> {
+                pairs.add(2 * row[0], row[2]);
+                pairs.add(2 * row[0] + 1, row[1]);
+            });
+            pairs.flush();
+        });
+    }
+
+    /** @param code in which the edits are wanted. Its watermark is not before that of the page's own. */
+    static Pairs edits(Path file, EdgeCode code) {
+        Blocks blocks = new Blocks(file);
+        Header header = Json.read(blocks.next(), Header.class);
+        EdgeCode then = header.code;
+        Pairs kept = PairCodec.read(blocks, then.dateBits());
+        return new Pairs() {
+            private final PairSink asEdit = (edge, rest) -> {
+                first = edge << Edits.KIND_BITS | Edits.kind(kept.first >>> 1);
+                second = rest;
+            };
+
+            @Override
+            boolean next() {
+                if (!kept.next()) {
+                    return false;
+                }
+                long edge = kept.first >>> 1 >>> Edits.KIND_BITS;
+                long lastSeen = (kept.first & 1) == 0 ? then.lastSeen(kept.second) : header.latest;
+                code.add(then.smaller(edge), then.larger(edge, kept.second), lastSeen, then.date(kept.second), asEdit);
+                return true;
+            }
+        };
+    }
+
+    static Pairs counts(Path file) {
+        return PairCodec.read(new Blocks(file), 0);
+    }
+
+    /** The sort is stable. */
+    private static Stream<long[]> sorted(long[][] rows) {
+        return Arrays.stream(rows)
+                .sorted(Comparator.<long[]>comparingLong(row -> row[0]).thenComparingLong(row -> row[1]));
+    }
+
+    private static byte[] fileOf(Consumer<Consumer<byte[]>> blocks) {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        blocks.accept(block -> file.writeBytes(ByteBuffer.allocate(2 * Integer.BYTES + block.length)
+                .putInt(block.length)
+                .putInt(Crc.of(block))
+                .put(block)
+                .array()));
+        file.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(END).array());
+        return file.toByteArray();
+    }
+
+    /** It opens the file for each block, since a process may not keep thousands open. */
+    private static final class Blocks implements Iterator<byte[]> {
+        private final Path file;
+        private long offset;
+        private boolean hasEnded;
+
+        Blocks(Path file) {
+            this.file = file;
+        }
+
+        @Override
+        public boolean hasNext() {
+            return !hasEnded;
+        }
+
+        @Override
+        public byte[] next() {
+            ByteBuffer bytes = ByteBuffer.wrap(read());
+            int room = bytes.remaining() - 3 * Integer.BYTES;
+            int length = room > 0 ? bytes.getInt() : 0;
+            requireIntact(length > 0 && length <= room);
+            int checksum = bytes.getInt();
+            byte[] block = new byte[length];
+            hasEnded = bytes.get(block).getInt() == END;
+            requireIntact(Crc.of(block) == checksum && hasEnded != bytes.hasRemaining());
+            offset += 2L * Integer.BYTES + length;
+            return block;
+        }
+
+        private byte[] read() {
+            try (FileChannel channel = FileChannel.open(file)) {
+                return Channels.newInputStream(channel.position(offset)).readNBytes(BLOCK_BYTES + MOST_EXTRA_BYTES);
+            } catch (NoSuchFileException lost) {
+                return new byte[0];
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private void requireIntact(boolean holds) {
+            if (!holds) {
+                throw new TercetException(
+                        ErrorCode.INTERNAL, file + " does not read back as it was written; take the backup again");
+            }
+        }
+    }
+}
