@@ -93,7 +93,7 @@ Refusals began after a minute, and the cluster took 2.8M/s for 155 s. Once the h
 A step reads about a million entries of a part on one thread, inside the epoch. The seconds after the shadows' sample, once a minute, had as many slow batches. Taking both off the epoch's path is the next thing to try.
 Oslo's driver also saw a few stalls of up to 5 s that no other did, and its own p99 was 3.7 s. We did not find their cause.
 
-**4. A cold start under load.** Admission guessed 7.2M/s from the threads, and let the producers' backlog in on cold caches. T stayed over 15 s old for more than two minutes after ingest had resumed, which breaks a promise.
+**4. A cold start under load.** Admission guessed 7.2M/s from the threads, and let the producers' backlog in on cold caches. T stayed over 15 s old for more than two minutes after ingest had resumed, which breaks a promise. [The present rule has the same fault](bugs/cold-caches-after-a-restart.md).
 
 ## Faults
 

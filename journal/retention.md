@@ -91,7 +91,31 @@ Three nodes of `7acabab5` took 300 records a second, with a retention of 60 s, a
 | Threads | 444 | 461 | 444 | 452 | 444 |
 | Descriptors | 1,616 | 2,061 | 2,522 | 2,921 | 3,202 |
 
-The heap flattens. Most of its growth was in the bounded caches of `Dealer` and `Scales`, but some tree map, which we have not identified, gained 16,000 entries on a node in the last hour.
+The heap flattens. Most of its growth was in the bounded caches of `Dealer` and `Scales`, but some tree map gained 16,000 entries on a node in the last hour.
 
-**The descriptors do not level off.** We had expected them to after two hours, when the first receipts expire. They are the bookies' entry logs, and a node gains about four for every five purges, of which this run had one every 12.5 s.
-By arithmetic, the default settings would give about one an hour. Why the old files stay is not known.
+**The descriptors did not level off.** We had expected them to after two hours, when the first receipts expire. They are the bookies' entry logs, and a node gains about four for every five purges, of which this run had one every 12.5 s.
+
+### Why they grew, and where they stop
+
+We took both for leaks, and neither is one.
+
+**The entry logs hold receipts.** Each purge ends the current entry logs. Compaction copies what is alive in each into a file of its own, and never merges them. Those files had 2 to 5 kB each, all of the same two long-lived ledgers.
+A ledger of receipts is written for 30 minutes, kept for two hours from its end, and trimmed in steps of ten minutes. So the first one goes after 150 to 160 minutes, and the run had ended just too soon.
+BookKeeper's other compactor would merge the files, but it writes into the log that new entries go to, which a failure could then damage. A few hundred descriptors are not worth that.
+
+**The tree map is `VoterFiles.zxids`**, the transactions since the voter's last snapshot. It grows to between 10,000 and 20,000 entries and is then emptied, so two samples can differ by 16,000.
+Heap dumps showed that, and the next largest had reached their bounds: 600 checksums in each `Comparer`, and 1,800 seconds in `Inflow`.
+
+We repeated the run at `b87bfda4`, with those three times of the receipts divided by 20.
+
+| Minute | 1 | 4 | 7 | 12 | 16 | 20 | 24 | 31 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Entry logs | 15 | 49 | 85 | 90 | 85 | 89 | 91 | 87 |
+| Descriptors | 1,444 | 1,492 | 1,531 | 1,532 | 1,532 | 1,511 | 1,531 | 1,519 |
+| Entries of tree maps, thousands | 11 | 28 | 41 | 47 | 25 | 40 | 18 | 44 |
+| Live heap, MB | 108 | 116 | 122 | 126 | 128 | 132 | 134 | 141 |
+
+The heap was still filling the caches of `Dealer` and `Scales`.
+
+**No deleted file was open** in any minute's sample, so none kept erased numbers on the disk. `FileReplacementTest` now checks that after a purge.
+BookKeeper's source leaves one narrow way to it, which we have not seen happen: it closes an entry log just before it deletes it, and a read that had found its place before the compaction could open it again in between.

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -37,7 +39,30 @@ class FileReplacementTest {
 
             assertThat(hasSecret(cluster.data(0).toFile())).isFalse();
             assertThat(answer(() -> ledgers.countIntact("host-0", live, 0))).isOne();
+
+            Path bookie = cluster.data(0).resolve("bookie").toRealPath();
+            assertThat(openFiles(bookie)).isNotEmpty();
+            Outcomes.await(
+                    "no deleted file is open",
+                    () -> openFiles(bookie).stream().noneMatch(file -> file.endsWith(" (deleted)")));
         }
+    }
+
+    /** A deleted file keeps its bytes on the disk for as long as it is open. */
+    private static List<String> openFiles(Path folder) throws IOException {
+        Path descriptors = Path.of("/proc/self/fd");
+        List<Path> files = new ArrayList<>();
+        for (String descriptor : Folders.names(descriptors)) {
+            try {
+                files.add(Files.readSymbolicLink(descriptors.resolve(descriptor)));
+            } catch (NoSuchFileException closed) {
+                // It was closed after the listing.
+            }
+        }
+        return files.stream()
+                .filter(file -> file.startsWith(folder))
+                .map(Path::toString)
+                .toList();
     }
 
     private static long write(Ledgers ledgers, byte[] entry) throws Exception {
