@@ -8,7 +8,7 @@ The copy won the election, one of the newest folders was overwritten from it, an
 **Cause.** The nodes can ask the registry only once it has a leader. That election gives the copies a newer epoch than the newest disks have, and ZooKeeper goes by the epoch.
 
 **Fix.** The voters compare their pasts before they vote. Every second, the leader adds a beat to a document under a random token (`Lineage`), and each beat proves that the one before it was committed.
-A voter that is ahead of another, but lacks a beat that the other has seen committed, has another past (`Forks`). One whose past differs from a majority's counts as empty. If there is no such majority, nobody starts, and the log names the voters and the remedy.
+A voter that is ahead of another, but lacks a beat that the other has seen committed, has another past (`Forks`). One whose past differs from a majority's counts as empty. If there is no such majority, nobody starts, and the log names the voters and the remedy. Retired voters count among those of whom a majority is needed, but cannot help to make it.
 A newest disk that is outvoted by copies is kept too, since its node finds the rollback before it gives up its state.
 
 That left a copy from the last two beats before the stop, since no later beat proved that what it lacked was committed. Two more rules catch it, down to a single write.
