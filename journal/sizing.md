@@ -14,20 +14,23 @@ They left out departures, outside numbers, change logs and half pages. They also
 | Tally | 40 bytes a number in memory, and twice 12 on disk | The same node |
 | History | 130 bytes of tally log for an edge that comes or goes | A graph of 10 triangles an edge. With 1.5 it is far less |
 | Reads | One for a lookup that has no half page, and two for a change | Half pages take half of the files' bytes. Only the home site reads |
-| A machine at any rate | Half a core | 0.23 while idle, and 0.64 at both 17,000 and 50,000 records/s for each |
+| A machine at any rate | 0.26 of a core | Fitted to the whole size. An idle node takes 0.23 |
 | A record | 0.5 µs to ingest. In each duty 0.5 to look it up, 0.9 more under retention, and 6 for a change | Fitted to 3.2 µs at ten machines' peak on `settled`, and to 7.1 µs on `paced` |
 | A read | 10 µs | 46,000 reads a second took half a core more. `fio` takes 6 µs on those virtual disks |
 
-These were fitted to a twelfth of the real size, before the whole had run. The same formulas give this for its 120 machines at 2M records/s.
+All but the machine's own cost were fitted to a twelfth of the real size, before the whole had run. The same formulas give this for its 120 machines at 2M records/s.
 
 | | Planned | Measured |
 |---|--:|--:|
-| Busy cores | 71 | 42 in the nodes, and 82 in the machines |
+| Busy cores | 42, after that fit | 42 in the nodes, and 82 in the machines |
 | Reads a second | 520,000 | 415,000 |
 | Least memory at Oslo, GB | 62 | 67 |
 | Disk at Oslo, GB | 580 | About 500 |
 
-**So the cores miss by more than a quarter.** The short runs on the twelfth included the first scrub and cold caches, and half of their nodes were voters. `CORES_PER_MACHINE` should be 0.26, which has not been changed yet. The plan has not been held against `settled` on one machine.
+**A wrong guess.** We first charged half a core for a machine, and so planned 71 cores. The short runs on the twelfth included the first scrub and cold caches, and half of their nodes were voters.
+
+**On one machine the plan is too low.** For `settled` at 3.23M records/s on ten nodes it gives 12 cores, where [27 were busy](../docs/performance.md#on-one-machine). It cannot describe a machine of under 1 GiB, so it takes that small graph to be cached.
+Its formula for reads would add about 7 cores, which is still just over a quarter short. That run was a peak, with ten nodes sharing one processor's caches, and we did not fit the costs to it.
 
 | With a retention of 90 days | 100 billion edges | 780 billion |
 |---|--:|--:|

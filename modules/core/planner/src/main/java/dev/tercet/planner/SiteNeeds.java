@@ -24,7 +24,7 @@ final class SiteNeeds {
     private static final double HISTORY_BYTES_PER_CHANGE = 130;
 
     // Processor time is that of all replicas together.
-    private static final double CORES_PER_MACHINE = 0.5;
+    private static final double CORES_PER_MACHINE = 0.26;
     private static final double INGEST_MICROS_PER_RECORD = 0.5;
     private static final double MICROS_PER_LOOKUP = 0.5;
     private static final double RETENTION_MICROS_PER_LOOKUP = 0.9;

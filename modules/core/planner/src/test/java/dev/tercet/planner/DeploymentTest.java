@@ -25,7 +25,7 @@ class DeploymentTest {
                 .isBetween(50L, 61L);
     }
 
-    /** The figures are twelve times those of Oslo's two machines in a twelfth of that graph. See journal/real-size.md. */
+    /** Oslo's cores are those of the whole run, and its bytes are scaled up from a twelfth of it. See journal/real-size.md. */
     @Test
     void itAgreesWithTheRunAtTheRealSize() {
         Topology topology = HALVARD.with(HALVARD.settings().withForgetting(2_251_338, 86_400));
@@ -35,7 +35,7 @@ class DeploymentTest {
                 .sites()
                 .getFirst();
         assertThat(oslo.machines()).isCloseTo(24, withinPercentage(10));
-        assertThat(oslo.busyCores()).isCloseTo(24 * 0.64, withinPercentage(25));
+        assertThat(oslo.busyCores()).isCloseTo(24 * 0.37, withinPercentage(25));
         assertThat(oslo.memoryBytes()).isCloseTo(24 * 2_570_000_000L, withinPercentage(25));
         assertThat(oslo.diskBytes()).isCloseTo(24 * 19_800_000_000L, withinPercentage(25));
     }
