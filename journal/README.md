@@ -20,6 +20,7 @@ The testers, reviewers and developers in these pages were language models. The c
 - [security](security.md): who gets in at the HTTP door, and how much they may hold.
 - [single-sign-on](single-sign-on.md): signing in without a key on the nodes, and replacing keys while they run.
 - [service-look-ups](service-look-ups.md): 20,000 single look-ups a second beside counting.
+- [rolling-restarts](rolling-restarts.md): what callers see while nodes restart one by one.
 - [changes-feed](changes-feed.md): listing changed counts without storing anything for it.
 - [cluster-format](cluster-format.md): changing the format without a stop, with a way back.
 - [containers](containers.md): an image without a daemon, and nodes behind forwarded addresses.

@@ -4,6 +4,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Lanes, their logs and receipts
 
+- [A handover leaves batches without a producer in doubt](handover-leaves-batches-in-doubt.md)
 - [After a loss of power, a lane waits for a machine that held only its spare](absent-spare-stops-a-lane.md) (**open**)
 - [Accepting a lane's loss halted the nodes, or did nothing](accepted-loss-halted-nodes.md)
 - [Batches hung at a stuck lane and at a paused node](batches-that-hung.md)
@@ -231,6 +232,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Links and gossip
 
+- [A returning site leader calls every link dead](returning-leader-called-links-dead.md)
 - [While catching up, gateways fetched the same feeds again and again](gateway-fetched-again.md)
 - [T waited for a home that its shadow had long passed](home-behind-narrow-links.md)
 - [One large epoch looked like a dead link](large-epoch-looks-like-silence.md)
@@ -357,6 +359,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Backups, restores and upgrades
 
+- [A stopping node said that it was ready, and dropped its requests](stopping-node-said-it-was-ready.md)
 - [A restored cluster took the old cluster's watermarks and cursors for its own](old-watermark-after-a-restore.md)
 - [A backup filled the disks of nodes](backup-filled-a-nodes-disk.md)
 - [A backup with retention failed on numbers of 13 digits](backup-failed-on-long-numbers.md)

@@ -3,6 +3,7 @@ package dev.tercet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Part;
@@ -42,6 +43,21 @@ class GossipTest {
         cluster.throughout(6_000 - FIRST_NEWS_MILLIS, this::assertAllSitesInReach);
         assertThat(cluster.at("b-3").peers().siteLeader()).isEqualTo("b-1");
         assertThat(cluster.running()).allMatch(node -> node.peers().liveNodes(1).size() == 3);
+    }
+
+    @Test
+    @KnownBug(page = "returning-leader-called-links-dead", failsWith = "the links of site b")
+    void aReturningLeaderCallsNoLinkAndNoNeighbourDead() {
+        world.machine("b-1").losePower();
+        world.runFor(6_000);
+        cluster.boot("b-1");
+        for (int millis = 0; millis < 2_000; millis += 5) {
+            world.runFor(5);
+            assertThat(List.of(0, 2))
+                    .as("the links of site b")
+                    .allMatch(site -> cluster.at("b-2").links().isLinkUp(1, site));
+            assertThat(cluster.at("a-1").peers().liveNodes(1)).contains("b-2", "b-3");
+        }
     }
 
     @Test

@@ -35,6 +35,9 @@ public final class ApiServer implements AutoCloseable {
     private static final int ACCEPT_QUEUE = 1_024;
     private static final long HSTS_S = 31_536_000;
 
+    /** A usual request ends within this. A watch never does, so a stop cannot wait for all. */
+    private static final long DRAIN_MS = 1_000;
+
     /**
      * @param port 0 for any
      * @param tls null for plain HTTP
@@ -61,6 +64,7 @@ public final class ApiServer implements AutoCloseable {
     private final AuditLog audit;
     private final AuditCounts auditCounts;
     private final Metrics metrics;
+    private final RecentStatus status;
     private final Ticker ticker;
     private final Server server;
     private final ServerConnector connector;
@@ -74,7 +78,7 @@ public final class ApiServer implements AutoCloseable {
         auditCounts = new AuditCounts(audit);
         ticker = new Ticker(backend.answers());
         Connections connections = new Connections(limits.connections(), limits.timeoutMs());
-        RecentStatus status = new RecentStatus(backend.operations());
+        status = new RecentStatus(backend.operations());
         metrics = new Metrics(status, connections);
         Gate gate = new Gate(
                 options.tokens(),
@@ -149,6 +153,20 @@ public final class ApiServer implements AutoCloseable {
 
     List<Route> routes() {
         return routes;
+    }
+
+    /** Makes {@code /readyz} fail, so that load balancers turn away while everything else is still served. */
+    public void announceStop() {
+        status.announceStop();
+    }
+
+    /** Takes no more connections, ends each open one after its next reply, and waits a moment for that. */
+    public void drain() {
+        connector
+                .shutdown()
+                .copy()
+                .completeOnTimeout(null, DRAIN_MS, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** Drops the connections. A batch in flight gets no reply, so its outcome is unknown. */

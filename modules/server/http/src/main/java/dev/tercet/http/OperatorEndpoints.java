@@ -170,7 +170,7 @@ final class OperatorEndpoints {
 
     private void ready(Exchange exchange) throws IOException {
         if (!status.isReady()) {
-            throw new TercetException(ErrorCode.NOT_READY, "this node is joining the cluster or catching up");
+            throw new TercetException(ErrorCode.NOT_READY, "this node is joining the cluster, catching up or stopping");
         }
         exchange.reply(Map.of("ready", true));
     }

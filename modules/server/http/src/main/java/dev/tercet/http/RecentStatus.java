@@ -16,6 +16,7 @@ final class RecentStatus {
     private long readNanos = System.nanoTime() - MAX_AGE_NANOS;
     private Optional<Status> status = Optional.empty();
     private boolean ready;
+    private volatile boolean isStopping;
 
     RecentStatus(Operations operations) {
         this.operations = operations;
@@ -37,6 +38,10 @@ final class RecentStatus {
     }
 
     synchronized boolean isReady() {
-        return get().isPresent() && ready;
+        return !isStopping && get().isPresent() && ready;
+    }
+
+    void announceStop() {
+        isStopping = true;
     }
 }

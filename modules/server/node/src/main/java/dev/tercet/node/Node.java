@@ -179,7 +179,7 @@ public final class Node {
                     scheduler,
                     network,
                     bridge,
-                    scope -> join(platforms.apply(scope), storage, network),
+                    scope -> join(platforms.apply(scope), storage, network, server),
                     storage::awaitRestore);
             throw new TercetException(ErrorCode.CONFLICT, reason);
         } catch (ExecutionException e) {
@@ -189,7 +189,7 @@ public final class Node {
         }
     }
 
-    private Engine join(Platform platform, Storage storage, HostNetwork network) {
+    private Engine join(Platform platform, Storage storage, HostNetwork network, ApiServer server) {
         storageScrub = null;
         Engine engine = new Engine(platform, topology, self.name());
         engine.startChecked(
@@ -202,13 +202,14 @@ public final class Node {
                                 platform.scheduler().offload(() -> storage.scrub(PageCache::dropIfPossible))));
         engine.watchForRings(new HttpPoster());
         network.dialAhead();
-        handOver = () -> handOver(platform, engine);
+        handOver = () -> handOver(platform, engine, server);
         return engine;
     }
 
     /** Without this the node's stop is a death, which costs time but nothing else. So its failure is ignored. */
-    private static void handOver(Platform platform, Engine engine) {
+    private static void handOver(Platform platform, Engine engine, ApiServer server) {
         if (!platform.scope().isClosed()) {
+            server.announceStop();
             platform.scope()
                     .async(() -> {
                         engine.handOver();
@@ -217,6 +218,7 @@ public final class Node {
                     .exceptionally(_ -> false)
                     .completeOnTimeout(false, platform.tuning().closing().handoverMillis + 1_000, TimeUnit.MILLISECONDS)
                     .join();
+            server.drain();
         }
     }
 
