@@ -1,7 +1,86 @@
 # Past runs
 
-This page keeps the runs from `95b56b5` to `773ffc12`, the bad ones too, newest first. [Performance](../docs/performance.md) has the present figures, and the version in memory, `80fd9a5`, has [a page of its own](first-performance.md).
+This page keeps the runs from `95b56b5` on, the bad ones too, newest first. [Performance](../docs/performance.md) has the present figures, and the version in memory, `80fd9a5`, has [a page of its own](first-performance.md).
 "Now" and "target" are those of each run's time. The workload `aged` and the class `Preload` have since given way to [`settled`](settled.md), so those commands need a checkout of `7af7dd32`.
+
+## A smaller first allowance
+
+The builds took turns at `bin/suite --depth sample kronecker --seconds 30` on 32 cores. The second is a trial of the change that became `810e6227`. Every sampled answer was right.
+The rate counts what was let in, so it includes the backlog at the end.
+
+| Figure | `b87bfda4` | With half the allowance |
+|---|--:|--:|
+| Oldest T, in seconds | 18.6, 16.7, 16.4 | 10.5, 9.0, 9.0 |
+| M records/s | 0.77, 0.79, 0.82 | 0.71, 0.77, 0.75 |
+| Copies of a record between sites | 6.34, 4.86, 6.34 | 5.05, 5.95, 4.57 |
+
+## Builds of format 9 against the baseline
+
+Ten nodes ran on one machine of 32 cores. `127c404c` had the experimental rule for admission.
+
+**Peaks in memory.** The baseline and `8de9ebd5` took turns at `bin/suite --depth sample young kronecker`. The median rates are 1.56 and 1.41 times the baseline's, which misses the goals of 2 and 1.5. On `kronecker`, `80fd9a5` was faster still.
+More was offered than was let in, so both builds refused batches. Each run was recounted for a sample of subscribers, and all of those 8,158 to 20,019 checks a run were right. The host was busier during the newer build's second turn.
+
+| Figure | `young`: `7af7dd32` | `8de9ebd5` | `kronecker`: `7af7dd32` | `8de9ebd5` |
+|---|--:|--:|--:|--:|
+| M records/s | 2.31, 2.76, 2.34 | 3.66, 3.43, 3.77 | 0.40, 0.38, 0.39 | 0.60, 0.48, 0.55 |
+| µs a record | 11.8, 10.2, 11.7 | 7.1, 7.6, 6.9 | 68, 72, 70 | 44, 52, 47 |
+| Copies of a record between sites; broadcasting is 4 | 2.90, 2.30, 2.24 | 2.16, 1.97, 2.13 | 6.27, 5.84, 6.27 | 4.89, 5.29, 5.14 |
+| Bytes a record between sites | 17.7, 13.9, 13.6 | 13.1, 12.0, 12.9 | 39.6, 36.9, 39.6 | 31.0, 33.5, 32.5 |
+| Bytes of memory for an edge | 203, 205, 205 | 104, 102, 103 | 327, 329, 328 | 167, 168, 168 |
+| Bytes of disk for an edge | 188, 197, 186 | 193, 182, 198 | 234, 233, 234 | 223, 229, 225 |
+| Oldest T, in seconds | 7.2, 6.2, 6.0 | 7.6, 8.1, 8.6 | 21.7, 22.3, 23.7 | 16.2, 19.4, 17.3 |
+| p99 in seconds, with the wait to be let in | 20, 23, 22 | 28, 31, 27 | 77, 81, 79 | 50, 63, 55 |
+
+**At 2M records/s, and idle.** The baseline and `127c404c` took turns at `bin/suite --depth sample paced`, and each ran `bin/suite idle` once. A third fewer cores are busy, which misses the goals of 8, and of one when idle.
+Nothing was refused. Each run was recounted for a sample of subscribers, and all of those 11,043 to 13,174 checks a run were right. The host was busier during the baseline's first run.
+
+| Figure | `7af7dd32` | `127c404c` |
+|---|--:|--:|
+| Busy cores | 21.4, 19.2, 19.3 | 13.3, 14.0, 13.1 |
+| µs a record | 10.6, 9.6, 9.7 | 6.6, 7.0, 6.6 |
+| p99 from record to answer, in seconds | 2.71, 1.12, 1.15 | 1.07, 1.16, 1.29 |
+| Bytes a record between sites | 9.3, 9.1, 9.1 | 9.3, 9.3, 9.2 |
+| Bytes of memory for an edge | 222, 223, 222 | 118, 119, 118 |
+| Bytes of disk for an edge | 205, 209, 205 | 207, 207, 207 |
+| Busy cores when idle | 1.86 | 1.25 |
+
+**The other runs** have figures only for the two yardsticks. Each row is `bin/suite RUN`, and every count that was checked was right.
+
+| Run | Figure | `80fd9a5` | `7af7dd32` |
+|---|---|--:|--:|
+| `kronecker` | M records/s | 0.82, 0.93, 0.94 | 0.41, 0.44, 0.41 |
+| | Copies of a record between sites | 3.02, 2.98, 3.02 | 5.58, 6.02, 6.00 |
+| `warm`, with a driver that [was the limit](settled.md#the-driver-was-limiting-warm) | M records/s | 8.13, 11.67, 12.05 | 7.90, 8.36, 8.18 |
+| `warm --depth sample --load-options="--offer 30M"` | M records/s; µs and bytes between sites a record | | 9.66; 2.6 and 7.3 |
+| `paced`, at 2M records/s | Busy cores | 20.0, 15.9, 16.7 | 21.0, 18.3, 18.7 |
+
+The long `carrier`, `uneven`, the overloads and `slow-machine` have no figures on this machine yet.
+
+**A graph beyond memory.** `settled` has 224 million edges, with retention and departures, and memory for a quarter of its files. The two builds took turns at `TMPDIR=/dev/shm bin/suite settled --seconds 120`, with `--capacity 1100k` for the baseline and `3M` for `ae9d1cd4`.
+The files lie in memory, because ten nodes on one virtual disk took only 0.06M records/s. So this measures processors, and not disks.
+
+At a fixed `--rate`, `127c404c` held **2.8M records/s with no refusal**, and a p99 of 1.7 s. The baseline held 0.9M/s with a p99 of 2.9 s, and refused batches at 1.1M/s. [Each rate was run once](settled-speed.md#with-no-refusals). That commit had an experimental rule for admission, so this release may refuse batches sooner.
+
+In the table, the median rate is **2.7 times that of the baseline's best run**. Its other two had a change of pace, and the first a busy host too. These are peaks after the first minute, while more was offered than was let in, and so both builds refused batches.
+The counts of the whole graph and of the watched subscribers were checked, departures included, but surges and other lists were not. All of those 30,695 to 34,841 checks a run were right.
+
+| Figure | `7af7dd32` | `ae9d1cd4` |
+|---|--:|--:|
+| M records/s | 0.78, 1.21, 0.79 | 2.83, 3.23, 3.54 |
+| The same in the worst 15 s | 0.54, 0.99, 0.69 | 2.70, 2.94, 3.28 |
+| µs a record | 30.2, 20.3, 29.8 | 9.4, 8.3, 7.7 |
+| Seconds that the cores waited for the host, in all | 135, 2, 5 | 13, 1, 5 |
+| Copies of a record between sites | 5.97, 5.98, 5.91 | 3.35, 3.31, 3.19 |
+| Bytes a record between sites | 30.3, 33.6, 31.6 | 17.4, 17.0, 16.2 |
+| Bytes a record rewritten | 516, 341, 516 | 98, 91, 88 |
+| Deltas, MB | 1,063, 1,065, 1,066 | 632, 635, 636 |
+| Bytes of memory for an edge | 10.8, 10.6, 10.7 | 11.1, 11.0, 11.0 |
+| Bytes of shard files for an edge | 50.8, 50.5, 50.8 | 55.9, 56.4, 56.3 |
+| Bytes of disk for an edge | 96, 103, 94 | 153, 155, 159 |
+| M edges that arrived | 3.9, 6.0, 4.4 | 13.8, 16.8, 16.6 |
+| M edges that departed | 3.4, 6.9, 3.9 | 18.8, 18.6, 18.8 |
+| `pace changes` | 1, 0, 1 | 0, 0, 0 |
 
 ## A settled graph, before its dates were preloaded
 
