@@ -115,7 +115,8 @@ We repeated the run at `b87bfda4`, with those three times of the receipts divide
 | Entries of tree maps, thousands | 11 | 28 | 41 | 47 | 25 | 40 | 18 | 44 |
 | Live heap, MB | 108 | 116 | 122 | 126 | 128 | 132 | 134 | 141 |
 
-The heap was still filling the caches of `Dealer` and `Scales`.
+The heap was still filling the caches of `Dealer` and `Scales`. In a further run with their bounds divided by 20 too, it stayed between 108 and 120 MB from minute 3 to the end, at minute 15.
+Resident memory was still rising then. In the long run it had stayed at 1.3 GB from minute 114 on.
 
 **No deleted file was open** in any minute's sample, so none kept erased numbers on the disk. `FileReplacementTest` now checks that after a purge.
 BookKeeper's source leaves one narrow way to it, which we have not seen happen: it closes an entry log just before it deletes it, and a read that had found its place before the compaction could open it again in between.
