@@ -47,6 +47,6 @@ At 2M records/s, those threads went [from 1.6 cores to 0.9](fixed-cost.md#fewer-
 ## What went wrong
 
 - The first version gave a piece all of its memory as soon as it was announced, and answered every ping however many answers were unread. A check with bad frames ended a node with a heap of 1 GB in both ways. That took a node's certificate, or a cluster without TLS.
-  Both are bounded now. A peer that is trusted can still exhaust a heap, by opening some hundreds of large calls at once.
+  Both are bounded now, and so are [many large calls at once](bugs/large-calls-filled-the-heap.md).
 - An upgrade must notice a node of an older format that is still running, and used to learn that from a refusal in gRPC. Now it goes by the first bytes of HTTP/2. We checked that against the network code of `7af7dd32`, with and without TLS.
   The older node is told nothing, and only sees its connections close.

@@ -415,6 +415,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Strangers at several addresses could make a node refuse scrapes](strangers-block-scrapes-together.md)
 - ["Token nils is revoked", and it still worked](tokens-that-could-not-be-revoked.md)
 - [Replies that nobody read could fill the heap](unread-replies.md)
+- [Hundreds of large calls filled a node's heap](large-calls-filled-the-heap.md)
 - [The warm-up's ports took anybody on the machine](warm-up-took-anybody.md)
 
 ## Status, local clusters and the tests

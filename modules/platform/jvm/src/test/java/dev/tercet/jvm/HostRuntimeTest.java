@@ -12,6 +12,7 @@ import dev.tercet.platform.Disk;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Wire;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -114,6 +116,50 @@ class HostRuntimeTest extends RuntimeContract {
             }
             return false;
         }));
+    }
+
+    @Test
+    void aRequestThatIsCancelledOrHasNoHandlerGivesItsRoomBack() {
+        far.network().limitRequests(8 << 20);
+        Blob large = new Blob(0, new byte[3 << 20]);
+        for (int i = 0; i < 5; i++) {
+            finish(near.network().call("b-1", RPC, large, 1).exceptionally(_ -> SMALL));
+            Throwable refusal =
+                    finish(near.network().call("b-1", RPC, large, LONG_MILLIS).handle((_, why) -> why));
+            assertThat(refusal).hasMessageContaining("does not serve");
+        }
+    }
+
+    @Test
+    void requestsBeyondAConnectionsRoomAreRefusedUntilItsHandlersEnd() {
+        Blob large = new Blob(0, new byte[1 << 20]);
+        far.network().limitRequests(16 << 20);
+        for (int round = 0; round < 2; round++) {
+            CompletableFuture<Void> release = new CompletableFuture<>();
+            Semaphore decided = new Semaphore(0);
+            far.network().serve(RPC, blob -> {
+                if (blob.bytes().length == large.bytes().length) {
+                    decided.release();
+                    far.scheduler().await(release);
+                }
+                return SMALL;
+            });
+            List<CompletableFuture<Blob>> calls = new ArrayList<>();
+            do {
+                assertThat(calls).hasSizeLessThan(16);
+                calls.add(near.network().call("b-1", RPC, large, Scheduler.FOREVER));
+                var _ = calls.getLast().whenComplete((_, _) -> decided.release());
+                decided.acquireUninterruptibly();
+            } while (!calls.getLast().isDone());
+
+            assertThat(calls.removeLast().exceptionNow())
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY)
+                    .hasMessageContaining("no room");
+            assertThat(calls).hasSize(7);
+            assertThat(answersWithin(30)).isTrue();
+            release.complete(null);
+            calls.forEach(this::finish);
+        }
     }
 
     @Test

@@ -43,6 +43,10 @@ final class Assembly {
         return isWhole ? target : null;
     }
 
+    boolean isBetweenPieces() {
+        return piece == null;
+    }
+
     void keep(byte[] payload) {
         payloads.add(payload);
         messageBytes += payload.length;

@@ -31,6 +31,7 @@ public final class HostNetwork implements Network, AutoCloseable {
 
     final HostScheduler scheduler;
     final Greeting greeting;
+    volatile RequestRoom requestRoom = new RequestRoom(Runtime.getRuntime().maxMemory() / 2);
 
     private final Sockets sockets;
     private final Map<String, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
@@ -98,6 +99,11 @@ public final class HostNetwork implements Network, AutoCloseable {
             throw new IllegalArgumentException("a message cannot have " + parts.bytes() + " bytes");
         }
         return parts;
+    }
+
+    /** Sets the size of the {@link RequestRoom} for the connections that are accepted from now on. */
+    public void limitRequests(long bytes) {
+        requestRoom = new RequestRoom(bytes);
     }
 
     /** The handlers that are added from now on run in this scope, and their calls are refused once it is closed. */

@@ -35,7 +35,9 @@ final class Served {
     private final long openedMillis = Endpoint.nowMillis();
     private @Nullable Opening opening;
     private @Nullable Scope streamScope;
+    private @Nullable Scope taskScope;
     private boolean hasBegun;
+    private long heldBytes;
 
     /** That of a plain call, which leaves together with its end. */
     private Wire.@Nullable Parts onlyReply;
@@ -48,6 +50,13 @@ final class Served {
     }
 
     void onBytes(Kind kind, int left, ByteBuf bytes) {
+        if (opening != null && !hasBegun && assembly.isBetweenPieces()) {
+            if (!endpoint.share.tryTake(left)) {
+                end(new TercetException(ErrorCode.NOT_READY, "there is no room for the request now"));
+                return;
+            }
+            heldBytes += left;
+        }
         byte[] piece = assembly.add(left, bytes);
         if (piece == null) {
             return;
@@ -84,6 +93,15 @@ final class Served {
         if (streamScope != null) {
             streamScope.close();
         }
+        // A plain call's handler runs on with its request. In a closed scope it ends now, or never starts.
+        if (taskScope == null || taskScope.isClosed()) {
+            giveRoomBack();
+        }
+    }
+
+    private void giveRoomBack() {
+        endpoint.share.giveBack(heldBytes);
+        heldBytes = 0;
     }
 
     private <Q, R> void begin(Handler<Q, R> handler, Wire.Parts message) {
@@ -96,6 +114,7 @@ final class Served {
             scope = scope.child();
             streamScope = scope;
         }
+        taskScope = scope;
         scope.spawn(handler.rpc().name(), () -> {
             TercetException failure = handle(handler, request);
             endpoint.loop.execute(() -> end(failure));
@@ -103,6 +122,7 @@ final class Served {
     }
 
     private void end(@Nullable TercetException failure) {
+        giveRoomBack();
         if (endpoint.isOpen(number, this)) {
             endpoint.forget(number);
             if (onlyReply != null) {

@@ -15,6 +15,7 @@ final class Serving extends Endpoint {
     private static final long KEEPALIVE_MILLIS = 10_000;
 
     final HostNetwork network;
+    final RequestRoom.Share share;
 
     private final Map<Integer, Served> calls = new HashMap<>();
     private LongAdder sentBytes = new LongAdder();
@@ -23,6 +24,7 @@ final class Serving extends Endpoint {
     Serving(Loop loop, HostNetwork network) {
         super(loop);
         this.network = network;
+        this.share = network.requestRoom.new Share();
     }
 
     boolean isOverfull() {

@@ -1,0 +1,20 @@
+# Hundreds of large calls filled a node's heap
+
+A peer with a node's certificate, or any peer without TLS, could end a node by opening some hundreds of large calls at once.
+
+**Found by** a check with bad frames.
+
+**Cause.** A message had a limit, and so had the calls on a connection, but their product was far above any heap.
+
+**Fix.** All of a node's requests share half of its heap (`RequestRoom`), from the moment a piece is announced until the handler ends. No connection may hold more than is left free.
+A request that does not fit is refused with `NOT_READY`, which tells the caller that it was not handled. Nothing waits for room, so nothing can deadlock. One connection gets a quarter of the heap at most, and leaves as much to the others.
+
+| Option that was not taken | Why |
+|---|---|
+| Stop reading from the connection | Calls take turns by the frame, so none of the half-read ones could finish |
+| A fixed limit for each connection | A peer can open many |
+| One limit for the node, first come first served | One greedy connection would shut out all heartbeats |
+
+**What remains.** Replies that a caller does not read are limited in number, but not in bytes. And a peer that fills many connections can leave too little room for the others.
+
+**Tests.** `HostRuntimeTest.requestsBeyondAConnectionsRoomAreRefusedUntilItsHandlersEnd` and `aRequestThatIsCancelledOrHasNoHandlerGivesItsRoomBack`.
