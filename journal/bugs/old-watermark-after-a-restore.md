@@ -14,8 +14,26 @@ Every cursor now holds a tag of its cluster. `tercet changes` also checks the cl
 |---|---|
 | The founder's own clock, in the cluster's record | It may be wrong by any amount |
 | Refuse `at=S` too | That answer is right for this cluster, and the scans for rings ask for such stamps |
-| Put a tag into a watermark's last two digits | One cluster in a hundred would have the same tag |
-
-**What remains.** A stamp cannot say which of two clusters gave it, if they ran at the same time. The manual tells a reader who moves between such clusters to start again, and a Kafka topic is refused in any case.
 
 **Test.** `RestoreTest.theOldClustersWatermarksAndCursorsAreGoneAfterARestore`.
+
+## If the old cluster still runs
+
+Its watermarks are then later than `began`, so that fix missed them. The feed's watermarks now say who gave them. All records are stamped at an epoch's end, so each of the 249 milliseconds after it has the same rows.
+A cluster that was never restored gives the epoch's end itself. A restored one adds 1 to 249 ms, by a hash of its seed. Each answers any other `since` with a 410, so the command, HTTP and both clients are covered by one check.
+
+An export's watermark has no such mark, so `since=0` now gives the snapshot. A marked stamp can be given only once T has passed it. So a restored cluster's round waits for one more epoch, and stays one epoch behind while T stands still.
+
+| Option that was not taken | Why |
+|---|---|
+| Resume with the cluster's name beside the stamp | It is exact, but `--after STAMP` alone must go on working, and would have stayed wrong |
+| Record each watermark that was handed out | Two clusters with a feed each hand out the same stamps, and every round would need a write through the quorum |
+| Answer a doubtful stamp with a snapshot | It does not name those whom only the other cluster knows |
+| Mark every cluster's watermarks by hash | We had rejected this before, since some pairs get the same mark. Keeping one mark for originals makes the usual pair certain |
+
+**Tests.** `RestoreTest.theWatermarkOfAClusterThatStillRunsIsRefused` and `aRestoredClustersFeedHasWhatWasCountedAndGoesOnWhileTStandsStill`.
+
+## What remains
+
+A stamp has no room for a whole name. Two running clusters still take each other's watermarks if neither was restored, if `epoch_ms` is 1, or if both were restored and have the same mark, as one pair in `epoch_ms` - 1 does.
+Counting restores in the backup's manifest would make a cluster certain to differ from the one that it came from. That was not built. A Kafka topic holds the cluster's whole name, and is refused in any case. A watch sends whole counts in each event, so it carries nothing over.

@@ -118,9 +118,10 @@ public interface Answers {
 
     /**
      * Like an export of subscribers, but only of those whose counts have changed after a stamp, even if they have changed
-     * back. One who has left has zeros, and may be listed twice. Fails with HISTORY_GONE if the stamp is too old.
+     * back. One who has left has zeros, and may be listed twice. Fails with HISTORY_GONE if the stamp is too old,
+     * or is another cluster's.
      *
-     * @param since the same for every page
+     * @param since the watermark of an earlier round, or 0 for a snapshot; the same for every page
      */
     ExportPage changes(long since, int limit, @Nullable String cursor, Moment moment);
 

@@ -52,7 +52,10 @@ final class AlertStore {
     }
 
     List<Alerts.Event> events(long after, int limit) {
-        Index latest = index();
+        return events(index(), after, limit);
+    }
+
+    List<Alerts.Event> events(Index latest, long after, int limit) {
         return latest.lastPosition() <= after ? List.of() : scheduler.offload(() -> latest.events(after, limit));
     }
 

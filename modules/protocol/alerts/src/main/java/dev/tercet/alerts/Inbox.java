@@ -93,6 +93,7 @@ final class Inbox implements Alerts {
     @Override
     public Feed feed(long after, int limit) {
         Index index = store.index();
+        requireOwnPosition(after, index.lastId());
         List<Summary> found = index.after(after, limit);
         return new Feed(
                 shown(found, index),
@@ -101,7 +102,17 @@ final class Inbox implements Alerts {
 
     @Override
     public Events events(long after, int limit) {
-        return new Events(store.events(after, limit));
+        Index index = store.index();
+        requireOwnPosition(after, index.lastPosition());
+        return new Events(store.events(index, after, limit));
+    }
+
+    /** A restored cluster's positions lie far above the original's, which would skip every alert for such a reader. */
+    private static void requireOwnPosition(long after, long last) {
+        if (after > last) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE, "the position " + after + " is not this cluster's; start again from 0");
+        }
     }
 
     @Override

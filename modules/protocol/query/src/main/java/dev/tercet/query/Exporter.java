@@ -81,15 +81,23 @@ final class Exporter {
 
     /** The hold is on the earlier stamp, because a tally remembers who has left only as far back as its log goes. */
     Answers.ExportPage changes(long since, int limit, @Nullable String cursorText, Moment moment) {
-        Watermarks.Mark from = watermarks.resolve(new Moment(moment.local(), 0, since, moment.timeoutMs()));
+        if (since == 0) {
+            return page(ExportTable.SUBSCRIBERS, limit, cursorText, endOfRound(cursorText, moment));
+        }
         watermarks.requireOwnWatermark(since);
-        return page(ExportTable.SUBSCRIBERS, cursorText, moment, (mark, after, isFirst) -> {
+        Watermarks.Mark from = watermarks.resolve(new Moment(moment.local(), 0, since, moment.timeoutMs()));
+        return page(ExportTable.SUBSCRIBERS, cursorText, endOfRound(cursorText, moment), (mark, after, isFirst) -> {
             if (mark.stamp() < since) {
                 throw new TercetException(ErrorCode.BAD_REQUEST, "since must not be later than " + mark.stamp());
             }
             hold(from, isFirst);
             return source.changedSubscribers(from.epoch(), mark.epoch(), after, limit);
         });
+    }
+
+    /** A later page has its watermark in its cursor. */
+    private Moment endOfRound(@Nullable String cursorText, Moment moment) {
+        return cursorText == null || SHARE.matcher(cursorText).matches() ? watermarks.endOfRound(moment) : moment;
     }
 
     private Answers.ExportPage page(ExportTable table, @Nullable String cursorText, Moment moment, Reader reader) {

@@ -54,6 +54,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole engines on the simulated runtime, whose disks were each filled by a restore of their own. */
@@ -129,8 +130,9 @@ class RestoreTest {
                 ask(answers -> answers.contacts(number, 1, null, moment)).next();
         String triangle =
                 ask(answers -> answers.triangles(number, 1, null, moment)).next();
+        long round = endOfRound(0);
         List<Function<Answers, Object>> sequels = List.of(
-                answers -> answers.changes(old.watermark(), 10, null, moment),
+                answers -> answers.changes(round, 10, null, moment),
                 answers -> answers.export(ExportTable.SUBSCRIBERS, 1, old.next(), moment),
                 answers -> answers.contacts(number, 1, contact, moment),
                 answers -> answers.triangles(number, 1, triangle, moment));
@@ -142,7 +144,7 @@ class RestoreTest {
         world.runFor(lostAt + 5_000 - world.nowMillis());
         world.machines().forEach(machine -> restore(machine, 8));
         startAll();
-        long own = ask(answers -> answers.count(Moment.LATEST)).watermark();
+        long own = endOfRound(0);
         ingest(graph.grow(10));
 
         assertThat(sequels)
@@ -150,6 +152,65 @@ class RestoreTest {
                         .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE));
         assertThat(ask(answers -> answers.changes(own, 10, null, moment)).watermark())
                 .isGreaterThan(own);
+    }
+
+    /** The two worlds cover the same time, as two clusters do that run side by side. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false", "true, true"})
+    void theWatermarkOfAClusterThatStillRunsIsRefused(boolean isFirstRestored, boolean isSecondRestored) {
+        if (isFirstRestored) {
+            world.machines().forEach(machine -> restore(machine, 7));
+        }
+        startAll();
+        world.runFor(20_000);
+        long foreign = endOfRound(0);
+
+        world.close();
+        world = new World(2, topology);
+        if (isSecondRestored) {
+            world.machines().forEach(machine -> restore(machine, 8));
+        }
+        startAll();
+        long own = endOfRound(0);
+        assertThat(own).isLessThan(foreign);
+        world.runFor(foreign + 2_000 - world.nowMillis());
+
+        assertThatThrownBy(() -> endOfRound(foreign))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE)
+                .hasMessageContaining("did not give");
+        assertThat(endOfRound(own)).isGreaterThan(foreign);
+    }
+
+    @Test
+    void aRestoredClustersFeedHasWhatWasCountedAndGoesOnWhileTStandsStill() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        ingest(graph.grow(100));
+        long counted = ask(answers -> answers.count(moment)).watermark();
+        long round = endOfRound(0);
+        assertThat(round).isGreaterThan(counted);
+        assertThatThrownBy(() -> ask(answers -> answers.changes(0, 1, null, Moment.asOf(counted))))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+
+        List.of("c-1", "c-2").forEach(name -> world.machine(name).losePower());
+        world.runFor(10_000);
+        long frozen = ask(answers -> answers.count(Moment.LATEST)).watermark();
+        assertThat(endOfRound(endOfRound(round)))
+                .isStrictlyBetween(frozen - topology.settings().epochMs(), frozen);
+    }
+
+    @Test
+    void theOriginalRefusesAPositionAmongARestoredClustersAlerts() {
+        startAll();
+        long foreign = world.nowMillis();
+        assertThatThrownBy(() -> askAlerts("b-1", alerts -> alerts.feed(foreign, 10)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+        assertThatThrownBy(() -> askAlerts("b-1", alerts -> alerts.events(foreign, 10)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+    }
+
+    private long endOfRound(long since) {
+        return ask(answers -> answers.changes(since, 1, null, Moment.LATEST)).watermark();
     }
 
     @ParameterizedTest

@@ -124,7 +124,7 @@ final class ChangesCommand implements Callable<Void> {
         }
         for (Long since = first; ; ) {
             long startNanos = System.nanoTime();
-            long watermark = client.count(Moment.LATEST).watermark();
+            long watermark = ChangeFeed.nextWatermark(client);
             requireSame(cluster, client);
             round.run(since, watermark);
             requireSame(cluster, client);
@@ -198,6 +198,6 @@ final class ChangesCommand implements Callable<Void> {
 
     private static String tooFarBehind(long since) {
         return "the feed is too far behind: the cluster no longer has the changes after " + since
-                + ", or was restored since then";
+                + ", or that watermark is another cluster's, as after a restore";
     }
 }

@@ -1,7 +1,6 @@
 package dev.tercet.client;
 
 import dev.tercet.api.Answers;
-import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,19 +17,21 @@ public final class ChangeFeed {
         this.shares = new Shares(List.copyOf(shares));
     }
 
+    /** Where the next round can end. A restored cluster takes no other stamp, not even that of its own count. */
+    public static long nextWatermark(TercetClient client) {
+        return client.changes(0, 1, null, Moment.LATEST).watermark();
+    }
+
     /**
      * Everybody who has a contact at the watermark.
      *
      * @param sink takes rows of subscriber, triangles and contacts, from several threads at once
      */
     public void snapshot(long watermark, Consumer<long[][]> sink) {
-        shares.read(
-                (client, cursor) ->
-                        client.export(ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.asOf(watermark)),
-                sink);
+        changes(0, watermark, sink);
     }
 
-    /** Those who have changed, with zeros for those who have left. Fails with HISTORY_GONE if {@code since} is too old. */
+    /** Those who have changed, with zeros for those who have left. Fails with HISTORY_GONE if {@code since} is too old, or another cluster's. */
     public void changes(long since, long watermark, Consumer<long[][]> sink) {
         shares.read(
                 (client, cursor) -> client.changes(since, Answers.MAX_EXPORT_ROWS, cursor, Moment.asOf(watermark)),
