@@ -58,3 +58,19 @@ The seconds are a queue in the client. Each of its 200 connections has 10 ms for
 1. Answer without a thread for each request: parse on the selector's thread, and let the thread that has the shared answer write all the replies.
 2. Give the counting threads a lower priority than the protocol's and the HTTP threads.
 3. A collector without pauses, since the present ones alone fill about 1% of the time.
+
+## Cores, counting or collections?
+
+`experiments/other-systems/waits` reads from the kernel how long each thread has run, and how long it has waited for a core. This is one run of three sites with one node each. The node that was asked had two cores, and the client a third. Other work on the machine was not kept off those cores, though most of it had the lowest priority.
+
+| Look-ups/s | Records/s | p99 of each 15 s, ms | Request threads running / waiting for a core | Offloaded work, cores | Time in pauses | Longest pause |
+|--:|--:|--:|--:|--:|--:|--:|
+| 10,000 | 0 | 111; 20 | 0.9 / 4.8 | under 0.01 | 0.6% | 28 ms |
+| 10,000 | 20,000 | 77; 34; 404 | 0.9 / 9.5 | 0.05 | 0.6% | 44 ms |
+| 20,000, answered at 18,000 | 20,000 | 3,825 | 1.4 / 31 | 0.08 | 0.6% | 16 ms |
+| 10,000, answered at 7,400, with all nodes and the driver on the two cores | 20,000 | 5,195 | 0.9 / 40 | 0.11 | 0.9% | 52 ms |
+
+**Here the tail follows the wait for a core.** The pauses hardly change from row to row, and counting takes a tenth of what the request threads do. A look-up costs about 110 µs in those threads and Jetty's, so look-ups starve each other: each shared answer wakes all its requests at once.
+That supports the first of the three ideas above. It would not be enough, since pauses of over 10 ms already take most of the 1% that a p99 allows.
+
+The load was a hundredth of the ordinary one, so this run does not say how much counting adds at 2M records/s. Nothing was changed, and the target is still missed.
