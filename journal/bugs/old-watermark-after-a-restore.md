@@ -33,6 +33,15 @@ An export's watermark has no such mark, so `since=0` now gives the snapshot. A m
 
 **Tests.** `RestoreTest.theWatermarkOfAClusterThatStillRunsIsRefused` and `aRestoredClustersFeedHasWhatWasCountedAndGoesOnWhileTStandsStill`.
 
+Two real clusters of three nodes ran side by side, one restored from the other. Each refused the other's watermark with `history_gone`, and resumed from its own. An export at the restored one's marked watermark worked.
+
+## Positions among the alerts
+
+A restored cluster numbers its alerts from the time of the restore, far above the original's. So a reader of `/v1/alert-feed` or `/v1/alert-events` who moved back to the original skipped every alert in silence.
+A position that the cluster has not reached now gets a 410. A reader who moves the other way gets every alert that the restored cluster raises, as before.
+
+**Test.** `RestoreTest.theOriginalRefusesAPositionAmongARestoredClustersAlerts`.
+
 ## What remains
 
 A stamp has no room for a whole name. Two running clusters still take each other's watermarks if neither was restored, if `epoch_ms` is 1, or if both were restored and have the same mark, as one pair in `epoch_ms` - 1 does.
