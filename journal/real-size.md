@@ -1,9 +1,9 @@
 # Nine hundred million subscribers
 
-A graph of 900 million subscribers and 30 billion edges took **2M records/s for 20 minutes, with no refusals and a p99 of 2.2 s**. The goal was 2 s.
-That was the second attempt, and the first one failed. It did **not** hold 6M/s. What stops it is a team's slowest machine, and neither the disks nor the processors of the others.
+With today's admission, a graph of 900 million subscribers and 30 billion edges took **2M records/s for 17 minutes, with a p99 of 4.3 s and one spell of refusals**. The goal was 2 s and none. [Those runs](#with-todays-admission) are at the end.
 
-Every figure is of a single run. **All runs had [admission by debt](admission-by-debt.md), which was taken out afterwards**, so today's admission has not run at this size.
+The runs before them had [admission by debt](admission-by-debt.md), which was taken out afterwards. Their second attempt took 2M/s for 20 minutes, with no refusals and a p99 of 2.2 s, and did **not** hold 6M/s.
+What stops it is a team's slowest machine, and neither the disks nor the processors of the others. Every figure is of a single run.
 
 ## The question
 
@@ -112,12 +112,76 @@ No machine had room for the whole graph's 210 GB, so [the backup by parts](backu
 The workers read their 250 million edges each in 11 to 19 minutes. In the first 15 of those the p99 was 3.03 s, against a goal of 3, with no refusals and over a dozen handovers.
 Sorting then filled the disks of four machines, which had about 5 GB free. The nodes shared those disks, and refused batches. So give `--scratch` a disk of its own. Nothing was restored. The 340,419 counts through those 15 minutes were right.
 
-## Not run
-
-A hundred billion edges wait until 30 billion meet their goals. Ten against 40 machines on `carrier`, and growth from the one to the other, wait until one machine holds its rate through the first rewrites. No export or rolling restart was timed at this size.
-
 ## The next questions
 
 1. **Does the same graph hold 2M/s and 6M/s with today's admission, which follows T?** A team of 24 parts is more uneven than any on one machine, and that rule takes a pause of T for a lack of capacity. The disks again ask for 120 machines.
    The same run repeats the two faults, with the logs in a folder that really loses unsynced writes, and times an export and some steps of a rolling restart.
 2. **Do 40 machines of eight cores hold 3.2 times the rate of ten on `carrier`, for five minutes? Does a cluster that grew from ten to 40 under load reach 80% of that?** One machine has too few cores for either.
+
+## With today's admission
+
+The machines, the graph and the options were as above. The cluster stood idle for half an hour after its preload, by mistake, which cost about 240 core-hours and the time for an export and a rolling restart.
+The nodes then worked off 36 minutes of departures in five, which warmed their caches and let the first scrub finish.
+
+**The first run, at `b87bfda4`, cannot be recounted.** After 1,045 s the machine of Virginia's driver was lost with its history, and we do not know why. Copy histories off their machines as a run goes. These delays are those of the other four drivers.
+
+| At 2M/s, seconds | Refusals | Record to answer: median, p99, s | Oldest T, s |
+|---|--:|--:|--:|
+| **0 to 1,040** | **841** | **1.26, 4.26** | 5.5 |
+| 0 to 495 | 0 | 1.29, 2.64 | 3.3 |
+| 495 to 530 | 841 | 3.37, 7.56 | 5.5 |
+| 530 to 1,040 | 0 | 1.22, 2.92 | 4.0 |
+| 1,040 to 1,260, without Virginia's fifth | 13 | 1.17, 4.56 | 5.3 |
+
+The nodes kept 42 cores busy, and a record took 0.23 reads and 55 bytes of rewriting. Leaders were idle for 64% of the time.
+The 841 were all `falling_behind` at Oslo. A host took two cores from one of its machines, which computed for 71% of the time against a median of 10%. T passed 5 s, and admission began to shed.
+The 40 machines below began their load in those very seconds. They shared only the link of 10 Gbit/s with this cluster, but may have shared hosts. So the two rules for admission cannot be compared by this.
+
+**The second run, at `77b9bf38`,** had a new preload. Its load began as soon as T was fresh, on cold caches, during the first scrub, and with two nodes still to start.
+
+| Step | Seconds | Taken, M/s | Refusals | Record to answer: median, p99, s | Oldest T, s | Questions unanswered |
+|---|--:|--:|--:|--:|--:|--:|
+| 2M/s from that start | 110 | 2.0 | 94,422 | 7.8, 35 | 7.5 | 6 |
+| It went on | 20 | 2.0 | 0 | 1.17, 1.58 | 1.5 | 0 |
+| A lane's leader loses power, and starts 15 s later | 70 | 2.0 | 10 | 1.34, 4.97 | 5.2 | 12 |
+| A node at another site loses its disk, and starts empty after 10 s | 100 | 2.0 | 14 | 1.50, 5.43 | 4.6 | 11 |
+
+This rule kept T within its promise on cold caches, by refusing for 85 s. The first node's `storage` folder, with its lanes' logs, really lost its unsynced writes. Its graphs' and tallies' files did not. It had caught up after 42 s.
+
+## Ten machines, forty, and growth
+
+This is `carrier` at `77b9bf38` on machines of eight cores, with default settings and `--records 1000G --rate max --producers 128`. Ten were offered 12M/s of 100 million subscribers, and forty 30M/s of 400 million. The first 15 s are left out.
+
+| Machines | Seconds | Taken, M/s | Record to answer: median, p99, s | Oldest T, s | Cores a node | Copies between sites |
+|---|--:|--:|--:|--:|--:|--:|
+| 10 | 300 | 6.14 | 5.5, 9.7 | 5.8 | 4.5 | 1.95 |
+| 40 | 300 | 16.69 | 4.6, 12.3 | 9.6 | 2.8 | 2.09 |
+| 40, grown from 10 | 225 | 12.96 | 5.4, 9.9 | 7.3 | 2.6 | |
+
+The watched subscribers were recounted, and all 85,908 and 82,312 counts of the first two were right. The whole graph's were not checked.
+
+**That is 2.7 times, and the goal was 3.2.** The forty took 25.2M/s from second 60 to 90, but only 7.6M/s from 130 to 180, and 18.5M/s from 200 to 260.
+
+- **The first rewrites come all at once.** There were at most six in 20 s, and then about 600. A graph that starts empty does not spread them. The dip followed that wave.
+- **Leaders wait for their teams.** On forty machines they exchanged for twice as long as they computed, and on ten for 0.7 times as long. A host took 2.6 cores from one machine, and a neighbour of it computed four times as much as the median.
+- **The disks ended the run.** After 320 s and 5.2 billion records, one of Oslo's had filled its 24 GB, and batches were refused for that reason.
+
+**Growth.** Thirty nodes joined after a minute at 3M/s. The 63 moves took 16 s, since the graph was so young. Nothing was refused, and the p99 of that half minute was 2.9 s. At the peak afterwards every node was busy, with 1.9 to 3.4 cores.
+It reached 78% of the rate of a cluster that was founded on forty, over a shorter time. It keeps four parts, so each node has one leader, and Madrid's were idle for only 5% to 20% of the time.
+
+## Not run
+
+A hundred billion edges wait until 30 billion meet their goals. No export or rolling restart was timed at this size. The forty machines had no faults, and we did not look for their highest rate without refusals.
+
+## Older builds
+
+Before `7af7dd32` a part had three replicas, where it now has four.
+
+| Run | Machines | Result | Commit |
+|---|---|---|---|
+| `carrier --rate 2M` for 330 s, with an MTU of 1500 and 0.1% loss | 20 of 4 cores | A p99 of 1.82 s with no refusals, on 18 busy cores, with 1.63 copies | `26aed1b0` |
+| `carrier` in steps of 40 s | 10 of 8 cores | 5M/s with no refusals, in both of two runs | `7af7dd32` |
+| The same | 40 of 8 cores | 12M/s in one run. Another held 8M/s, and collapsed at 12 | `7af7dd32` |
+| A lane's leader is killed at 2M/s | 20 of 4 cores | T was at most [7.1 s](past-runs.md#faults-and-overload) old | Before `26aed1b0` |
+| 10 billion edges of a regular graph, without retention, with memory for a quarter | 20 of 4 cores | 2M/s for 140 s, and 1.87M/s over 330 s, with refusals | About `dc8fea73` |
+| 100 billion such edges | 150 of 2 cores | About 1M/s, with refusals | `b7a5d97c`, with a trial change |
