@@ -84,6 +84,8 @@ final class BackupCommand implements Callable<Void> {
             description = "Only what changed since the last backup there is stored.")
     private @Nullable String to;
 
+    // This gives a backup that needs no other. It is off because a difference takes far less room. Turn it on before
+    // you delete earlier backups, as after an erasure (journal/backup.md).
     @Option(names = "--full", description = "Store everything, so that earlier backups may be deleted.")
     private boolean full;
 
@@ -93,12 +95,16 @@ final class BackupCommand implements Callable<Void> {
     @Option(names = "--streams", paramLabel = "N", description = "How many parts are read at once. Default: 12.")
     private int streams = 12;
 
+    // With it a backup's time does not grow with the cluster. It is off since it needs a command on every machine, and
+    // a place that they share. Turn it on beyond some billions of edges (journal/backup-by-parts.md).
     @Option(
             names = "--node",
             paramLabel = "NAME",
             description = "Save only this node's parts. Run it so on every machine at once, with the same place.")
     private @Nullable String node;
 
+    // This replaces a scheduler, and tries again after a failure. It is off because the command then never ends. Turn
+    // it on when the command runs as a service (journal/routine.md).
     @Option(
             names = "--every",
             paramLabel = "SPAN",
@@ -106,7 +112,8 @@ final class BackupCommand implements Callable<Void> {
             description = "Keep running, and take one backup in each such period. Days begin at midnight, UTC.")
     private @Nullable Integer everyS;
 
-    // It is off so that nothing is deleted unasked. Turn it on with any schedule (journal/routine.md).
+    // This bounds the room that backups take, and how long they keep an erased number. It is off so that nothing is
+    // deleted unasked. Turn it on with any schedule (journal/routine.md).
     @Option(
             names = "--keep",
             paramLabel = "SPAN",

@@ -43,6 +43,9 @@ final class IngestCommand implements Callable<Void> {
             description = "Batches under way at once. Default: ${DEFAULT-VALUE}.")
     private int inFlight = Producer.Options.DEFAULT.batchesInFlight();
 
+    // With it a late file raises the alerts that live calls would. It is off because the records must be sorted first,
+    // and a wrong date cannot be corrected. Turn it on if the files have the times of the calls
+    // (journal/call-times.md).
     @Option(
             names = "--time-column",
             paramLabel = "NAME",

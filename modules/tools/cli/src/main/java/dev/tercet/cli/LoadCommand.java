@@ -82,6 +82,8 @@ final class LoadCommand implements Callable<Integer> {
             description = "When the first batch is due, in ms since 1970; the same for all drivers of a run.")
     private @Nullable Long startMs;
 
+    // This lets a run of minutes hold rings that take hours. It is off because the calls are then not dated as live
+    // ones would be. Turn it on to score alerts on slow rings (journal/dated-alerts.md).
     @Option(
             names = "--replay",
             paramLabel = "SPAN",

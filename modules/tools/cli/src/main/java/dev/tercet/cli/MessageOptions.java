@@ -55,6 +55,8 @@ final class MessageOptions {
                     "For Avro messages that name their schema. It may hold USER:PASSWORD@, and end in /contexts/NAME.")
     private @Nullable URI schemaRegistry;
 
+    // With it a backlog does not look like sudden calls. It is off because a wrongly guessed field would give dates
+    // that cannot be corrected. Turn it on if the messages have the times of the calls (journal/call-times.md).
     @Option(
             names = "--time-field",
             paramLabel = "FIELD",

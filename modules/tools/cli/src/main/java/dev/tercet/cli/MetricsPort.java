@@ -21,8 +21,8 @@ import picocli.CommandLine.Option;
 final class MetricsPort {
     private static final int MAX_PORT = 65_535;
 
-    // It is off so that no port opens unasked. Turn it on in production, with deploy/prometheus/tool-alerts.yml
-    // (journal/routine.md).
+    // This lets a monitor see that the command has stalled. It is off so that no port opens unasked. Turn it on in
+    // production, with deploy/prometheus/tool-alerts.yml (journal/routine.md).
     @Option(
             names = "--metrics",
             paramLabel = "HOST:PORT",

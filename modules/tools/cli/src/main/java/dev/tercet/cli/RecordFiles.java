@@ -34,6 +34,8 @@ final class RecordFiles {
             description = "The two columns that hold the ids. Default: a usual pair of names, such as caller,callee.")
     private @Nullable String columns;
 
+    // This reads records that come without a header. It is off because a header could then pass for a record. Turn it
+    // on if the first line is a record (journal/files-as-they-come.md).
     @Option(names = "--no-header", description = "The files have no header, and --columns gives positions from 1.")
     private boolean noHeader;
 
@@ -44,8 +46,8 @@ final class RecordFiles {
     private @Nullable String delimiter;
 
     // This reads files whose free text has unescaped quotes. It is off because the lines of a properly quoted text
-    // could
-    // then pass for rows (journal/bugs/stray-quote-swallowed-rows.md). Turn it on if the file's writer never quotes.
+    // could then pass for rows (journal/bugs/stray-quote-swallowed-rows.md). Turn it on if the file's writer never
+    // quotes.
     @Option(names = "--no-quotes", description = "A quote is plain text, and every line is a row.")
     private boolean noQuotes;
 

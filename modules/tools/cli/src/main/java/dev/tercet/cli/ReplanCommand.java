@@ -27,6 +27,8 @@ final class ReplanCommand implements Runnable {
                         "A configuration with other nodes, links or addresses. A node that it leaves out hands everything over, and stops.")
         private @Nullable Path config;
 
+        // This spares the copying of edges between duties. It is off because the links may then carry more than they
+        // need to. Turn it on if you only want the nodes evened out (journal/new-triples.md).
         @Option(names = "--keep-triples", description = "Choose only the shadow sites, and even out the nodes.")
         private boolean keepsTriples;
 

@@ -34,8 +34,7 @@ final class RestoreCommand implements Callable<Void> {
     private NewFolders.OneNode node;
 
     // With it a machine reads only about what it keeps. It is off since it needs a place that every machine may write
-    // to.
-    // Turn it on beyond some tens of machines (journal/backup-by-parts.md).
+    // to. Turn it on beyond some tens of machines (journal/backup-by-parts.md).
     @Option(
             names = "--exchange",
             paramLabel = BackupCommand.LOCATION,

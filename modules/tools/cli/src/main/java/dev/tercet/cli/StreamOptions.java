@@ -32,6 +32,8 @@ final class StreamOptions {
             description = "Records a second over all sites, or max. Default: 100k.")
     private long rate = Spec.DEFAULT_PACE;
 
+    // This presses two builds equally hard, however often each refuses. It is off because too low an offer hides the
+    // peak. Turn it on to compare builds, or for a known overload (journal/settled.md has such a run).
     @Option(
             names = "--offer",
             converter = Amount.class,

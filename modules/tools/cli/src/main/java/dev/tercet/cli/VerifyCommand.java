@@ -44,6 +44,8 @@ final class VerifyCommand implements Callable<Integer> {
                     "For histories: full, sample (the watched subscribers only, at any size), or by default full if it fits in memory.")
     private HistoryCheck.Depth depth = HistoryCheck.Depth.AUTO;
 
+    // This checks subscribers whom no analyst has watched. It is off because it needs the running cluster, and takes
+    // longer as the graph grows. Turn it on if only a sample can be recounted (journal/workloads.md).
     @Option(
             names = "--everyone",
             description =

@@ -41,6 +41,9 @@ final class When {
             description = "Wait until T has reached this stamp.")
     private long minWatermark;
 
+    // This spares a round trip between sites, and works without a quorum. It is off because the answer may be older
+    // than one that another node has given. Turn it on at a site that is cut off. No journal entry covers it; see
+    // docs/guarantees.md.
     @Option(names = "--local", description = "Answer from what the site knows, without asking a quorum.")
     private boolean local;
 
