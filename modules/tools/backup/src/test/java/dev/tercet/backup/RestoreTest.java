@@ -15,6 +15,7 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.engine.Engine;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -179,6 +180,12 @@ class RestoreTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE)
                 .hasMessageContaining("did not give");
         assertThat(endOfRound(own)).isGreaterThan(foreign);
+    }
+
+    @Test
+    @KnownBug(page = "old-watermark-after-a-restore", failsWith = "Expecting code to raise a throwable")
+    void soIsThatOfAnUnrelatedCluster() {
+        theWatermarkOfAClusterThatStillRunsIsRefused(false, false);
     }
 
     @Test
