@@ -47,7 +47,12 @@ These are peaks with refusals, and the first run's host was busy.
 
 So the rate is **3.1 times the highest that the baseline held**, and 2.5 times the one at which it failed. That run had a busier host and a change of pace. Nothing above 2.8M/s was tried. Rewriting times memory fell to under a sixth.
 `127c404c` also has faster passes, messages and tallies, and a new admission, so this is not the store's gain alone.
-That admission was taken out again, and these runs were not repeated with the old one. T was 2.6 s old while the nodes were cold, so it may refuse some batches then.
+That admission was taken out again, so `bb1b59ae`, which has the released one, took one more turn with the baseline. Neither refused a batch or changed its pace, and all sampled answers were right. No higher rate was tried.
+
+| Build | M records/s | p99, s | µs a record | Bytes rewritten for a record | Deltas, MB | M edges that arrived / departed |
+|---|--:|--:|--:|--:|--:|--:|
+| `7af7dd32` | 0.9 | 2.83 | 25.3 | 355 | 1,053 | 5.4 / 5.5 |
+| `bb1b59ae` | 2.5 | 1.59 | 9.6 | 87 | 670 | 15.0 / 15.1 |
 
 ## Each change
 
