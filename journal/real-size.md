@@ -146,7 +146,11 @@ The 40 machines below began their load in those very seconds. They shared only t
 | A lane's leader loses power, and starts 15 s later | 70 | 2.0 | 10 | 1.34, 4.97 | 5.2 | 12 |
 | A node at another site loses its disk, and starts empty after 10 s | 100 | 2.0 | 14 | 1.50, 5.43 | 4.6 | 11 |
 
-This rule kept T within its promise on cold caches, by refusing for 85 s. The first node's `storage` folder, with its lanes' logs, really lost its unsynced writes. Its graphs' and tallies' files did not. It had caught up after 42 s.
+This rule kept T within its promise on cold caches, by refusing for 85 s. The first node's `storage` folder, with its lanes' logs, really lost its unsynced writes. Its graphs' and tallies' files did not. It had caught up after 42 s, and was verified after four minutes. The second took about 140 s and five minutes.
+`tercet verify` found all 80,656 counts of those steps right, the whole graph's too, while 30 million edges arrived and as many departed.
+
+**6M/s failed.** That step began half a minute before the second node had caught up. It took 3.4M/s in its five minutes, and needed ten for its records. T was up to 13.3 s old, against a goal of 15. Its counts were not checked.
+In its first half minute, one leader in Virginia computed for 75% of its time, while its team exchanged for 74%. That machine's host had taken 2.4 cores in the first run. We did not keep the nodes' samples, so the later dips are not explained.
 
 ## Ten machines, forty, and growth
 
@@ -158,7 +162,7 @@ This is `carrier` at `77b9bf38` on machines of eight cores, with default setting
 | 40 | 300 | 16.69 | 4.6, 12.3 | 9.6 | 2.8 | 2.09 |
 | 40, grown from 10 | 225 | 12.96 | 5.4, 9.9 | 7.3 | 2.6 | |
 
-The watched subscribers were recounted, and all 85,908 and 82,312 counts of the first two were right. The whole graph's were not checked.
+The watched subscribers were recounted, and all 85,908, 82,312 and 118,980 counts were right. The whole graph's were not checked.
 
 **That is 2.7 times, and the goal was 3.2.** The forty took 25.2M/s from second 60 to 90, but only 7.6M/s from 130 to 180, and 18.5M/s from 200 to 260.
 
