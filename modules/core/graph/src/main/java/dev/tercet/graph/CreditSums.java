@@ -23,7 +23,9 @@ final class CreditSums {
     private final CreditRows rows;
 
     /** Credits on their way to the table. They go there together, so that their cache misses overlap. */
-    private final LongList waiting = new LongList();
+    private final long[] waiting = new long[CREDITS_AT_ONCE];
+
+    private int waitingCount;
 
     /** Each is a credit: a subscriber, and its triangles in the lowest bits. */
     private long[] cells = new long[1];
@@ -58,21 +60,16 @@ final class CreditSums {
     void addClosed(long subscriber, int count) {
         if (count >= MANY) {
             rows.add(subscriber, count, 0);
-            return;
-        }
-        waiting.add(subscriber << COUNT_BITS | count);
-        if (waiting.size >= CREDITS_AT_ONCE) {
-            addWaiting();
+        } else {
+            enqueue(subscriber << COUNT_BITS | count);
         }
     }
 
     /** One triangle for each. */
     void addClosed(LongList subscribers) {
-        waiting.reserve(subscribers.size);
         for (int i = 0; i < subscribers.size; i++) {
-            waiting.values[waiting.size + i] = subscribers.values[i] << COUNT_BITS | 1;
+            enqueue(subscribers.values[i] << COUNT_BITS | 1);
         }
-        waiting.size += subscribers.size;
     }
 
     /** The last call. */
@@ -81,21 +78,27 @@ final class CreditSums {
         return new Credits(sign * triangles, sign * edges, sign, List.of(rows));
     }
 
+    private void enqueue(long credit) {
+        waiting[waitingCount++] = credit;
+        if (waitingCount == waiting.length) {
+            addWaiting();
+        }
+    }
+
     private void addWaiting() {
-        long[] credits = waiting.values;
         int pushedOut = 0;
-        for (int i = 0; i < waiting.size; i++) {
-            long credit = credits[i];
+        for (int i = 0; i < waitingCount; i++) {
+            long credit = waiting[i];
             int cell = (int) (((credit >>> COUNT_BITS) * multiplier >>> Integer.SIZE) * cells.length >>> Integer.SIZE);
             long held = cells[cell];
             // All ones if the cell has another subscriber, or many triangles. A branch would often be mispredicted.
             long other = -((held ^ credit) >>> COUNT_BITS - 1) >> 63;
-            credits[pushedOut] = held;
+            waiting[pushedOut] = held;
             pushedOut -= (int) other;
             cells[cell] = credit + (held & MANY - 1 & ~other);
         }
-        toRows(credits, pushedOut);
-        waiting.size = 0;
+        toRows(waiting, pushedOut);
+        waitingCount = 0;
     }
 
     private void emptyCells() {
