@@ -52,9 +52,19 @@ final class AuditCounts {
         add(token, new Kind(client, "backfill", IngestEndpoints.EDGES), records);
     }
 
-    /** @param numbers how many subscribers were asked about or shown; null for a page of an export */
+    /**
+     * Unlike the other events, a read has yet to happen. So it fails with NOT_READY unless this minute's first line of
+     * its kind has been written, and the log has not failed since.
+     *
+     * @param numbers how many subscribers were asked about or shown; null for a page of an export
+     */
     void read(Token token, String client, String action, @Nullable Long numbers) {
-        add(token, new Kind(client, "read", action), numbers);
+        Kind wanted = new Kind(client, "read", action);
+        boolean needsLine = log.isFailing() || !isCounting(token, wanted);
+        if (needsLine) {
+            log.record(token, client, wanted.action, new Count(action, 1, numbers));
+        }
+        var _ = count(token, wanted, needsLine ? 0 : 1, numbers);
     }
 
     /** To be called every {@link #FLUSH_MS}, and at the end. */
@@ -73,20 +83,37 @@ final class AuditCounts {
 
     private void add(@Nullable Token token, Kind wanted, @Nullable Long records) {
         Kind kind;
-        Count event;
         boolean first;
         synchronized (this) {
-            Map<Kind, Count> counts = unwritten.computeIfAbsent(Optional.ofNullable(token), _ -> new LinkedHashMap<>());
-            kind = counts.size() < KINDS_PER_TOKEN || counts.containsKey(wanted)
-                    ? wanted
-                    : new Kind(OTHERS, wanted.action, OTHERS);
-            event = new Count(kind.route, 1, records);
-            first = !counts.containsKey(kind);
-            counts.merge(kind, first ? new Count(kind.route, 0, records == null ? null : 0L) : event, Count::plus);
+            first = !isCounting(token, wanted);
+            kind = count(token, wanted, first ? 0 : 1, records);
         }
         if (first) {
-            write(token, kind, event);
+            write(token, kind, new Count(kind.route, 1, records));
         }
+    }
+
+    private synchronized boolean isCounting(@Nullable Token token, Kind wanted) {
+        return countsOf(token).containsKey(kindFor(token, wanted));
+    }
+
+    /** Returns the kind that the requests were counted under. */
+    private synchronized Kind count(@Nullable Token token, Kind wanted, int requests, @Nullable Long recordsEach) {
+        Kind kind = kindFor(token, wanted);
+        Long records = recordsEach == null ? null : requests * recordsEach;
+        countsOf(token).merge(kind, new Count(kind.route, requests, records), Count::plus);
+        return kind;
+    }
+
+    private Kind kindFor(@Nullable Token token, Kind wanted) {
+        Map<Kind, Count> counts = countsOf(token);
+        return counts.size() < KINDS_PER_TOKEN || counts.containsKey(wanted)
+                ? wanted
+                : new Kind(OTHERS, wanted.action, OTHERS);
+    }
+
+    private Map<Kind, Count> countsOf(@Nullable Token token) {
+        return unwritten.computeIfAbsent(Optional.ofNullable(token), _ -> new LinkedHashMap<>());
     }
 
     private void write(@Nullable Token token, Kind kind, Count count) {

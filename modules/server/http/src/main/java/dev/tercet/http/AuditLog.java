@@ -49,6 +49,7 @@ final class AuditLog {
     private final AuditQuota quota;
     private final InstantSource clock;
     private final RecentLookUps recent = new RecentLookUps();
+    private volatile boolean lastWriteFailed;
 
     AuditLog(Path folder, AuditQuota quota, InstantSource clock) throws IOException {
         this.folder = Files.createDirectories(
@@ -120,6 +121,11 @@ final class AuditLog {
         }
     }
 
+    /** Whether the latest line failed, or is late. */
+    boolean isFailing() {
+        return lastWriteFailed || writer.isLate();
+    }
+
     void close() {
         writer.close();
     }
@@ -152,7 +158,9 @@ final class AuditLog {
     private void write(Line line) {
         try {
             append(line.file, line.bytes);
+            lastWriteFailed = false;
         } catch (IOException e) {
+            lastWriteFailed = true;
             throw AuditWriter.cannotWrite();
         }
     }

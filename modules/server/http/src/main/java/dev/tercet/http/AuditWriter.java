@@ -30,13 +30,22 @@ final class AuditWriter {
             new LinkedBlockingQueue<>(MAX_WAITING),
             Thread.ofPlatform().daemon().name("audit").factory());
 
+    private volatile boolean isLate;
+
     /** For something that may happen only once it is recorded. Fails as the write does, or with NOT_READY if it is late. */
     void require(Runnable write) {
         FutureTask<?> task = submit(write);
-        if (!isDoneWithin(task, REQUIRED_MS)) {
+        boolean isDone = isDoneWithin(task, REQUIRED_MS);
+        isLate = !isDone;
+        if (!isDone) {
             thread.remove(task);
             throw cannotWrite();
         }
+    }
+
+    /** Whether the latest required write ran out of time. */
+    boolean isLate() {
+        return isLate;
     }
 
     /** For something that has happened. If the write is late, it is done after the caller has gone on. */

@@ -54,6 +54,19 @@ class ServiceTest extends Served {
     }
 
     @Test
+    void aServiceReadsNothingWhileTheAuditLogCannotBeWritten() throws IOException {
+        String service = issuer.issue("screening", Role.SERVICE).token();
+        assertThat(call("GET /v1/subscribers/5", service).status()).isEqualTo(200);
+        Path audit = folder.resolve("audit");
+        Files.move(audit, folder.resolve("away"));
+        for (String path : List.of("export/edges", "export/edges", "subscribers/5/contacts", "subscribers/5")) {
+            assertThat(call("GET /v1/" + path, service).verdict()).as(path).isEqualTo("503 not_ready");
+        }
+        Files.move(folder.resolve("away"), audit);
+        assertThat(call("GET /v1/subscribers/5", service).status()).isEqualTo(200);
+    }
+
+    @Test
     void lookUpsShareAQuestionOnlyWithThoseOfTheirOwnPlace() throws InterruptedException {
         CompletableFuture<Void> allHaveArrived = new CompletableFuture<>();
         SharedLookUps shared = new SharedLookUps(
