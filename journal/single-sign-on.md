@@ -19,7 +19,7 @@ None was measured; they differ in what they risk.
 Some providers' ID tokens last an hour, so a node accepts one for 15 minutes at most. A renewal asks the provider again, which is how a leaver or a lost group is noticed. The refresh token stays in the tab's session storage.
 
 The first draft put each sign-in on the cluster's list of tokens, as any token is at its first use. That list holds 4,000 and keeps each for a month, so 200 analysts would have filled it. Sign-ins are not listed.
-A revoked name needs a token with a later mark, which a provider knows nothing of. The time of the sign-in serves as that mark.
+A revoked name needs a token with a later mark, which a provider knows nothing of. The time of the sign-in serves as that mark. It comes from [the first ID token](bugs/renewal-lost-its-date.md), and from [a node's clock as well as the provider's](bugs/revoked-sign-in-went-on.md).
 
 ## Keys
 

@@ -19,8 +19,21 @@ public record Token(
         @Nullable Long expires,
         @Nullable Long recordsPerDay,
         @Nullable Long mark) {
+    /** The id of a sign-in with the company's provider begins so. */
+    public static final String SIGN_IN_PREFIX = "sso-";
+
     /** A token whose issuer knew of no revocation of its name. */
     public Token(String id, String name, Role role, long issued, @Nullable Long expires, @Nullable Long recordsPerDay) {
         this(id, name, role, issued, expires, recordsPerDay, null);
+    }
+
+    /** Such tokens are not put on the cluster's list, which each day's sign-ins would soon fill. */
+    public boolean comesFromSignIn() {
+        return id.startsWith(SIGN_IN_PREFIX);
+    }
+
+    /** Providers take a name in any case, so an operator cannot know how a sign-in spells it. */
+    public boolean hasName(String text) {
+        return comesFromSignIn() ? name.equalsIgnoreCase(text) : name.equals(text);
     }
 }

@@ -106,7 +106,7 @@ public record Revocation(
     }
 
     public boolean covers(Token token) {
-        boolean isNamed = idOrName.equals(token.name()) || idOrName.equals(EVERY_NAME);
+        boolean isNamed = token.hasName(idOrName) || idOrName.equals(EVERY_NAME);
         boolean isEarlier = mark != null
                 ? token.mark() == null || token.mark() < mark
                 : issuedUpTo != null && token.issued() <= issuedUpTo;

@@ -3,6 +3,8 @@ package dev.tercet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.Role;
+import dev.tercet.api.Token;
 import dev.tercet.model.Json;
 import java.util.List;
 import java.util.Map;
@@ -51,5 +53,14 @@ class RevocationTest {
         assertThat(few)
                 .filteredOn(Revocation.needlessAfter(9, few, listed, true))
                 .containsExactly(few.get(0));
+    }
+
+    @Test
+    void aSignInIsRevokedByItsNameInAnyCase() {
+        Revocation revocation = Revocation.ofName("nils@example.com", 9, List.of());
+        assertThat(revocation.covers(new Token("sso-1", "Nils@example.com", Role.ANALYST, 5, null, null, 5L)))
+                .isTrue();
+        assertThat(revocation.covers(new Token("1", "Nils@example.com", Role.ANALYST, 5, null, null, 5L)))
+                .isFalse();
     }
 }

@@ -1,7 +1,7 @@
 // Single sign-on with the company's provider. The node talks to the provider, and this tab keeps the state.
 
 import {byId} from './dom.js';
-import {keepToken, signOut, token, whySignedOut} from './session.js';
+import {hasSignedOutHere, keepToken, signOut, token} from './session.js';
 
 const TIMEOUT_MS = 15_000;
 const RETRY_MS = 2_000;
@@ -43,7 +43,7 @@ export function renewIfDue() {
 async function depart() {
   try {
     // After a sign-out, the next person at this screen must not be taken for the last.
-    const {departure} = await step({redirect_uri, again: whySignedOut() !== null});
+    const {departure} = await step({redirect_uri, again: hasSignedOutHere()});
     sessionStorage.setItem('departure', JSON.stringify({...departure, hash: location.hash}));
     location.assign(departure.url);
   } catch (problem) {
@@ -70,6 +70,7 @@ export async function arrive() {
     if (reply.get('state') !== departure?.state) throw new Error('it was not begun in this tab');
     if (!reply.has('code')) throw new Error(reply.get('error_description') ?? reply.get('error'));
     keep((await step({redirect_uri, code: reply.get('code'), nonce: departure.nonce, verifier: departure.verifier})).session);
+    localStorage.removeItem('signed-out');
   } catch (problem) {
     if (!token()) sessionStorage.setItem('reason', `Signing in failed: ${problem.message}.`);
   }

@@ -31,10 +31,14 @@ export function signOut(reason = '') {
   sessionStorage.removeItem('company');
   localStorage.removeItem('token');
   sessionStorage.setItem('reason', reason);
+  localStorage.setItem('signed-out', 'yes');
   location.reload();
 }
 
 export const whySignedOut = () => sessionStorage.getItem('reason');
+
+/** In any tab, since the provider remembers a person for the whole browser. */
+export const hasSignedOutHere = () => whySignedOut() !== null || localStorage.getItem('signed-out') !== null;
 
 // Signing in or out in one tab does the same in those that share its token.
 addEventListener('storage', ({key}) => key === 'token' && !sessionStorage.getItem('token') && location.reload());

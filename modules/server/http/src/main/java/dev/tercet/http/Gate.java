@@ -85,10 +85,12 @@ final class Gate {
         if (operations.isRevoked(token)) {
             throw new TercetException(
                     ErrorCode.UNAUTHENTICATED,
-                    "the token or its name has been revoked, or it is from before the cluster was restored;"
-                            + " an operator gets a new one by naming this cluster to `tercet token create`");
+                    token.comesFromSignIn()
+                            ? "the sign-in has been revoked, or it is from before the cluster was restored"
+                            : "the token or its name has been revoked, or it is from before the cluster was restored;"
+                                    + " an operator gets a new one by naming this cluster to `tercet token create`");
         }
-        if (!IdentityProvider.isSignIn(token)) {
+        if (!token.comesFromSignIn()) {
             inUse.note(token);
             if (listed.add(token.id())) {
                 background.execute(() -> list(token));

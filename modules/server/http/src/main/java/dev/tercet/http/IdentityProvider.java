@@ -1,6 +1,6 @@
 package dev.tercet.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.tercet.http.SignInClaims.refused;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -33,42 +33,32 @@ import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.Nonce;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.Prompt;
-import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
-import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
-import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The company's OpenID Connect provider. A node cannot sign tokens, so the provider's ID token is itself the bearer
  * token. The browser keeps the whole state of a sign-in, and any node can serve any step (journal/single-sign-on.md).
+ *
+ * <p>Only a sign-in's first ID token says when it began. So that token is put before the refresh token, and before each
+ * renewed ID token.
  */
 final class IdentityProvider {
-    /** However long the provider lets an ID token last, a leaver loses access this soon after its last renewal. */
-    private static final Duration LONGEST_LIFE = Duration.ofMinutes(15);
-    /** Asking for a limit also obliges the provider to say when the user signed in, which revocations go by. */
-    private static final int LONGEST_SESSION_S = 12 * 3_600;
+    /** It may be in a bearer token, and is in no JWT. */
+    private static final char SEPARATOR = '~';
 
-    private static final String ID_PREFIX = "sso-";
-    private static final Pattern OTHER_CHARACTER = Pattern.compile("^[._@-]|[^A-Za-z0-9._@-]");
     private static final int TIMEOUT_MS = 5_000;
     private static final int MAX_KEY_BYTES = 1 << 20;
     private static final int MAX_CACHED = 10_000;
@@ -82,7 +72,20 @@ final class IdentityProvider {
             long expiresInMs,
             @Nullable String refreshToken) {}
 
-    private record Discovered(OIDCProviderMetadata metadata, IDTokenValidator validator) {}
+    /** @param ofFirst lets a token pass that has expired within the longest session */
+    private record Discovered(OIDCProviderMetadata metadata, IDTokenValidator ofLatest, IDTokenValidator ofFirst) {}
+
+    /** A sign-in's first ID token, and the token that follows it. A lone token is both. */
+    private record Chain(String first, String latest) {
+        static Chain of(String text) {
+            int separator = text.indexOf(SEPARATOR);
+            return new Chain(separator < 0 ? text : text.substring(0, separator), text.substring(separator + 1));
+        }
+
+        String text() {
+            return first.equals(latest) ? first : first + SEPARATOR + latest;
+        }
+    }
 
     private final SignInSettings settings;
     private final ClientID client;
@@ -97,14 +100,14 @@ final class IdentityProvider {
     /** @param again makes the user sign in anew, even if the provider remembers them */
     Departure begin(URI redirect, boolean again) {
         State state = new State();
-        Nonce nonce = new Nonce();
+        Nonce nonce = SignInClaims.nonceAt(Instant.now());
         CodeVerifier verifier = new CodeVerifier();
         URI url = new AuthenticationRequest.Builder(
                         ResponseType.CODE, Scope.parse("openid " + settings.scope()), client, redirect)
                 .endpointURI(discover().metadata.getAuthorizationEndpointURI())
                 .state(state)
                 .nonce(nonce)
-                .maxAge(LONGEST_SESSION_S)
+                .maxAge((int) SignInClaims.LONGEST_SESSION.toSeconds())
                 .prompt(again ? new Prompt(Prompt.Type.LOGIN) : null)
                 .codeChallenge(verifier, CodeChallengeMethod.S256)
                 .build()
@@ -115,16 +118,13 @@ final class IdentityProvider {
     Session finish(URI redirect, String code, String nonce, String verifier) {
         return redeem(
                 new AuthorizationCodeGrant(new AuthorizationCode(code), redirect, new CodeVerifier(verifier)),
-                new Nonce(nonce));
+                new Nonce(nonce),
+                null);
     }
 
     Session renew(String refreshToken) {
-        return redeem(new RefreshTokenGrant(new RefreshToken(refreshToken)), null);
-    }
-
-    /** Such tokens are not put on the cluster's list, which each day's sign-ins would soon fill. */
-    static boolean isSignIn(Token token) {
-        return token.id().startsWith(ID_PREFIX);
+        Chain chain = Chain.of(refreshToken);
+        return redeem(new RefreshTokenGrant(new RefreshToken(chain.latest)), null, chain.first);
     }
 
     /** Whether it claims to be from this provider. Nothing is checked. */
@@ -132,7 +132,9 @@ final class IdentityProvider {
         try {
             return isVerified(bearer)
                     || settings.issuer()
-                            .equals(SignedJWT.parse(bearer).getJWTClaimsSet().getIssuer());
+                            .equals(SignedJWT.parse(Chain.of(bearer).latest)
+                                    .getJWTClaimsSet()
+                                    .getIssuer());
         } catch (ParseException | RuntimeException malformed) {
             return false;
         }
@@ -150,7 +152,11 @@ final class IdentityProvider {
 
     private Token validate(String bearer, @Nullable Nonce nonce) {
         try {
-            Token token = tokenOf(discover().validator.validate(SignedJWT.parse(bearer), nonce));
+            Chain chain = Chain.of(bearer);
+            Token token = new SignInClaims(settings)
+                    .tokenOf(
+                            discover().ofFirst.validate(SignedJWT.parse(chain.first), nonce),
+                            discover().ofLatest.validate(SignedJWT.parse(chain.latest), null));
             if (verified.size() >= MAX_CACHED) {
                 verified.clear();
             }
@@ -163,48 +169,8 @@ final class IdentityProvider {
         }
     }
 
-    /** Its id, date and mark are the sign-in's, so that a renewal escapes no revocation. */
-    private Token tokenOf(IDTokenClaimsSet claims) {
-        String name = nameOf(claims);
-        Instant issued = claims.getIssueTime().toInstant();
-        Instant expires = Collections.min(List.of(claims.getExpirationTime().toInstant(), issued.plus(LONGEST_LIFE)));
-        Long signedIn = claims.getAuthenticationTime() == null
-                ? null
-                : claims.getAuthenticationTime().toInstant().toEpochMilli();
-        UUID session = UUID.nameUUIDFromBytes((claims.getSubject().getValue() + " " + signedIn).getBytes(UTF_8));
-        return new Token(
-                ID_PREFIX + HexFormat.of().toHexDigits(session.getLeastSignificantBits()),
-                name,
-                roleOf(name, claims),
-                signedIn == null ? 0 : signedIn,
-                expires.toEpochMilli(),
-                null,
-                signedIn);
-    }
-
-    /** A name is also that of a file in the audit log, so any other character is written as its code. */
-    private String nameOf(IDTokenClaimsSet claims) {
-        String name = OTHER_CHARACTER
-                .matcher(Objects.requireNonNullElse(claims.getStringClaim(settings.nameClaim()), ""))
-                .replaceAll(other -> "u%04x".formatted(other.group().codePointAt(0)));
-        if (!TokenIssuer.NAME.matcher(name).matches()) {
-            throw refused("the ID token's claim " + settings.nameClaim() + " is missing, or longer than 64 characters");
-        }
-        return name;
-    }
-
-    private Role roleOf(String name, IDTokenClaimsSet claims) {
-        Object claim = claims.getClaim(settings.groupsClaim());
-        List<?> groups = claim instanceof List<?> several ? several : Collections.singletonList(claim);
-        return settings.roles().entrySet().stream()
-                .filter(group -> groups.contains(group.getKey()))
-                .map(Map.Entry::getValue)
-                .max(Comparator.comparing(role -> role == Role.OPERATOR))
-                .orElseThrow(
-                        () -> new TercetException(ErrorCode.FORBIDDEN, name + " is in no group that has a role here"));
-    }
-
-    private Session redeem(AuthorizationGrant grant, @Nullable Nonce nonce) {
+    /** @param first the sign-in's first ID token, or null if this grant is for that one */
+    private Session redeem(AuthorizationGrant grant, @Nullable Nonce nonce, @Nullable String first) {
         URI endpoint = discover().metadata.getTokenEndpointURI();
         String secret = settings.clientSecret();
         HTTPRequest request = (secret == null
@@ -215,18 +181,19 @@ final class IdentityProvider {
         request.setConnectTimeout(TIMEOUT_MS);
         request.setReadTimeout(TIMEOUT_MS);
         OIDCTokens tokens = tokensFrom(request);
-        String bearer = tokens.getIDTokenString();
-        if (bearer == null) {
+        String latest = tokens.getIDTokenString();
+        if (latest == null) {
             throw refused("the sign-in provider gave no ID token");
         }
-        Token token = validate(bearer, nonce);
+        Chain chain = new Chain(Objects.requireNonNullElse(first, latest), latest);
+        Token token = validate(chain.text(), nonce);
         return new Session(
-                bearer,
+                chain.text(),
                 token.name(),
                 Objects.requireNonNull(token.expires()) - System.currentTimeMillis(),
                 tokens.getRefreshToken() == null
                         ? null
-                        : tokens.getRefreshToken().getValue());
+                        : new Chain(chain.first, tokens.getRefreshToken().getValue()).text());
     }
 
     private OIDCTokens tokensFrom(HTTPRequest request) {
@@ -257,10 +224,15 @@ final class IdentityProvider {
                             metadata.getJWKSetURI().toURL(),
                             new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_KEY_BYTES))
                     .refreshAheadCache(false)
-                    .outageTolerant(LONGEST_LIFE.toMillis())
+                    .outageTolerant(SignInClaims.LONGEST_LIFE.toMillis())
                     .build();
             var publicKeys = new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys);
-            known = new Discovered(metadata, new IDTokenValidator(issuer, client, publicKeys, null));
+            known = new Discovered(
+                    metadata,
+                    new IDTokenValidator(issuer, client, publicKeys, null),
+                    new IDTokenValidator(issuer, client, publicKeys, null));
+            known.ofLatest.setMaxClockSkew((int) SignInClaims.CLOCK_SKEW.toSeconds());
+            known.ofFirst.setMaxClockSkew((int) SignInClaims.LONGEST_SESSION.toSeconds());
             discovered = known;
             return known;
         } catch (IOException | GeneralException e) {
@@ -272,9 +244,5 @@ final class IdentityProvider {
         return new TercetException(
                 ErrorCode.NOT_READY,
                 "this node cannot use the sign-in provider " + settings.issuer() + ": " + e.getMessage());
-    }
-
-    private static TercetException refused(String why) {
-        return new TercetException(ErrorCode.UNAUTHENTICATED, why);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import dev.tercet.api.Role;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.net.URI;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The console's steps of single sign-on. The fields of a request say which step it is. */
 record SignInEndpoint(Gate gate) {
-    private static final int MAX_BYTES = 16 << 10;
+    private static final int MAX_BYTES = 32 << 10;
 
     private record Step(
             @Nullable URI redirectUri,
@@ -36,11 +37,11 @@ record SignInEndpoint(Gate gate) {
                         : gate.beforeSignIn(exchange, () -> take(provider, json)));
     }
 
-    private static Reply take(IdentityProvider provider, byte[] json) {
+    private Reply take(IdentityProvider provider, byte[] json) {
         try {
             Step step = Json.MAPPER.readValue(json, Step.class);
             if (step != null && step.refreshToken != null) {
-                return new Reply(true, null, provider.renew(step.refreshToken));
+                return admit(provider, provider.renew(step.refreshToken));
             } else if (step == null || step.redirectUri == null) {
                 throw Parameters.bad("redirect_uri is missing");
             } else if (step.code == null) {
@@ -48,9 +49,15 @@ record SignInEndpoint(Gate gate) {
             } else if (step.nonce == null || step.verifier == null) {
                 throw Parameters.bad("a code needs the nonce and the verifier of its departure");
             }
-            return new Reply(true, null, provider.finish(step.redirectUri, step.code, step.nonce, step.verifier));
+            return admit(provider, provider.finish(step.redirectUri, step.code, step.nonce, step.verifier));
         } catch (IOException | IllegalArgumentException malformed) {
             throw Parameters.bad("the body is not a step of a sign-in, as /openapi.json describes them");
         }
+    }
+
+    /** A revoked sign-in gets no new ID token, which by itself might pass for a later sign-in's. */
+    private Reply admit(IdentityProvider provider, IdentityProvider.Session session) {
+        gate.authorize(provider.verify(session.token()), Set.of(Role.ANALYST));
+        return new Reply(true, null, session);
     }
 }

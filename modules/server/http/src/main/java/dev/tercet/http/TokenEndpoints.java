@@ -14,6 +14,9 @@ import org.slf4j.LoggerFactory;
 final class TokenEndpoints {
     private static final Logger LOG = LoggerFactory.getLogger(TokenEndpoints.class);
 
+    /** What a decoder puts in place of bytes that it cannot read. */
+    private static final int LOST_LETTER = 0xFFFD;
+
     private record Revoked(String id, boolean revoked, List<Token> tokens) {}
 
     private record Mark(@Nullable Long mark) {}
@@ -47,7 +50,7 @@ final class TokenEndpoints {
 
     /** A token can list only itself, so nothing gets on the list that the issuer did not sign. */
     private void register(Exchange exchange) throws IOException {
-        if (IdentityProvider.isSignIn(exchange.token())) {
+        if (exchange.token().comesFromSignIn()) {
             throw Parameters.bad("sign-ins are not listed");
         }
         try (Quota.Share _ = registrations.take(exchange.token().id(), 1)) {
@@ -63,6 +66,10 @@ final class TokenEndpoints {
 
     private void revokeOlder(Exchange exchange) throws IOException {
         Token own = exchange.token();
+        if (own.comesFromSignIn()) {
+            throw Parameters.bad("nothing is revoked: a sign-in may be hours old, and would spare every token since;"
+                    + " make an operator's token with `tercet token create`, and give the command with that");
+        }
         boolean keyReplaced = exchange.parameters().flag("key_replaced");
         audit.record(own, exchange.client(), "revoke-older", own.id());
         LOG.info("{} asks to revoke every token that is older than {}", own.name(), own.id());
@@ -72,7 +79,7 @@ final class TokenEndpoints {
     }
 
     private void revoke(Exchange exchange) throws IOException {
-        String idOrName = exchange.parameters().name("id");
+        String idOrName = idOrName(exchange.parameters().name("id"));
         boolean unlisted = exchange.parameters().flag("unlisted");
         audit.record(exchange.token(), exchange.client(), "revoke", idOrName);
         LOG.info("{} asks to revoke: {}", exchange.token().name(), idOrName);
@@ -80,5 +87,17 @@ final class TokenEndpoints {
                 idOrName,
                 true,
                 operations.havingSeen(OperatorEndpoints.seenVersion(exchange)).revoke(idOrName, unlisted)));
+    }
+
+    /** Fails for a text that no token can have, since revoking it would seem to work and end nothing. */
+    private static String idOrName(String spelt) {
+        String written = SignInClaims.nameFor(spelt.strip());
+        if (spelt.indexOf(LOST_LETTER) >= 0) {
+            throw Parameters.bad(
+                    "nothing is revoked: a letter of " + spelt + " was lost on the way; use a UTF-8 locale");
+        } else if (!TokenIssuer.NAME.matcher(written).matches()) {
+            throw Parameters.bad("nothing is revoked: no token can have the name or id " + spelt);
+        }
+        return written;
     }
 }

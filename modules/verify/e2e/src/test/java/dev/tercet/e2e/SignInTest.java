@@ -81,6 +81,7 @@ class SignInTest {
                     Thread.sleep(2_000); // The cluster's time may be that far behind the sign-in.
                     // The page is left, so that it does not sign out before it has renewed.
                     other.open(console + "livez");
+                    assertThat(renewNow(other)).isEqualTo(true);
                     String newest = TokenIssuer.load(cluster.directory().resolve("secrets"))
                             .issue("root", Role.OPERATOR)
                             .token();
@@ -88,8 +89,12 @@ class SignInTest {
                             .withPatience(Duration.ofMinutes(2))
                             .revokeOlder(false);
                     Thread.sleep(1_000);
-                    assertThat(renewNow(other)).isEqualTo(true);
                     assertThatThrownBy(clientOf(other, console)::tokens).hasMessageContaining("revoked");
+                    assertThat((String) other.run("""
+                            const body = JSON.stringify({refresh_token: JSON.parse(sessionStorage.company).refresh_token});
+                            return fetch('/v1/sign-in', {method: 'POST', body}).then(reply => reply.text())"""))
+                            .contains("revoked")
+                            .doesNotContain("session");
                 }
             }
         }

@@ -1,0 +1,95 @@
+package dev.tercet.http;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.sun.net.httpserver.HttpServer;
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** An OpenID provider on loopback, which redeems any grant with the claims that it was last told. */
+final class FakeProvider implements AutoCloseable {
+    final String issuer;
+    volatile long clockAheadS;
+    volatile Map<String, Object> nextClaims = Map.of();
+
+    private final ECKey key;
+    private final HttpServer server;
+
+    FakeProvider() throws IOException, JOSEException {
+        key = new ECKeyGenerator(Curve.P_256).generate();
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        issuer = "http://127.0.0.1:" + server.getAddress().getPort();
+        serve("/keys", () -> new JWKSet(key).toJSONObject());
+        serve(
+                "/token",
+                () -> Map.of(
+                        "access_token",
+                        "a",
+                        "token_type",
+                        "Bearer",
+                        "refresh_token",
+                        "r~r",
+                        "id_token",
+                        sign(nextClaims)));
+        serve(
+                "/",
+                () -> Map.of(
+                        "issuer",
+                        issuer,
+                        "authorization_endpoint",
+                        issuer + "/authorize",
+                        "token_endpoint",
+                        issuer + "/token",
+                        "jwks_uri",
+                        issuer + "/keys",
+                        "subject_types_supported",
+                        List.of("public")));
+        server.start();
+    }
+
+    long clockS() {
+        return System.currentTimeMillis() / 1_000 + clockAheadS;
+    }
+
+    String sign(Map<String, Object> claims) {
+        Map<String, Object> all = new HashMap<>(Map.of("iss", issuer, "iat", clockS(), "exp", clockS() + 300));
+        all.putAll(claims);
+        try {
+            JWSObject token = new JWSObject(new JWSHeader(JWSAlgorithm.ES256), new Payload(all));
+            token.sign(new ECDSASigner(key));
+            return token.serialize();
+        } catch (JOSEException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private void serve(String path, Supplier<Object> reply) {
+        server.createContext(path, exchange -> {
+            try (exchange) {
+                byte[] json = Json.write(reply.get());
+                exchange.getResponseHeaders().set("Content-Type", "application/json");
+                exchange.sendResponseHeaders(200, json.length);
+                exchange.getResponseBody().write(json);
+            }
+        });
+    }
+}

@@ -1,0 +1,168 @@
+package dev.tercet.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.api.Token;
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Single sign-on with providers that use the freedom which the standard gives them, or take more. */
+class SignOnTest extends Served {
+    private static final String BACK = "http://127.0.0.1/";
+    private static final long HOUR_S = 3_600;
+
+    private FakeProvider provider;
+
+    @BeforeEach
+    void useProvider() throws Exception {
+        provider = new FakeProvider();
+        Files.writeString(folder.resolve(SignInSettings.FILE), """
+                {"issuer": "%s", "client_id": "tercet", "roles": {"platform": "operator"}}""".formatted(provider.issuer));
+        restartWith(Limits.forHeap(0));
+    }
+
+    @AfterEach
+    void stopProvider() {
+        provider.close();
+    }
+
+    @Test
+    void onlyAnIdTokenForThisApplicationAloneIsAccepted() throws IOException {
+        assertThat(statusWith(provider.sign(nils(Map.of("azp", "tercet", "typ", "ID")))))
+                .isEqualTo(200);
+        for (Map<String, ?> foreign : List.<Map<String, ?>>of(
+                Map.of("aud", List.of("tercet", "account")),
+                Map.of("aud", List.of("tercet", "account"), "azp", "tercet"),
+                Map.of("azp", "wiki"),
+                Map.of("client_id", "wiki"),
+                Map.of("appid", "wiki"),
+                Map.of("cid", "wiki"),
+                Map.of("typ", "Bearer"),
+                Map.of("token_use", "access"))) {
+            assertThat(statusWith(provider.sign(nils(foreign))))
+                    .as("%s", foreign)
+                    .isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aSignInIsNotDatedAheadByItsProvidersClock() throws IOException {
+        provider.clockAheadS = 45;
+        long before = System.currentTimeMillis();
+        assertThat(tokenOf(signIn()).mark()).isBetween(before, System.currentTimeMillis());
+
+        String fromElsewhere = provider.sign(nils(Map.of("auth_time", provider.clockS())));
+        assertThat(Tokens.load(folder).verify(fromElsewhere).mark()).isLessThan(System.currentTimeMillis());
+    }
+
+    @Test
+    void aRenewalIsTheSameSignInWhateverItSaysOfItsBeginning() throws IOException {
+        JsonNode session = signIn();
+        Token first = tokenOf(session);
+        for (Map<String, ?> claims : List.<Map<String, ?>>of(
+                Map.of(), Map.of("auth_time", provider.clockS() + 30), Map.of("preferred_username", "kari"))) {
+            session = renew(session, claims).json().get("session");
+            assertThat(tokenOf(session))
+                    .usingRecursiveComparison()
+                    .ignoringFields("expires")
+                    .isEqualTo(first);
+            assertThat(statusWith(session.get("token").asText())).isEqualTo(200);
+        }
+        assertThat(renew(session, Map.of("sub", "2")).status()).isEqualTo(401);
+        assertThat(renew(session, Map.of("groups", List.of())).status()).isEqualTo(403);
+    }
+
+    @Test
+    void aRevokedSignInIsNotRenewed() throws IOException {
+        JsonNode session = signIn();
+        cluster.revoked.add(tokenOf(session).id());
+        assertThat(renew(session, Map.of()).status()).isEqualTo(401);
+    }
+
+    @Test
+    void aSignInLastsTwelveHours() throws IOException {
+        assertThat(statusWith(issuedHoursAgo(11) + "~" + provider.sign(nils(Map.of()))))
+                .isEqualTo(200);
+        assertThat(statusWith(issuedHoursAgo(12) + "~" + provider.sign(nils(Map.of()))))
+                .isEqualTo(401);
+        assertThat(statusWith(issuedHoursAgo(1))).isEqualTo(401);
+        assertThat(statusWith(provider.sign(nils(Map.of("auth_time", provider.clockS() - 13 * HOUR_S)))))
+                .isEqualTo(401);
+    }
+
+    @Test
+    void aNameIsRevokedAsItIsSpelt() throws IOException {
+        String name = Tokens.load(folder)
+                .verify(provider.sign(nils(Map.of("preferred_username", "bjørn.ås"))))
+                .name();
+        for (String spelt : List.of("bjørn.ås", "bjørn.a\u030as", name)) {
+            cluster.revoked.clear();
+            assertThat(revoke(spelt)).isEqualTo(200);
+            assertThat(cluster.revoked).containsExactly(name);
+        }
+        assertThat(revoke("bj" + Character.toString(0xFFFD) + "rn")).isEqualTo(400);
+        assertThat(revoke("n".repeat(65))).isEqualTo(400);
+    }
+
+    @Test
+    void aSignInCannotRevokeOlderTokens() throws IOException {
+        assertThat(call("POST /v1/tokens/revoke-older", signIn().get("token").asText())
+                        .field("detail"))
+                .contains("token create");
+        assertThat(cluster.revokedBefore).isEmpty();
+    }
+
+    private static Map<String, Object> nils(Map<String, ?> more) {
+        Map<String, Object> claims = new HashMap<>(
+                Map.of("sub", "1", "aud", "tercet", "preferred_username", "nils", "groups", List.of("platform")));
+        claims.putAll(more);
+        return claims;
+    }
+
+    private String issuedHoursAgo(int hours) {
+        long then = provider.clockS() - hours * HOUR_S;
+        return provider.sign(nils(Map.of("iat", then, "auth_time", then, "exp", then + 300)));
+    }
+
+    private JsonNode signIn() throws IOException {
+        JsonNode departure = step(Map.of("redirect_uri", BACK)).json().get("departure");
+        String nonce = departure.get("nonce").asText();
+        provider.nextClaims = nils(Map.of("nonce", nonce, "auth_time", provider.clockS()));
+        return step(Map.of("redirect_uri", BACK, "code", "c", "nonce", nonce, "verifier", departure.get("verifier")))
+                .json()
+                .get("session");
+    }
+
+    private Wiretap.Reply renew(JsonNode session, Map<String, ?> claims) throws IOException {
+        provider.nextClaims = nils(claims);
+        return step(Map.of("refresh_token", session.get("refresh_token")));
+    }
+
+    private Wiretap.Reply step(Map<String, ?> fields) throws IOException {
+        return post("/v1/sign-in", "application/json", new String(Json.write(fields), UTF_8));
+    }
+
+    /** As a node sees it that took no part in the sign-in. */
+    private Token tokenOf(JsonNode session) throws IOException {
+        return Tokens.load(folder).verify(session.get("token").asText());
+    }
+
+    private int statusWith(String bearer) throws IOException {
+        return call("GET /v1/count", bearer).status();
+    }
+
+    private int revoke(String name) throws IOException {
+        return call("POST /v1/tokens/" + URLEncoder.encode(name, UTF_8) + "/revoke?unlisted=true", operator)
+                .status();
+    }
+}
