@@ -85,10 +85,12 @@ class FormatTest {
                     .filter(machine -> !machine.equals(late))
                     .forEach(cluster::start);
             cluster.world.runFor(20_000);
-            assertThat(cluster.record().format()).isEqualTo(Build.FORMAT);
+            assertThat(cluster.record().format()).isEqualTo(Build.OLDEST_LIVE_FORMAT);
 
             cluster.start(late);
             cluster.awaitWhole();
+            assertThat(identityOf(late)).startsWith("tercet " + Build.OLDEST_LIVE_FORMAT + " ");
+            cluster.operate(operations -> operations.raiseFormat(Build.FORMAT));
             cluster.assertGraphsHoldEveryEdge();
             for (Machine machine : cluster.world.machines()) {
                 assertThat(identityOf(machine)).startsWith("tercet " + Build.FORMAT + " ");

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldDataTest {
     /** Each edge leaves at a second that follows from its age, so the counts check all ages.  */
     @ParameterizedTest
-    @ValueSource(ints = {5, 8})
+    @ValueSource(ints = {5, 8, 9})
     void itAnswersAsTheOldReleaseWouldHaveUntilTheLastEdgeHasExpired(int format) throws IOException {
         OldData.Recording old = read(format);
         assertThat(old.future().edges()).hasSizeGreaterThan(400);

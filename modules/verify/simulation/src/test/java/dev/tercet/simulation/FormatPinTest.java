@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Ties the golden values of all modules' tests to the format. New ones may be added, but none may change within it. */
 class FormatPinTest {
@@ -22,9 +24,14 @@ class FormatPinTest {
     private static final Pattern GOLDEN_FILE = Pattern.compile(".*((Bytes|Formats|Codec)Test\\.java|\\.hex)");
     private static final Pattern GOLDEN_VALUE = Pattern.compile("\\b[0-9a-f]{12,}\\b");
 
-    @Test
-    void noGoldenValueChangesUnlessTheFormatIsRaised() throws IOException {
-        String name = "format-" + Build.FORMAT + ".pins";
+    static IntStream liveFormats() {
+        return IntStream.rangeClosed(Build.OLDEST_LIVE_FORMAT, Build.FORMAT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("liveFormats")
+    void noGoldenValueChangesUnlessTheFormatIsRaised(int format) throws IOException {
+        String name = "format-" + format + ".pins";
         Path pinned = Path.of("src/test/resources", name);
         Set<String> present = pins();
         Path proposed = Files.write(Path.of("target", name), present);
