@@ -60,6 +60,9 @@ public interface Ingest {
     /** @param through the batch can no longer be saved with this stamp or an earlier one */
     record Unsaved(long through) implements Fate {}
 
+    /** @param possible see {@link #mayHaveSavedAfter} */
+    record LaterBatches(boolean possible) {}
+
     record Receipt(long stamp, int records) {}
 
     /**
@@ -93,6 +96,11 @@ public interface Ingest {
      * @param spentMillis the time that a batch has already used, if the look-up is made on its behalf
      */
     Fate lookUp(String site, String producer, long sequence, long spentMillis);
+
+    /** False only if every lane has confirmed that no batch or erasure so far has a later stamp. */
+    default boolean mayHaveSavedAfter(long stamp) {
+        return true;
+    }
 
     /** Like {@link #lookUp}, but fails with NOT_FOUND if the batch is not saved. */
     default long stampOf(String site, String producer, long sequence) {

@@ -51,6 +51,7 @@ final class Lane {
     private final Stamper stamper;
     private final Laggards laggards;
     private final LaneFeed feed;
+    private final LastBatch lastBatch;
     private final LaneGate gate;
     private final Uplink uplink;
     private final TrafficMix traffic;
@@ -93,6 +94,7 @@ final class Lane {
         stamper = new Stamper(platform, clock, record, coarseness, log);
         laggards = new Laggards(platform, log);
         feed = new LaneFeed(platform, record.epochs(tuning.feedCacheMillis), peers::liveNodes, log);
+        lastBatch = new LastBatch(log);
         long configuredPerS = record.topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
         EpochLimit epochLimit = new EpochLimit(
                 platform.tuning().admission(),
@@ -167,6 +169,13 @@ final class Lane {
     /** No record of this epoch or an earlier one is left. */
     long trimmedThrough() {
         return log.deletedMark();
+    }
+
+    /** Whether a batch that was acknowledged before this call may have a later epoch than this. */
+    boolean hasBatchAfter(long epoch) {
+        // A leader that has been deposed unawares does not know its successor's batches.
+        scheduler.await(stamper.barrier(), tuning.replyMillis);
+        return lastBatch.isAfter(epoch);
     }
 
     TrafficMix traffic() {
@@ -380,6 +389,7 @@ final class Lane {
         gate.confirmed(carriedBytes, lastConfirmMillis);
         if (batch != null) {
             records += batch.records();
+            lastBatch.confirmed(append.epoch());
             traffic.add(edges);
             if (batch.id() != null) {
                 inFlight.remove(batch.id());

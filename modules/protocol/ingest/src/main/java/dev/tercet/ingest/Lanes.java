@@ -32,6 +32,10 @@ public final class Lanes implements Ingest {
 
     private static final Rpc<LaneId, Long> TRIMMED = new Rpc<>("lane-trimmed", LaneId.class, Long.class);
 
+    private static final Rpc<After, Boolean> BATCH_AFTER = new Rpc<>("lane-batch-after", After.class, Boolean.class);
+
+    record After(LaneId lane, long epoch) {}
+
     private final Platform platform;
     private final ClusterState state;
     private final Peers peers;
@@ -121,6 +125,7 @@ public final class Lanes implements Ingest {
         Uplink.serve(network);
         readers.serve(network, feeds, leadership);
         network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
+        network.serve(BATCH_AFTER, after -> leadership.lane(after.lane).hasBatchAfter(after.epoch));
         network.serve(TRAFFIC, id -> leadership.lane(id).traffic().perHour());
         platform.scope().spawn("lane leadership", () -> {
             Deadlines deadlines = platform.tuning().deadlines();
@@ -157,6 +162,20 @@ public final class Lanes implements Ingest {
     @Override
     public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
         return lookup.lookUp(site, producer, sequence, spentMillis);
+    }
+
+    @Override
+    public boolean mayHaveSavedAfter(long stamp) {
+        long timeoutMillis = platform.tuning().ingest().replyMillis;
+        long epoch = state.record().settings().epochAt(stamp);
+        List<CompletableFuture<Boolean>> replies = LaneId.all(state.record()).stream()
+                .map(id -> id.leader(peers)
+                        .map(node -> crossSite
+                                .call(node, BATCH_AFTER, new After(id, epoch), timeoutMillis)
+                                .exceptionally(_ -> true))
+                        .orElseGet(() -> CompletableFuture.completedFuture(true)))
+                .toList();
+        return replies.stream().anyMatch(reply -> platform.scheduler().await(reply));
     }
 
     /** Saves the erasures as a batch that has no records. */

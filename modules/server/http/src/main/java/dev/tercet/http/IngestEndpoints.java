@@ -60,7 +60,13 @@ final class IngestEndpoints {
                         this::lookUp,
                         Role.INGEST,
                         Role.BACKFILL,
-                        Role.ANALYST));
+                        Role.ANALYST),
+                Route.get("/v1/batches-after/{stamp}", this::laterBatches));
+    }
+
+    private void laterBatches(Exchange exchange) throws IOException {
+        long stamp = exchange.parameters().integer("stamp", 0, Long.MAX_VALUE);
+        exchange.reply(new Ingest.LaterBatches(ingest.mayHaveSavedAfter(stamp)));
     }
 
     private Ingest.Receipt save(Exchange exchange) {

@@ -37,6 +37,11 @@ record BridgedIngest(Bridge bridge) implements Ingest {
     }
 
     @Override
+    public boolean mayHaveSavedAfter(long stamp) {
+        return bridge.call(backend -> backend.ingest().mayHaveSavedAfter(stamp));
+    }
+
+    @Override
     public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
         long startNanos = System.nanoTime();
         return bridge.callWithin(

@@ -224,6 +224,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         post("/v1/dispute/end", new byte[0]);
     }
 
+    /** See {@link Ingest#mayHaveSavedAfter}. */
+    public boolean mayHaveSavedAfter(long stamp) {
+        return get("/v1/batches-after/" + stamp, Ingest.LaterBatches.class).possible();
+    }
+
     /** See {@link Operations#acceptLoss}. */
     public Operations.LostStamps acceptLoss(String site, int lane) {
         byte[] reply = post("/v1/sites/" + encoded(site) + "/lanes/" + lane + "/accept-loss", new byte[0]);
