@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Revokes tokens in the cluster record, and keeps a copy of the revocations that any thread may check. */
 final class Revocations {
+    /** A clock that signs tokens counts as right within this. */
+    private static final long CLOCK_ERROR_MILLIS = 60_000;
+
     private final ClusterState state;
     private final AgreedClock clock;
     private final RecordEditor editor;
@@ -55,14 +58,27 @@ final class Revocations {
     List<Token> revokeOlder(List<Token> listed, Token own, boolean keyReplaced, int seenVersion) {
         // A token from a clock that is ahead must not end those that are yet to be created.
         long moment = Math.min(own.issued() - 1, clock.nowMillis());
+        List<Token> misdated = listed.stream()
+                .filter(token -> token.issued() > moment && !isRevoked(token))
+                .filter(token -> token.issued() < own.issued() || (isFromAhead(token) && !isFromAhead(own)))
+                .toList();
         Map<String, Long> issuedById = listed.stream().collect(Collectors.toMap(Token::id, Token::issued, Math::max));
         editor.order(
                 seenVersion,
                 record -> record.revoking(
-                        List.of(Revocation.ofEveryToken(moment)),
+                        Stream.concat(
+                                        Stream.of(Revocation.ofEveryToken(moment)),
+                                        misdated.stream().map(token -> new Revocation(token.id(), null)))
+                                .toList(),
                         Revocation.needlessAfter(moment, record.revocations(), issuedById, keyReplaced)));
         current = state.record().revocations();
-        return listed.stream().filter(token -> token.issued() <= moment).toList();
+        return listed.stream()
+                .filter(token -> token.issued() <= moment || misdated.contains(token))
+                .toList();
+    }
+
+    private boolean isFromAhead(Token token) {
+        return token.issued() > clock.nowMillis() + CLOCK_ERROR_MILLIS;
     }
 
     boolean isRevoked(Token token) {

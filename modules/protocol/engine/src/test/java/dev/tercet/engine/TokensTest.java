@@ -8,6 +8,7 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -105,6 +106,34 @@ class TokensTest {
         cluster.world.runFor(5_000);
         Token later = token("2", "nils");
         assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(later))).isFalse();
+    }
+
+    @Test
+    void revokingOlderTokensEndsListedOnesFromAClockAhead() {
+        for (long ownAheadMillis : List.of(0L, 2 * DAY_MILLIS)) {
+            long now = cluster.world.nowMillis();
+            Token ahead = new Token("a" + ownAheadMillis, "nils", Role.ANALYST, now + DAY_MILLIS, null, null);
+            Token own = new Token("1", "ops", Role.OPERATOR, now + ownAheadMillis, null, null);
+            cluster.operate(node -> node.register(ahead));
+            assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(own, false)))
+                    .containsExactly(ahead);
+            cluster.world.runFor(2_000);
+            assertThat(List.of(ahead, own))
+                    .map(token -> at("d-2", node -> node.isRevoked(token)))
+                    .containsExactly(true, false);
+        }
+    }
+
+    @Test
+    @KnownBug(page = "token-from-ahead-outlives-revoke-older", failsWith = "whether the token is revoked")
+    void alsoOneThatIsNotListed() {
+        Token ahead = new Token("1", "nils", Role.ANALYST, cluster.world.nowMillis() + DAY_MILLIS, null, null);
+        cluster.world.runFor(2_000);
+        cluster.operate(node -> node.revokeOlder(token("2", "ops"), false));
+        cluster.world.runFor(2_000);
+        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead)))
+                .as("whether the token is revoked")
+                .isTrue();
     }
 
     @Test
