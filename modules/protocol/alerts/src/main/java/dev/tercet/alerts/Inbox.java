@@ -66,15 +66,14 @@ final class Inbox implements Alerts {
         long watermark = confirmedWatermark.getAsLong();
         Index index = store.index();
         return scheduler.offload(() -> {
-            List<Summary> found = index.ranked().stream()
+            List<Summary> listed = index.listed();
+            List<Summary> found = listed.stream()
                     .filter(follows.and(alert -> matches(filter, alert)))
                     .limit(limit + 1L)
                     .toList();
             Map<String, Long> counts = new LinkedHashMap<>();
             Stream.of(State.values()).forEach(state -> counts.put(state.id(), 0L));
-            index.ranked().stream()
-                    .filter(Summary::isListed)
-                    .forEach(alert -> counts.merge(alert.state().id(), 1L, Long::sum));
+            listed.forEach(alert -> counts.merge(alert.state().id(), 1L, Long::sum));
             Set<Long> ids = found.stream().limit(limit).map(Summary::id).collect(Collectors.toSet());
             Map<String, State> verdicts = new TreeMap<>();
             index.pages().values().stream()
@@ -335,11 +334,10 @@ final class Inbox implements Alerts {
     }
 
     private static boolean matches(Filter filter, Summary alert) {
-        return alert.isListed()
-                && (filter.member() == null || alert.members().contains(filter.member()))
+        return (filter.member() == null || alert.members().contains(filter.member()))
                 && alert.formed() >= filter.since()
                 && (filter.states().isEmpty() || filter.states().contains(alert.state()))
-                && (filter.owner() == null || filter.owner().equals(alert.owner()));
+                && (filter.owner() == null || filter.owner().equalsIgnoreCase(alert.owner()));
     }
 
     private static String cursorAt(Summary alert) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,6 +33,17 @@ record Index(
                         .flatMap(page -> page.alerts().stream())
                         .sorted(Summary.HIGHEST_FIRST)
                         .toList());
+    }
+
+    /** Those that lists show, highest score first. A part of another alert is among them once an analyst has worked on it. */
+    List<Summary> listed() {
+        Set<Long> hidden = pages.values().stream()
+                .flatMap(page -> page.alerts().stream()
+                        .filter(alert -> !alert.isListed())
+                        .map(Summary::id)
+                        .filter(page.untouched()::contains))
+                .collect(Collectors.toSet());
+        return ranked.stream().filter(alert -> !hidden.contains(alert.id())).toList();
     }
 
     long lastId() {

@@ -171,6 +171,20 @@ class AlertsTest {
     }
 
     @Test
+    void aPartThatAnAnalystHasWorkedOnStaysListed() {
+        start(29);
+        raise(0);
+        raise(1);
+        save(clique(Stream.concat(ring(0, 8).stream(), ring(1, 8).stream()).toList()));
+        world.runFor(SCANNED_MILLIS);
+        assertThat(list("a-1")).hasSize(1);
+
+        long part = list("a-1").getFirst().id().equals("1") ? 2 : 1;
+        ask("b-1", alerts -> alerts.edit(part, new Alerts.Edit(null, null, "Written meanwhile", null), "kari"));
+        assertThat(list("a-1")).hasSize(2);
+    }
+
+    @Test
     void aNumberLeadsToItsAlertsAndAThresholdOutlivesLaterNotes() {
         start(29);
         raise(0);

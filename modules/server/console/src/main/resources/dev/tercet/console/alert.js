@@ -4,22 +4,22 @@ import {get} from './api.js';
 import {DOUBLE_CLICK_MS} from './clicks.js';
 import {diary} from './diary.js';
 import {button, copyLink, element, heading, placeholder, toast, update} from './dom.js';
-import {dropDraftIfSaved, keepDraft, tooLong} from './drafts.js';
-import {askForColleague, isVerdict, noteColleagues, sendOnce} from './edits.js';
+import {keepDraft} from './drafts.js';
+import {askForColleague, edit, isVerdict, noteColleagues} from './edits.js';
 import {savePairs, saveReport} from './evidence.js';
 import {Formation} from './formation.js';
 import {now} from './freshness.js';
 import {Members} from './members.js';
+import {draftOf, excessOf, noticeSavedNote, typedNote} from './notes.js';
 import {earlierBadge, person, stateBadge} from './parts.js';
 import {Picture} from './picture.js';
 import {poll} from './poll.js';
-import {me} from './session.js';
+import {isMe, me} from './session.js';
 import {Timeline} from './timeline.js';
 import {linkTo, linkToAlert, linkToWatch} from './view.js';
-import {dateTime, datedReason, earlierVerdict, explain, explainChange, minute, notRefreshed, whole} from './words.js';
+import {dateTime, datedReason, earlierVerdict, explain, minute, notRefreshed, whole} from './words.js';
 
 const EVERY_MS = 3_000;
-const MAX_NOTE_LENGTH = 2_000;
 
 /** A little longer than a double-click, so that buttons which look ready do take the next click. */
 const SETTLE_MS = DOUBLE_CLICK_MS + 100;
@@ -31,6 +31,8 @@ export class AlertPanel {
   #alert = null;
   #readAt;
   #settling = null;
+  /** The edit that is under way, if any. */
+  #saving = null;
   #formation = null;
   #stop;
   #closed = false;
@@ -48,10 +50,11 @@ export class AlertPanel {
     this.id = id;
     this.#box = box;
     this.#events = events;
-    keepDraft(this.#draft, `note on alert ${id}`);
+    keepDraft(this.#draft, draftOf(id));
     this.#draft.oninput = () => this.#checkLength();
     this.#draft.onkeydown = event => {
       if (event.key === 'Enter' && (event.ctrlKey || event.metaKey)) this.#addNote();
+      if (event.key === 'Escape') this.#draft.blur();
     };
     this.#instead(placeholder('loading', 'Loading…'));
     this.#poll();
@@ -63,13 +66,14 @@ export class AlertPanel {
     this.#timeline.pause();
     this.#picture.close();
     this.#members.close();
-    this.#box.inert = false;
   }
 
   /** Does what the button with this id does, if it is there and ready. A verdict then leads on to the next alert. */
   async press(id) {
-    const pressed = this.#box.inert ? null : this.#summary.querySelector(`#${id}:enabled`);
-    if (await pressed?.onclick() && isVerdict(id) && !this.#closed) this.#events.onNext();
+    const pressed = this.#summary.querySelector(`#${id}`);
+    if (!this.#alert || pressed?.disabled) toast(`That key did nothing, since alert ${this.id} was not ready for it.`, 'problem');
+    else if (!pressed) toast(`That key did nothing, since alert ${this.id} ${isVerdict(this.#alert.state) ? 'is closed' : `belongs to ${this.#alert.owner}`}.`, 'problem');
+    else if (await pressed.onclick() && isVerdict(id) && !this.#closed && document.activeElement !== this.#draft) this.#events.onNext();
   }
 
   #poll() {
@@ -105,6 +109,7 @@ export class AlertPanel {
     if (!before) this.#layOut();
     if (!before || String(standing(before)) !== String(standing(alert))) this.#settle();
     this.#summarise();
+    noticeSavedNote(alert);
     this.#checkLength();
     noteColleagues(alert.notes.map(note => note.author));
     const entries = diary(alert);
@@ -133,9 +138,8 @@ export class AlertPanel {
   }
 
   #checkLength() {
-    const excess = tooLong(this.#draft.value.trim(), MAX_NOTE_LENGTH);
+    const excess = excessOf(typedNote(this.id));
     if (this.#excess.textContent !== excess) this.#excess.textContent = excess;
-    return excess;
   }
 
   #layOut() {
@@ -168,7 +172,6 @@ export class AlertPanel {
 
   #actions({state, owner}) {
     const act = (id, label, className, change) => button(label, () => this.#change(change), {id, className});
-    const mine = owner === me();
     const take = label => act('take', label, 'primary', {state: 'open', owner: me()});
     const verdicts = [
       act('fraud', 'Fraud', 'fraud', {state: 'fraud', owner: me()}),
@@ -177,13 +180,13 @@ export class AlertPanel {
     let buttons;
     if (isVerdict(state)) {
       buttons = [act('reopen', 'Reopen', '', {state: 'open', owner: me()}), button('Next alert', this.#events.onNext, {id: 'next', className: 'primary'})];
-    } else if (mine) {
+    } else if (isMe(owner)) {
       buttons = [act('release', 'Hand back', '', {state: 'new', owner: ''}), ...verdicts];
     } else {
       buttons = owner ? [act('take-over', 'Take over', '', {state: 'open', owner: me()})] : [take('Take'), ...verdicts];
     }
     if (!isVerdict(state)) buttons.unshift(button('Give…', () => this.#give(), {id: 'give', title: 'Give it to a colleague'}));
-    for (const each of buttons) each.disabled = this.#settling !== null;
+    for (const each of buttons) each.disabled = this.#settling !== null || this.#saving !== null;
     return element('div', {className: 'actions'}, ...buttons);
   }
 
@@ -193,41 +196,27 @@ export class AlertPanel {
     if (change) this.#change(change, seen);
   }
 
-  /** Succeeds only if the alert is still as the screen shows it, so that nobody overrules a colleague or judges new members unawares. */
-  #change(change, {owner, state, edges} = this.#alert) {
-    // A note that is typed but not yet added goes with a verdict, since it is usually the reason for it.
-    const verdict = isVerdict(change.state) && {if_edges: edges.length, note: this.#draft.value.trim() || undefined};
-    return this.#patch({...change, if_owner: owner ?? '', if_state: state, ...verdict});
+  async #addNote() {
+    this.#draft.focus({preventScroll: true});
+    while (this.#saving) await this.#saving;
+    if (typedNote(this.id)) this.#change(null);
   }
 
-  #addNote() {
-    if (this.#draft.value.trim()) this.#patch({note: this.#draft.value.trim()});
-  }
-
-  /** Returns whether it was saved. Polling stops meanwhile, or an older answer could undo the change on the screen. */
-  async #patch(body) {
-    if (body.note && this.#checkLength()) {
-      toast(this.#excess.textContent, 'problem');
-      return false;
-    }
-    let isSaved = false;
+  /** Returns whether all was saved. Polling stops meanwhile, or an older answer could undo the change on the screen. */
+  async #change(change, seen = this.#alert) {
     this.#stop();
-    const focused = document.activeElement;
-    this.#box.inert = true;
-    try {
-      const alert = await sendOnce(this.id, body);
-      isSaved = true;
-      if (body.note) dropDraftIfSaved(this.#draft.dataset.draft, body.note);
-      if (!this.#closed) this.#show(alert);
-    } catch (problem) {
-      toast(explainChange(problem), 'problem');
+    this.#saving = edit(seen, change);
+    this.#summarise();
+    const {alert, problem} = await this.#saving;
+    this.#saving = null;
+    if (problem) toast(problem, 'problem');
+    this.#events.onChange(change);
+    if (!this.#closed) {
+      if (alert) this.#show(alert);
+      else this.#summarise();
+      this.#poll();
     }
-    this.#events.onChange();
-    if (this.#closed) return isSaved;
-    this.#box.inert = false;
-    focused.focus({preventScroll: true});
-    this.#poll();
-    return isSaved;
+    return !problem;
   }
 }
 

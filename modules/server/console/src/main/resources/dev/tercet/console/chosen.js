@@ -1,7 +1,7 @@
 // The alerts that have been ticked in the list, and what is done to all of them at once.
 
 import {agree, button, byId, element, toast, update} from './dom.js';
-import {askForColleague, changeListed} from './edits.js';
+import {askForColleague, changeListed, isColleagues, isVerdict} from './edits.js';
 import {me} from './session.js';
 import {plural, whole} from './words.js';
 
@@ -28,27 +28,33 @@ export function toggle(alerts) {
 
 export const chooseNone = () => chosen.size && toggle([...chosen.values()]);
 
+export const untick = id => chosen.has(id) && toggle([chosen.get(id)]);
+
 /** `action` is take, give, fraud or benign. Those that could not be changed stay ticked. */
 export async function actOnChosen(action) {
   if (progress) return;
   const alerts = [...chosen.values()];
-  const change = await changeFor(action, plural(alerts.length, 'alert'));
+  const change = await changeFor(action, alerts);
   if (!change) return;
   const refusals = [];
   for (const [done, alert] of alerts.entries()) {
     progress = `Saving ${whole(done + 1)} of ${whole(alerts.length)}…`;
     show(false);
     const refusal = await changeListed(alert, change);
-    if (refusal) refusals.push(`Alert ${alert.id}: ${refusal}`);
+    if (refusal) refusals.push(refusal);
     else chosen.delete(alert.id);
   }
   progress = null;
   const saved = `${plural(alerts.length - refusals.length, 'alert')} changed.`;
-  toast(refusals.length ? `${saved} ${whole(refusals.length)} not, and still ticked. ${refusals[0]}` : saved, refusals.length ? 'problem' : '');
+  toast(refusals.length ? `${saved} ${whole(refusals.length)} not. ${refusals[0]}` : saved, refusals.length ? 'problem' : '');
   show(true);
 }
 
-async function changeFor(action, what) {
+async function changeFor(action, alerts) {
+  const what = plural(alerts.length, 'alert');
+  const owners = new Set(alerts.filter(alert => isColleagues(alert) && !isVerdict(alert.state)).map(alert => alert.owner));
+  if (owners.size && !isVerdict(action)
+    && !await agree(`This takes alerts away from ${[...owners].join(', ')}.`, {yes: 'Go on', no: 'Cancel'})) return null;
   if (action === 'give') return askForColleague(what);
   if (action === 'take') return {state: 'open', owner: me()};
   return await agree(`Mark ${what} as ${action}?`, {yes: `Mark as ${action}`, no: 'Cancel'}) ? {state: action, owner: me()} : null;
@@ -62,3 +68,5 @@ function show(wereChanged) {
     ...(progress ? [] : [...actions, button('✕', chooseNone, {ariaLabel: 'Tick none'})])]);
   onChange(wereChanged);
 }
+
+addEventListener('beforeunload', event => progress && event.preventDefault());

@@ -8,7 +8,10 @@ const STORES = [sessionStorage, localStorage];
 
 const prefix = () => `draft ${me()} `;
 
-export const readDraft = name => STORES.map(store => store.getItem(prefix() + name)).find(Boolean) ?? '';
+const fieldOf = name => document.querySelector(`[data-draft="${CSS.escape(name)}"]`);
+
+/** The field comes first, since the browser may have had no room for its text. */
+export const readDraft = name => fieldOf(name)?.value ?? STORES.map(store => store.getItem(prefix() + name)).find(Boolean) ?? '';
 
 export function writeDraft(name, text) {
   STORES.forEach(store => store.removeItem(prefix() + name));
@@ -21,7 +24,7 @@ export function writeDraft(name, text) {
 }
 
 function showDraft(name, text) {
-  const field = document.querySelector(`[data-draft="${CSS.escape(name)}"]`);
+  const field = fieldOf(name);
   if (field && field.value !== text) field.value = text;
 }
 

@@ -3,8 +3,9 @@
 
 import {get, send} from './api.js';
 import {button, element} from './dom.js';
-import {me} from './session.js';
-import {explainChange} from './words.js';
+import {excessOf, newEditId, saveNote, typedNote} from './notes.js';
+import {isMe} from './session.js';
+import {explain, explainChange} from './words.js';
 
 const MAX_OWNER_LENGTH = 200;
 
@@ -14,32 +15,41 @@ export const isVerdict = state => state === 'fraud' || state === 'benign';
 
 export const noteColleagues = names => names.filter(Boolean).forEach(name => colleagues.add(name));
 
+export const isColleagues = ({owner}) => Boolean(owner) && !isMe(owner);
+
 /**
- * An edit's id stays the same until one is confirmed, even through a reload. The node knows an edit by its id and its
- * content together, so one that is sent again is made only once.
+ * Succeeds only if the alert is still as it was seen, so that nobody overrules a colleague or judges new members
+ * unawares. A typed note follows a change that takes the alert off its author's hands, since it is usually the reason.
+ * Without a change, only the note is saved. Returns the {alert} if it has changed, and the {problem} in words if there was one.
  */
-export async function sendOnce(id, body) {
-  const key = `edit of ${id}`;
-  if (!sessionStorage.getItem(key)) sessionStorage.setItem(key, crypto.getRandomValues(new Uint32Array(4)).join('-'));
-  const alert = await send('PATCH', `/v1/alerts/${id}`, {...body, edit_id: sessionStorage.getItem(key)});
-  sessionStorage.removeItem(key);
-  return alert;
+export async function edit(seen, change) {
+  const {id, owner, state, edges} = seen;
+  const note = !change || isVerdict(change.state) || !isMe(change.owner) ? typedNote(id) : '';
+  if (excessOf(note)) return {problem: `Alert ${id}, its note: ${excessOf(note)}`};
+  let alert = null;
+  try {
+    if (change) {
+      const conditions = {if_owner: owner ?? '', if_state: state, ...(isVerdict(change.state) && {if_edges: edges.length})};
+      alert = await send('PATCH', `/v1/alerts/${id}`, {...change, ...conditions, edit_id: newEditId()});
+    }
+    return {alert: note ? await saveNote(alert ?? seen, note) : alert};
+  } catch (problem) {
+    return {alert, problem: `Alert ${id}${alert ? ' is changed. As for its note' : ''}: ${explainChange(problem)}${note ? ' The note is still in its box.' : ''}`};
+  }
 }
 
-/** Changes an alert that was chosen in the list, if it is still as it was then. Returns why it was not changed, or null. */
-export async function changeListed({id, members, state, owner}, change) {
+/** Changes an alert that was chosen in the list, if it is still as it was then. Returns what went wrong, if anything. */
+export async function changeListed(listed, change) {
+  const {id, members, state, owner} = listed;
+  if (isVerdict(state)) return `Alert ${id}: It is closed as ${state}. Open it and press Reopen to change that.`;
+  if (!isVerdict(change.state)) return (await edit(listed, change)).problem;
+  if (isColleagues(listed)) return `Alert ${id}: It belongs to ${owner}.`;
   try {
-    const body = {...change, if_owner: owner ?? '', if_state: state};
-    if (isVerdict(change.state)) {
-      if (owner && owner !== me()) return `It belongs to ${owner}.`;
-      const present = await get(`/v1/alerts/${id}`);
-      if (String(present.members) !== String(members)) return 'Its members have changed.';
-      body.if_edges = present.edges.length;
-    }
-    await sendOnce(id, body);
-    return null;
+    const present = await get(`/v1/alerts/${id}`);
+    if (String(present.members) !== String(members)) return `Alert ${id}: Its members have changed.`;
+    return (await edit({...listed, edges: present.edges}, change)).problem;
   } catch (problem) {
-    return explainChange(problem);
+    return `Alert ${id}: ${explain(problem)}`;
   }
 }
 
@@ -47,8 +57,13 @@ export async function changeListed({id, members, state, owner}, change) {
 export function askForColleague(what) {
   const name = element('input', {id: 'colleague', required: true, maxLength: MAX_OWNER_LENGTH, pattern: '.*\\S.*', autocomplete: 'off'});
   name.setAttribute('list', 'colleagues');
+  const doubt = element('p', {className: 'problem'});
+  name.oninput = () => {
+    const isKnown = [...colleagues].some(known => known.toLowerCase().startsWith(name.value.trim().toLowerCase()));
+    doubt.textContent = isKnown ? '' : 'This page has not seen that name, so check its spelling.';
+  };
   const dialog = element('dialog', {className: 'card'}, element('form', {onsubmit: event => (event.preventDefault(), dialog.close('yes'))},
-    element('label', {}, `Give ${what} to a colleague, by the name that they sign in with.`, name),
+    element('label', {}, `Give ${what} to a colleague, by the name that they sign in with.`, name), doubt,
     element('datalist', {id: 'colleagues'}, ...d3.sort(colleagues).map(value => element('option', {value}))),
     element('div', {className: 'actions'}, button('Cancel', () => dialog.close()), element('button', {className: 'primary'}, 'Give'))));
   document.body.append(dialog);

@@ -6,7 +6,7 @@ import {Formation} from './formation.js';
 import {now} from './freshness.js';
 import {drawAlert} from './picture.js';
 import {me} from './session.js';
-import {STATES, dateTime, datedReason, earlierVerdict, instant, iso, phone, whole} from './words.js';
+import {STATES, datedReason, earlierVerdict, instant, iso, isoDate, longDate, phone, whole} from './words.js';
 
 const STYLE = `
   body { max-width: 760px; margin: 40px auto; padding: 0 16px; color: #17202e; font: 14px/1.5 system-ui, sans-serif; }
@@ -46,7 +46,7 @@ export function savePairs(alert, staleSince) {
     state: alert.state,
     exported_by: me(),
     exported: exported.toISOString(),
-    first_call: iso(firstCall),
+    first_call: isoDate(firstCall),
     ...(staleSince && {not_refreshed_since: new Date(staleSince).toISOString()}),
   })));
 }
@@ -77,9 +77,9 @@ export function saveReport(alert, readAt) {
       ...section('Notes and history', ['Time', 'By', 'What'], diary(alert).map(({stamp, author, text}) => [instant(stamp), author, text])),
       element('p', {}, 'An alert keeps every note, and its latest changes of state and owner.'),
       ...section('Members', ['', 'Number', 'Links in the ring', 'First new link'],
-        formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? dateTime(joined) : 'none'])),
+        formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? longDate(joined) : 'none'])),
       ...section('Links', ['First call', 'Number', 'Number', 'Triangles by then'],
-        formation.edges.map(({a, b, stamp, triangles}) => [stamp ? dateTime(stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
+        formation.edges.map(({a, b, stamp, firstCall, triangles}) => [stamp ? longDate(firstCall ?? stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
   download(`alert-${alert.id}.html`, 'text/html', `<!doctype html>\n<meta charset="utf-8">\n${page.outerHTML}\n`);
 }
 

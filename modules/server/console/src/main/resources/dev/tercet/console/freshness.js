@@ -60,7 +60,7 @@ function judge(pinned) {
     return {state: 'offline', headline: 'Nothing here is current', detail: `${explain(statusProblem)} Still trying; every other node serves this console too${such}.`};
   }
   if (!status) return {state: 'connecting'};
-  const causes = status.held_back_by.slice(0, 2).map(({kind, name}) => `${kind} ${name}`).join(' and ');
+  const causes = [...new Set(status.held_back_by.map(({kind, name}) => `${kind} ${name}`))].slice(0, 2).join(' and ');
   const why = causes ? ` Waiting for ${causes}.` : '';
   if (status.state === 'frozen') {
     return {

@@ -4,8 +4,8 @@
 import {byId, element, update} from './dom.js';
 import {age, bytes, percent, plural} from './words.js';
 
-/** With less reserve than this, a cluster is slow to catch up after a fault. */
-const LOW_RESERVE_PERCENT = 25;
+/** With no more reserve than this, a cluster is slow to catch up after a fault. */
+const LOW_RESERVE_PERCENT = 50;
 
 const WORDS = {
   T: 'The moment up to which every call is counted. All answers are exact at T.',
@@ -35,14 +35,22 @@ export function showHealth(status) {
   ]);
 }
 
+export const showUnknownHealth = () => update(findings, [element('p', {className: 'headline dot down'}, 'The cluster’s health is not known')]);
+
 /** The worst that holds, as its colour, a headline and a sentence. */
-function judge({state, now, watermark, shortages, redundant, nodes, sites}, reserve) {
-  const down = nodes.filter(node => !node.up && !sites.some(site => site.retired && site.name === node.site));
+function judge({state, now, watermark, shortages, redundant, nodes, sites, links}, reserve) {
+  const isRetired = name => sites.some(site => site.retired && site.name === name);
+  const down = nodes.filter(node => !node.up && !isRetired(node.site));
+  const cut = new Set(links.filter(({up, from, to}) => !up && !isRetired(from) && !isRetired(to)).map(({from, to}) => [from, to].sort().join('–')));
   if (state === 'frozen') return ['down', 'Counting has stopped', `Answers are exact, but ${age(now - watermark)} old. What it waits for is listed under the map.`];
   if (shortages.length) return ['down', 'Some records are being refused', 'Their senders must send them again. What is short is listed under the map.'];
-  if (state === 'lagging') return ['degraded', 'Counting is behind', `Answers are exact, but ${age(now - watermark)} old.`];
-  if (down.length) return ['degraded', `Counting goes on without ${plural(down.length, 'node')}`, 'Answers are exact and current, but another failure could stop them.'];
+  if (state === 'lagging') return ['degraded', 'Counting is behind', `Answers are exact, but ${age(now - watermark)} old. `
+    + 'Records beyond what the cluster can count are refused, and their senders must send them again. If this lasts, send less or add machines.'];
+  if (down.length) return ['degraded', `Counting goes on without ${plural(down.length, 'node')}`,
+    `Answers are exact and current, but another failure could stop them. Start or replace ${down.map(node => node.name).join(', ')}.`];
+  if (cut.size) return ['degraded', `Counting goes on without ${plural(cut.size, 'link')}`,
+    `Answers are exact and current, but a site that loses all its links stops them. Have the network checked: ${[...cut].join(', ')}.`];
   if (!redundant) return ['degraded', 'Spare copies are being made', 'Answers are exact and current. Until the copies are done, a failure could stop them.'];
-  if (reserve < LOW_RESERVE_PERCENT) return ['degraded', 'There is little reserve', 'Answers are current, but a rise in traffic or a lost node would make them late.'];
+  if (reserve <= LOW_RESERVE_PERCENT) return ['degraded', 'There is little reserve', 'Answers are current, but a rise in traffic or a lost node would make them late.'];
   return ['healthy', 'All is well', 'Every node is up, answers are current, and everything has a spare copy.'];
 }

@@ -2,8 +2,9 @@
 
 import {AlertPanel} from './alert.js';
 import {MAX_LIMIT, get} from './api.js';
-import {actOnChosen, anyChosen, chooseNone, isChosen, toggle, whenChosen} from './chosen.js';
-import {button, byId, element, placeholder, update} from './dom.js';
+import {actOnChosen, anyChosen, chooseNone, isChosen, toggle, untick, whenChosen} from './chosen.js';
+import {DOUBLE_CLICK_MS} from './clicks.js';
+import {button, byId, element, placeholder, toast, update} from './dom.js';
 import {noteColleagues} from './edits.js';
 import {noteNewAlerts, now} from './freshness.js';
 import {earlierBadge, person} from './parts.js';
@@ -41,6 +42,10 @@ let pages = 1;
 let listing = null;
 /** The alert that is open, as it was last listed. It marks the place in the list, also once it has left the folder. */
 let anchor = null;
+/** Whether the filter has changed, and the open alert has yet to be held against it. */
+let isFilterNew = false;
+/** The ids of the alerts that the latest refresh has put into another's row, and when that was. */
+let moved = {ids: new Set(), at: 0};
 let readAt = null;
 let counts = {};
 let stop = () => {};
@@ -51,6 +56,7 @@ export function follow(view) {
   if (JSON.stringify({folder, order, hours, find}) !== JSON.stringify(query)) {
     const before = query;
     query = {folder, order, hours, find};
+    isFilterNew = find !== null && find !== before?.find && view.alert === panel?.id;
     pages = 1;
     anchor = null;
     if (folder !== before?.folder || hours !== before.hours || needsAll(query) !== needsAll(before)) {
@@ -74,7 +80,11 @@ export function follow(view) {
 /** What a key does in the inbox, if anything. */
 export function actionOf({key, repeat}) {
   if (currentView().page !== 'inbox' || !listing) return null;
-  const act = action => () => repeat || (anyChosen() ? actOnChosen(action) : panel?.press(action));
+  const act = action => () => {
+    // A key can come before the event that tells of the address which the key before it has set.
+    follow(currentView());
+    if (!repeat) queueMicrotask(() => (anyChosen() ? actOnChosen(action) : isFilterNew || panel?.press(action)));
+  };
   return {
     j: () => step(1),
     k: () => step(-1),
@@ -94,14 +104,14 @@ const needsAll = ({order, find}) => order !== 'score' || find !== null;
 const compare = (a, b) => (FOLDERS[query.folder].byOwner && d3.ascending(a.owner ?? '', b.owner ?? ''))
   || ORDERS[query.order](a) - ORDERS[query.order](b);
 
-/** Digits are a part of a member's number, however they are spaced, and #17 is an id. Anything else is looked for in the row's words. */
+/** Digits are a part of a member's number, however they are spaced, and #17 is an id. Anything else is a part of an owner, or one of the row's words. */
 function matches({id, members, owner, watched}) {
   const text = query.find?.toLowerCase() ?? '';
   const digits = text.replace(/[+\s().-]/g, '');
-  if (/^\d+$/.test(digits)) return id === digits || members.some(member => String(member).includes(digits));
+  if (/^\d+$/.test(digits)) return id === digits || members.some(member => `00${member}`.startsWith(digits) || String(member).includes(digits));
   const earlier = listing.verdicts?.[id];
-  return text === `#${id}` || text === `ring of ${members.length}`
-    || `${owner ?? ''} ${watched.length ? 'watched' : ''} ${earlier ? `reopened was ${earlier}` : ''}`.toLowerCase().includes(text);
+  const words = [watched.length && 'watched', ...(earlier ? ['reopened', `was ${earlier}`, earlier] : [])].filter(Boolean);
+  return text === `#${id}` || text === `ring of ${members.length}` || (owner ?? '').toLowerCase().includes(text) || words.some(word => word.startsWith(text));
 }
 
 const matching = () => listing.alerts.filter(matches).sort(compare);
@@ -124,7 +134,11 @@ function step(way) {
 function open(id) {
   if (panel && panel.id === id) return;
   panel?.close();
-  panel = id ? new AlertPanel(byId('alert'), id, {onChange: refresh, onNext: takeUpNext}) : null;
+  const onChange = change => {
+    if (change) untick(id);
+    refresh();
+  };
+  panel = id ? new AlertPanel(byId('alert'), id, {onChange, onNext: takeUpNext}) : null;
   if (!panel) byId('alert').replaceChildren(element('div', {className: 'card blank'}, placeholder('empty', 'No alert is open.')));
 }
 
@@ -153,7 +167,12 @@ async function fetchFolder({state, onlyMine}) {
 }
 
 function show(answer) {
+  const before = listing ? matching() : [];
   listing = answer;
+  const ids = matching().map(alert => alert.id).filter((id, place) => before[place] && before[place].id !== id);
+  if (ids.length) moved = {ids: new Set(ids), at: performance.now()};
+  // Ticks that no row shows would still take the keys.
+  if (!matching().some(alert => isChosen(alert.id))) chooseNone();
   readAt = now();
   counts = answer.counts;
   noteNewAlerts(counts.new);
@@ -173,8 +192,10 @@ function fail(problem) {
 function render() {
   if (currentView().page !== 'inbox') return;
   const alerts = listing ? matching() : [];
-  if (!panel && alerts.length && SIDE_BY_SIDE.matches) {
-    history.replaceState(null, '', linkTo({alert: alerts[0].id}));
+  const isFilteredOut = isFilterNew && listing && panel && !alerts.some(alert => alert.id === panel.id);
+  if (listing) isFilterNew = false;
+  if (isFilteredOut || (!panel && alerts.length && SIDE_BY_SIDE.matches)) {
+    history.replaceState(null, '', linkTo({alert: isFilteredOut ? null : alerts[0].id}));
     follow(currentView());
     return;
   }
@@ -211,7 +232,11 @@ function showMore() {
 function row(alert) {
   const {id, members, score, formed, owner, watched} = alert;
   const ageMs = now() - formed;
-  const tick = event => (event.preventDefault(), toggle([alert]));
+  const tick = event => {
+    event.preventDefault();
+    if (moved.ids.has(id) && event.timeStamp - moved.at < DOUBLE_CLICK_MS) toast('The list had just moved, so nothing was ticked.', 'problem');
+    else toggle([alert]);
+  };
   return element('a', {href: linkTo({alert: id}), className: 'row', ariaCurrent: id === panel?.id},
     element('span', {className: 'score', title: 'Score: higher is more surprising', style: `--heat: ${heat(score)}`}, whole(score)),
     element('strong', {}, `Ring of ${members.length}`, earlierBadge(listing.verdicts?.[id]), watched.length ? element('span', {className: 'badge watch'}, 'Watched') : ''),
@@ -227,7 +252,16 @@ whenChosen(wereChanged => (wereChanged ? refresh() : render()));
 byId('order').onchange = () => location.assign(linkTo({order: byId('order').value}));
 byId('period').onchange = () => location.assign(linkTo({hours: byId('period').value || null}));
 byId('find').oninput = () => location.replace(linkTo({find: byId('find').value.trim() || null}));
-byId('find').onkeydown = ({key}) => {
+for (const menu of [byId('order'), byId('period')]) {
+  // A menu would keep the keys for itself, which only somebody who works it by key wants.
+  let isByKey = false;
+  menu.onkeydown = menu.onpointerdown = ({type}) => void (isByKey = type === 'keydown');
+  menu.addEventListener('change', () => isByKey || menu.blur());
+}
+byId('find').onkeydown = event => {
+  const {key} = event;
+  // The browser would empty the box, while the filter stayed on.
+  if (key === 'Escape') event.preventDefault();
   if (key === 'Enter' || key === 'Escape') byId('find').blur();
   if (key === 'Enter') location.assign(linkTo({alert: null}));
 };

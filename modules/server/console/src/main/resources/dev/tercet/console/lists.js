@@ -4,9 +4,10 @@ import {get, send} from './api.js';
 import {agree, button, byId, element, heading, toast, update} from './dom.js';
 import {dropDraftIfSaved, keepDraft, tooLong} from './drafts.js';
 import {now} from './freshness.js';
-import {isInGraph, readNumber, refuse} from './numbers.js';
+import {readNumber, refuse} from './numbers.js';
 import {numberLink, person} from './parts.js';
 import {poll} from './poll.js';
+import {me} from './session.js';
 import {dateTime, explain, explainChange, minute, notRefreshed, phone} from './words.js';
 
 const EVERY_MS = 10_000;
@@ -30,6 +31,10 @@ export function followLists() {
 
 /** Its entries by number, as last read. */
 export const watchList = () => known.watch.entries;
+
+/** Why the watch-list may be incomplete, or nothing. */
+export const watchListProblem = () => (known.watch.stale.hidden ? (known.watch.readAt ? '' : 'The watch-list has not been read yet.')
+  : `The watch-list cannot be read. ${known.watch.stale.textContent}`);
 
 /** Buttons that put the number on each list or take it off, and stay current. */
 export const listToggles = number => Object.entries(LISTS).map(([name, {verb, title}]) => {
@@ -79,6 +84,8 @@ async function add(name, number, note = '', remark = '', threshold = undefined) 
       + `${origin(opposite)} Take it off that list first.`, 'problem');
     return false;
   }
+  const replacesOwn = note && same?.note && same.note !== note && same.author === me() && !same.note.includes('\n');
+  if (replacesOwn && !await agree(`${origin(same)} Replace that reason?`, {yes: 'Replace it', no: 'Keep it'})) return false;
   return change(name, 'PUT', number, note || threshold ? {note, threshold} : undefined,
     same ? `Already listed: ${phone(number)} is on the ${listTitle(name)}. Your ${note ? 'reason' : 'threshold'} is saved.` : `${phone(number)} is on the ${listTitle(name)}.${remark}`);
 }
@@ -127,16 +134,10 @@ const row = (name, {subscriber, author, stamp, note, threshold}) => element('li'
   element('div', {}, numberLink(subscriber), element('p', {className: 'quiet'}, note ?? ''),
     known[LISTS[name].other].entries.has(subscriber) ? element('p', {className: 'problem'}, 'On both lists, so it is allowed and not watched.') : ''),
   threshold ? element('span', {className: 'quiet', title: 'Its threshold'}, `${threshold} an hour`) : '',
+  element('span', {className: 'quiet'}, 'added by'),
   person(author),
   element('time', {title: dateTime(stamp)}, minute(stamp)),
   button('Remove', () => remove(name, subscriber), {ariaLabel: `Remove ${phone(subscriber)}`}));
-
-/** A number without its country code would sit on the list and never match a call. */
-async function isMeant({subscriber, international}, typed) {
-  return international || await isInGraph(subscriber)
-    || agree(`Does “${typed}” begin with its country code? It would be saved as ${phone(subscriber)}, of which no call is known.`,
-      {yes: `Save ${phone(subscriber)}`, no: 'Add the country code'});
-}
 
 function section(name) {
   const {title, verb, effect} = LISTS[name];
@@ -152,7 +153,7 @@ function section(name) {
     const [typed, note] = [number.value.trim(), why.value.trim()];
     const excess = tooLong(note, MAX_NOTE_LENGTH);
     const given = excess ? refuse(why, excess) : await readNumber(number);
-    if (given && await isMeant(given, typed)
+    if (given
       && await add(name, given.subscriber, note, given.valid ? '' : ' Check it, since no country is known to have such a number.', threshold.valueAsNumber || undefined)) {
       threshold.value = '';
       dropDraftIfSaved(number.dataset.draft, typed);

@@ -7,7 +7,9 @@ import {agree, byId} from './dom.js';
 import {draftNames, writeDraft} from './drafts.js';
 import * as explore from './explore.js';
 import {noteStatus, noteStatusProblem} from './freshness.js';
+import {showUnknownHealth} from './health.js';
 import * as inbox from './inbox.js';
+import {obeyKeys} from './keys.js';
 import {followLists} from './lists.js';
 import {readNumber} from './numbers.js';
 import {showOperations} from './operations.js';
@@ -30,7 +32,7 @@ function start() {
   byId('console').hidden = false;
   byId('me').replaceChildren(person(me()));
   // Status goes on in a hidden tab, whose title tells of a frozen T.
-  poll({everyMs: COUNT_EVERY_MS, evenHidden: true, fetch: status, show: showStatus, fail: noteStatusProblem});
+  poll({everyMs: COUNT_EVERY_MS, evenHidden: true, fetch: status, show: showStatus, fail: showStatusProblem});
   poll({everyMs: QUORUM_EVERY_MS, fetch: seekQuorum});
   followLists();
   addEventListener('hashchange', follow);
@@ -40,6 +42,11 @@ function start() {
 function showStatus(answer) {
   noteStatus(answer);
   showOperations(answer);
+}
+
+function showStatusProblem(problem) {
+  noteStatusProblem(problem);
+  showUnknownHealth();
 }
 
 function follow() {
@@ -93,14 +100,7 @@ byId('sign-in').onsubmit = event => {
   keepToken(byId('token').value.trim(), {onDevice: byId('remember').checked});
   start();
 };
-addEventListener('keydown', event => {
-  if (event.target.matches('input:not([type=range]), textarea, select, dialog *') || event.ctrlKey || event.metaKey || event.altKey) return;
-  const action = event.key === '/' ? () => byId('number').select() : inbox.actionOf(event);
-  if (action) {
-    event.preventDefault();
-    action();
-  }
-});
+obeyKeys(event => (event.key === '/' ? () => byId('number').select() : inbox.actionOf(event)));
 addEventListener('hashchange', () => adoptToken() && location.reload());
 
 ignoreRepeatedClicks();

@@ -1,12 +1,16 @@
 // Numbers as analysts type or paste them. The node reads them, since it knows every country's numbering plan.
 
 import {ask, get} from './api.js';
-import {explain} from './words.js';
+import {agree} from './dom.js';
+import {explain, phone} from './words.js';
 
 /** Longer than any number. It keeps a pasted page out of the request's address. */
 const MAX_LENGTH = 100;
 
-export const isInGraph = async number => (await ask(`/v1/subscribers/${number}`).catch(() => ({}))).contacts > 0;
+/** Such numbers, like 112, have no country code. */
+const LARGEST_SHORT_CODE = 9_999;
+
+const isInGraph = async number => (await ask(`/v1/subscribers/${number}`).catch(() => ({}))).contacts > 0;
 
 /** The {subscriber, valid, international} in a field, or null after telling the analyst what is wrong with it. */
 export async function readNumber(field) {
@@ -14,10 +18,18 @@ export async function readNumber(field) {
   if (text.length > MAX_LENGTH) return refuse(field, 'Give one number.');
   try {
     const read = await get('/v1/written-number', {text});
-    return read.literal && await isInGraph(read.literal) ? {...read, subscriber: read.literal} : read;
+    if (read.literal && await isInGraph(read.literal)) return {...read, subscriber: read.literal};
+    return await isMeant(read, text) ? read : null;
   } catch (problem) {
     return refuse(field, problem.code === 'bad_request' ? `Please ${problem.message}.` : explain(problem));
   }
+}
+
+/** A number without its country code would seem to have no calls and no alerts. */
+async function isMeant({subscriber, international}, typed) {
+  return international || subscriber <= LARGEST_SHORT_CODE || await isInGraph(subscriber)
+    || agree(`Does “${typed}” begin with its country code? It would be taken for ${phone(subscriber)}, of which no call is known.`,
+      {yes: `Use ${phone(subscriber)}`, no: 'Add the country code'});
 }
 
 /** The field's form must be `novalidate`, or the message would also stop the next try. */

@@ -39,7 +39,7 @@ export function showOperations(status) {
   const context = {watermark: status.watermark};
   showHealth(status);
   byId('served-by').textContent = `as ${status.node} sees them`;
-  nodeTable.show({rows: status.nodes.map(({scrubs, ...node}) => node), name: 'nodes', context});
+  nodeTable.show({rows: status.nodes.map(({scrubs, usage, ...node}) => node), name: 'nodes', context});
   byId('moves').hidden = !status.moves?.length;
   moveTable.show({rows: status.moves ?? [], name: 'moves', context, empty: ''});
   const rows = status.sites.map(site => {

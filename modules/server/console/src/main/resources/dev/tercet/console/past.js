@@ -13,12 +13,26 @@ const MAX_DATED_ROWS = 20_000;
 /** Fills itself in. */
 export function casesOf(number) {
   const box = element('div', {className: 'cases quiet'}, 'Looking for its alerts…');
-  get('/v1/alerts', {number, limit: MAX_CASES}).then(({alerts, next, verdicts}) => box.replaceChildren(
-    alerts.length ? `In ${next ? 'over ' : ''}${plural(alerts.length, 'alert')}:` : 'It is in no alert of the last 90 days.',
-    ...d3.sort(alerts, alert => -alert.formed).map(({id, members, formed, state, owner}) => element('a', {href: linkToAlert(id)},
-      stateBadge(state), earlierBadge(verdicts[id]), `#${id}, ring of ${members.length}, ${minute(formed)}${owner ? `, ${owner}` : ''}`))),
-  problem => box.replaceChildren(element('span', {className: 'problem'}, `Its alerts are not known. ${explain(problem)}`)));
+  readCases(number).then(content => box.replaceChildren(...content),
+    problem => box.replaceChildren(element('span', {className: 'problem'}, `Its alerts are not known. ${explain(problem)}`)));
   return box;
+}
+
+async function readCases(number) {
+  const {alerts, next, verdicts} = await get('/v1/alerts', {number, limit: MAX_CASES});
+  const content = [alerts.length ? `In ${next ? 'over ' : ''}${plural(alerts.length, 'alert')}:` : 'It is in no alert of the last 90 days.'];
+  for (const {id, members, formed, state, owner} of d3.sort(alerts, alert => -alert.formed)) {
+    content.push(element('a', {href: linkToAlert(id)}, stateBadge(state), verdicts[id] ? await earlierVerdictOn(number, id) : '',
+      `#${id}, ring of ${members.length}, ${minute(formed)}${owner ? `, ${owner}` : ''}`));
+  }
+  return content;
+}
+
+/** A verdict that a ring has outgrown covers only the members that it had then. */
+async function earlierVerdictOn(number, id) {
+  const {verdicts} = await get(`/v1/alerts/${id}`);
+  return earlierBadge(verdicts.findLast(verdict => verdict.members.includes(number))?.state)
+    || element('span', {className: 'badge'}, 'Joined after the verdict');
 }
 
 /** Its present contacts and triangles, by the day on which each began. Fills itself in. */
@@ -45,7 +59,7 @@ function day([start, items], place, days) {
   const fill = () => list.replaceChildren(...items.map(({stamp, others}) =>
     element('li', {}, element('time', {}, began(stamp)), element('span', {className: 'quiet'}, others.length === 1 ? 'contact' : 'triangle'), ...others.map(numberLink))));
   return element('details', {open: days.length === 1, ontoggle: fill},
-    element('summary', {}, element('strong', {}, start ? d3.utcFormat('%A %-d %B %Y')(start) : 'Over 90 days ago, or unknown'),
+    element('summary', {}, element('strong', {}, start ? d3.utcFormat('%A %-d %B %Y (UTC)')(start) : 'Over 90 days ago, or unknown'),
       ` ${plural(contacts, 'contact')} · ${plural(items.length - contacts, 'triangle')}`),
     list);
 }

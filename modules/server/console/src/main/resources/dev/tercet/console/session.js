@@ -21,6 +21,9 @@ export function me() {
   }
 }
 
+/** Colleagues type names in any case. */
+export const isMe = name => name?.toLowerCase() === me().toLowerCase();
+
 let leaving = false;
 
 /** The reload clears every subscriber's number from the screen. Requests that fail meanwhile do not replace the reason. */
@@ -29,6 +32,7 @@ export function signOut(reason = '') {
   leaving = true;
   sessionStorage.removeItem('token');
   sessionStorage.removeItem('company');
+  sessionStorage.removeItem('followed');
   localStorage.removeItem('token');
   sessionStorage.setItem('reason', reason);
   localStorage.setItem('signed-out', 'yes');

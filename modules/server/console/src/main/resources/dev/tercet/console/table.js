@@ -1,10 +1,11 @@
 import {button, downloadCsv, element, placeholder, toast, update} from './dom.js';
-import {explain, iso, whole} from './words.js';
+import {explain, iso, isoDate, whole} from './words.js';
 
-/** Fields that hold stamps, and their names in a file. */
-const TIMES = {watermark: 'exact_at', since: 'since', stamp: 'time', first_seen: 'first_call', closed_at: 'closed_at', changed_at: 'changed_at'};
+/** Fields that hold stamps, and how each is written into a file. */
+const TIMES = {watermark: iso, since: iso, stamp: iso, changed_after: iso, changed_by: iso, first_seen: isoDate, closed_at: isoDate};
+const NAMES_IN_FILES = {watermark: 'exact_at', stamp: 'time', first_seen: 'first_call'};
 
-export const readable = row => Object.fromEntries(Object.entries(row).map(([name, value]) => (TIMES[name] ? [TIMES[name], iso(value)] : [name, value])));
+export const readable = row => Object.fromEntries(Object.entries(row).map(([name, value]) => [NAMES_IN_FILES[name] ?? name, TIMES[name]?.(value) ?? value]));
 
 /** A titled table that exports itself. A column is {title, cell(row, rows), numeric}. */
 export class Table {

@@ -31,7 +31,7 @@ export function explain(problem) {
   switch (problem.code) {
     case 'overloaded': return 'The cluster is too busy to answer just now. No site is lost.';
     case 'site_unreachable': return 'This needs a site that is out of reach. Operations says which.';
-    case 'history_gone': return 'This reaches further back than the graph remembers. Older rings are in the inbox.';
+    case 'history_gone': return 'This reaches further back than the graph remembers. Refresh to see the present. Older rings are in the inbox.';
     case 'forbidden': return 'Your token does not allow this.';
     default: return `No answer: ${problem.message}.`;
   }
@@ -54,6 +54,12 @@ export const began = stamp => (stamp == null ? 'unknown' : d3.utcFormat(stamp % 
 
 /** For files. */
 export const iso = stamp => (stamp ? new Date(stamp).toISOString() : '');
+
+/** For a first call in a file. It is written only as exactly as it is known: to the minute, or to the day. */
+export const isoDate = stamp => (stamp ? d3.utcFormat(stamp % 86_400_000 ? '%Y-%m-%dT%H:%MZ' : '%Y-%m-%d')(stamp) : '');
+
+/** The same, for a report. */
+export const longDate = stamp => d3.utcFormat(stamp % 86_400_000 ? '%-d %b %Y, %H:%M UTC' : '%-d %b %Y (UTC)')(stamp);
 
 /** Without a clear refusal, a change may have been saved after all. */
 export const explainChange = problem => (['no_reply', 'in_doubt', 'no_quorum', 'internal', 'corrupt', 'fenced'].includes(problem.code)

@@ -43,21 +43,8 @@ class ConsoleCasesTest {
             browser = opened;
             client = cluster.client().withPatience(Duration.ofMinutes(1));
             node = cluster.describe().node("oslo-1").url();
-            client.forBackfill()
-                    .save(
-                            null,
-                            0,
-                            Edges.wrap(LongStream.range(34_100_000_000L, 34_101_000_000L)
-                                    .toArray()));
-            Edges rings = new Edges(0);
-            LongStream.range(0, RINGS).forEach(ring -> rings.addAll(clique(FIRST + 100 * ring, 8)));
-            client.save(null, 0, rings);
-            browser.open(node + "/#order=newest&token="
-                    + TokenIssuer.load(cluster.directory().resolve("secrets"))
-                            .issue("kari", Role.ANALYST)
-                            .token());
             // The list grows to keep the open alert in view, so it is opened again once all have come.
-            browser.awaitText("#folders .new", Integer.toString(RINGS));
+            raiseAndSignIn(cluster, browser, RINGS);
             browser.open(node + "/#order=newest");
             browser.awaitText("#alerts .more", "100 of " + RINGS);
 
@@ -70,6 +57,25 @@ class ConsoleCasesTest {
             browser.awaitText("#health dl", "% of the time");
             assertThat(browser.errors()).isEmpty();
         }
+    }
+
+    /** Returns once Kari's inbox has so many alerts, each of a ring of eight. */
+    static void raiseAndSignIn(LocalCluster cluster, Browser browser, int alerts) throws IOException {
+        TercetClient client = cluster.client().withPatience(Duration.ofMinutes(1));
+        client.forBackfill()
+                .save(
+                        null,
+                        0,
+                        Edges.wrap(LongStream.range(34_100_000_000L, 34_101_000_000L)
+                                .toArray()));
+        Edges rings = new Edges(0);
+        LongStream.range(0, alerts).forEach(ring -> rings.addAll(clique(FIRST + 100 * ring, 8)));
+        client.save(null, 0, rings);
+        browser.open(cluster.describe().node("oslo-1").url() + "/#order=newest&token="
+                + TokenIssuer.load(cluster.directory().resolve("secrets"))
+                        .issue("kari", Role.ANALYST)
+                        .token());
+        browser.awaitText("#folders .new", Integer.toString(alerts));
     }
 
     private void aVerdictByKeyLeadsToTheNextRow() {

@@ -92,9 +92,7 @@ class SignInTest {
                     assertThatThrownBy(clientOf(other, console)::tokens).hasMessageContaining("revoked");
                     assertThat((String) other.run("""
                             const body = JSON.stringify({refresh_token: JSON.parse(sessionStorage.company).refresh_token});
-                            return fetch('/v1/sign-in', {method: 'POST', body}).then(reply => reply.text())"""))
-                            .contains("revoked")
-                            .doesNotContain("session");
+                            return fetch('/v1/sign-in', {method: 'POST', body}).then(reply => reply.text())""")).contains("revoked").doesNotContain("session");
                 }
             }
         }
