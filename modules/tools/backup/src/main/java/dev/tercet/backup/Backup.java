@@ -27,6 +27,9 @@ public final class Backup {
     /** Earlier releases wrote this file if they could not date every edge. Only its presence matters. */
     private static final String LACKS_AGES = "/lacks-ages";
 
+    /** Marks a backup that {@link #lacksBatches}. Only its presence matters. */
+    static final String LACKS_BATCHES = "lacks-batches";
+
     private final Location location;
     /** Oldest first. The first is a full backup. */
     private final List<Manifest> chain;
@@ -44,8 +47,13 @@ public final class Backup {
                     ErrorCode.NOT_FOUND,
                     "there is no backup in " + location.describe(watermark == null ? "" : watermark.toString()));
         }
-        List<Manifest> chain = new ArrayList<>();
-        for (Long next = watermark == null ? newest(location, all) : watermark; next != null; ) {
+        return of(location, Manifest.read(location, watermark == null ? newest(location, all) : watermark));
+    }
+
+    /** The backup that a manifest describes, whether or not that has been published. */
+    static Backup of(Location location, Manifest manifest) {
+        List<Manifest> chain = new ArrayList<>(List.of(manifest));
+        for (Long next = manifest.previous(); next != null; ) {
             chain.addFirst(Manifest.read(location, next));
             if (chain.getFirst().otherShares().size()
                     != chain.getLast().otherShares().size()) {
@@ -78,6 +86,15 @@ public final class Backup {
     /** Whether some edges count as seen at the watermark only because their ages could not be found. */
     public boolean lacksAges() {
         return location.read(manifest().watermark() + LACKS_AGES).isPresent();
+    }
+
+    /** Whether T was held back, so that it may lack batches or erasures that were acknowledged before it began. */
+    public boolean lacksBatches() {
+        return lacksBatches(location, manifest().watermark());
+    }
+
+    public static boolean lacksBatches(Location location, long watermark) {
+        return location.read(watermark + "/" + LACKS_BATCHES).isPresent();
     }
 
     /**
@@ -173,6 +190,11 @@ public final class Backup {
         readCounts(progress, _ -> (_, _) -> {});
         IntStream.range(0, parts()).parallel().forEach(part -> readEdges(part, progress, (_, _) -> {}));
         readAlerts(_ -> {});
+    }
+
+    void verifyPart(int part) {
+        read(Manifest.countsOf(part), new Progress(), (_, _) -> {});
+        readEdges(part, new Progress(), (_, _) -> {});
     }
 
     int parts() {

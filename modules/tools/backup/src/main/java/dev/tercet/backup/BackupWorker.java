@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -21,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Read each part into a {@link Draft}, which moves along with T, until all drafts have every edge.
  *   <li>Close them at the first watermark at which all are whole. Only this step stays at one T.
  *   <li>Once all are closed there, and their {@link Sums} match, merge and store them.
- *   <li>Whoever has the first part writes the manifest.
+ *   <li>Whoever has the first part reads all parts back, and writes the manifest.
  * </ol>
  *
  * <p>A part that has to start again becomes whole later, and so moves the watermark for all.
@@ -75,10 +77,17 @@ public final class BackupWorker implements AutoCloseable {
 
     /**
      * @param name tells this worker from the others; null if it saves all parts by itself
+     * @param dueStamp the least watermark that has all that was acknowledged before the backup began
      * @param chainMillis everything is stored if the last full backup is this old
      */
     public record Job(
-            Location location, @Nullable String name, Moment start, long chainMillis, Path scratch, int pageRows) {}
+            Location location,
+            @Nullable String name,
+            Moment start,
+            long dueStamp,
+            long chainMillis,
+            Path scratch,
+            int pageRows) {}
 
     private final class Part {
         final int index;
@@ -94,7 +103,14 @@ public final class BackupWorker implements AutoCloseable {
         void post(boolean published) {
             board.post(
                     index,
-                    new Board.Note(cluster, draft.state().pages(), draft.wholeAt(), draft.closed(), stored, published));
+                    new Board.Note(
+                            cluster,
+                            draft.state().pages(),
+                            draft.wholeAt(),
+                            draft.closed(),
+                            stored,
+                            published,
+                            index == 0 ? refusals : List.of()));
         }
 
         boolean isClosedAt(long at) {
@@ -113,6 +129,14 @@ public final class BackupWorker implements AutoCloseable {
     private final Board board;
     private final Map<Integer, Part> parts = new TreeMap<>();
     private final long roomPerPart;
+    private final long firstStamp;
+    private final long startWatermark;
+
+    /** The first part's note when this worker began. */
+    private final Optional<Board.Note> leftOver;
+
+    private @Nullable Manifest unfit;
+    private List<Board.Refusal> refusals = List.of();
     private long watermark;
     private long roundPages;
     private Object awaitedNews = "";
@@ -132,11 +156,19 @@ public final class BackupWorker implements AutoCloseable {
         cluster = identity.name();
         writer = new BackupWriter(job.location, identity, job.chainMillis, source::warn);
         Answers.Count start = source.clients().getFirst().count(job.start);
-        watermark = start.watermark();
+        firstStamp = identity.firstStamp();
+        startWatermark = start.watermark();
+        watermark = startWatermark;
         roomPerPart = ROOM_PER_EDGE * start.edges() / source.parts();
         progress.begin("reading edges", start.edges() * source.ownParts().size() / source.parts());
         drafts = DraftFolder.open(job.scratch, cluster + " " + job.location.describe("") + " " + job.name, disks);
         board = new Board(job.name == null ? drafts.files() : job.location, cluster, source.parts());
+        try {
+            leftOver = board.note(0);
+        } catch (RuntimeException e) {
+            drafts.close();
+            throw e;
+        }
     }
 
     /**
@@ -268,7 +300,7 @@ public final class BackupWorker implements AutoCloseable {
     }
 
     private void read(List<Part> some) {
-        Windows windows = new Windows(source.retention());
+        Windows windows = windows();
         moveEach(
                 some,
                 watermark,
@@ -286,7 +318,7 @@ public final class BackupWorker implements AutoCloseable {
                 .toList();
         if (!open.isEmpty()) {
             progress.begin("reading subscribers", open.size());
-            Windows windows = new Windows(source.retention());
+            Windows windows = windows();
             watermark = Math.max(watermark, at);
             moveEach(open, at, windows, (part, reader) -> {
                 part.stored = null;
@@ -305,22 +337,78 @@ public final class BackupWorker implements AutoCloseable {
             board.all(note -> note.isClosedAt(at)).ifPresent(notes -> store(unstored, at, sumOf(notes)));
         }
         Part first = parts.get(0);
-        if (first != null) {
-            board.all(note -> note.isClosedAt(at) && note.stored() != null).ifPresent(notes -> {
-                // Any earlier, and they could name somebody who was erased before the watermark.
-                source.addAlertsTo(writer);
-                writer.publish(
-                        codeAt(at),
-                        sumOf(notes),
-                        notes.stream()
-                                .map(note -> Objects.requireNonNull(note.stored()))
-                                .toList());
-                first.post(true);
-            });
+        boolean isWhole = first == null
+                ? isPublishedByAnother(at)
+                : board.all(note -> note.isClosedAt(at) && note.stored() != null)
+                        .filter(notes -> publishes(first, at, notes))
+                        .isPresent();
+        if (!isWhole) {
+            requireNoRefusal();
         }
-        return board.note(0)
-                .filter(note -> note.isClosedAt(at) && note.published() && (!own.isEmpty() || at >= watermark))
-                .isPresent();
+        return isWhole;
+    }
+
+    /** A part whose files cannot be used is waited for, since its note may be one that an earlier backup has left. */
+    private boolean publishes(Part first, long at, List<Board.Note> notes) {
+        List<BackupWriter.Stored> stored = notes.stream()
+                .map(note -> Objects.requireNonNull(note.stored()))
+                .toList();
+        if (refusals.stream().noneMatch(refusal -> refusal.isOf(stored.get(refusal.part())))) {
+            refusals = check(codeAt(at), stored);
+            first.post(false);
+        }
+        if (!refusals.isEmpty()) {
+            board.await(refusals.getFirst().part());
+            return false;
+        }
+        // Any earlier, and they could name somebody who was erased before the watermark.
+        source.addAlertsTo(writer);
+        writer.publish(codeAt(at), sumOf(notes), stored, at < job.dueStamp);
+        first.post(true);
+        return true;
+    }
+
+    private List<Board.Refusal> check(EdgeCode code, List<BackupWriter.Stored> stored) {
+        progress.begin("reading the backup back", stored.size());
+        return IntStream.range(0, stored.size())
+                .parallel()
+                .mapToObj(part -> {
+                    Optional<String> fault = writer.faultOf(code, part, stored.size(), stored.get(part));
+                    progress.advance(1);
+                    return fault.map(
+                            reason -> new Board.Refusal(part, stored.get(part).digest(), reason));
+                })
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private void requireNoRefusal() {
+        for (Board.Refusal refusal : board.note(0).map(Board.Note::refusals).orElse(List.of())) {
+            Part part = parts.get(refusal.part());
+            if (part != null && refusal.isOf(part.stored)) {
+                throw new TercetException(
+                        ErrorCode.CORRUPT,
+                        "run this command again for part " + part.index + ", since " + refusal.reason());
+            }
+        }
+    }
+
+    /** Nobody vouches for a backup that was there before this worker began, so it reads that one itself. */
+    private boolean isPublishedByAnother(long at) {
+        Optional<Board.Note> note = board.note(0);
+        if (note.filter(first -> first.isClosedAt(at) && first.published()).isEmpty()) {
+            return false;
+        }
+        if (!note.equals(leftOver)) {
+            return true;
+        }
+        Optional<Manifest> unread =
+                Manifest.find(job.location, at).filter(found -> at >= startWatermark && !found.equals(unfit));
+        if (unread.filter(writer::isServedBy).isPresent()) {
+            return true;
+        }
+        unread.ifPresent(found -> unfit = found);
+        return false;
     }
 
     private void store(List<Part> some, long at, Sums ofAll) {
@@ -334,8 +422,12 @@ public final class BackupWorker implements AutoCloseable {
         });
     }
 
+    private Windows windows() {
+        return new Windows(source.retention(), firstStamp);
+    }
+
     private EdgeCode codeAt(long at) {
-        return new Windows(source.retention()).codeAt(at);
+        return windows().codeAt(at);
     }
 
     private static Sums sumOf(List<Board.Note> notes) {

@@ -5,8 +5,10 @@ import dev.tercet.api.Operations;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +31,15 @@ public final class BackupWriter {
     /** A restore holds one file of each backup of a chain in memory, for each part that it is reading. */
     static final int FILE_BYTES = 8 << 20;
 
+    private static final String LACKS_BATCHES_TEXT =
+            "T was held back, so this backup may lack batches or erasures that were acknowledged before it began.\n";
+
     /** @param previous the backup that its files build on, if they do */
-    record Stored(Manifest.Share share, @Nullable Long previous) {}
+    record Stored(Manifest.Share share, @Nullable Long previous) {
+        String digest() {
+            return Manifest.sha256(Json.write(this));
+        }
+    }
 
     private final Location location;
     private final Catalogue catalogue;
@@ -64,6 +73,7 @@ public final class BackupWriter {
     /** Takes all the pieces that the source gives, which may be none. They are held in memory, at about 2 kB an alert. */
     public void addAlerts(Consumer<Consumer<AlertArchive>> source) {
         hasAlerts = true;
+        alerts.clear();
         source.accept(piece -> alerts.add(Json.write(piece)));
     }
 
@@ -76,19 +86,51 @@ public final class BackupWriter {
                     part,
                     rows);
         } catch (TercetException e) {
-            warnOfDamage(e);
+            warnings.accept("Storing in full instead of building on an earlier backup, since " + damageIn(e));
             return storeOn(Optional.empty(), code, part, rows);
         }
     }
 
-    /** If T has not moved since the last backup, this one takes its place, and keeps those of its files that still serve. */
-    Manifest publish(EdgeCode code, Sums sums, List<Stored> parts) {
+    /** Says why this backup cannot use what some worker has stored of a part, if it cannot. It reads those files. */
+    Optional<String> faultOf(EdgeCode code, int part, int parts, Stored stored) {
+        if (full && stored.previous != null) {
+            return Optional.of("it is not stored in full; give every machine the same options");
+        }
+        try {
+            Backup.of(
+                            location,
+                            manifest(
+                                    code,
+                                    Sums.ZERO,
+                                    stored.previous,
+                                    Collections.nCopies(parts, stored.share),
+                                    List.of()))
+                    .verifyPart(part);
+            return Optional.empty();
+        } catch (TercetException e) {
+            return Optional.of(damageIn(e));
+        }
+    }
+
+    /** Whether a backup that another has published is all that this one was asked to be. It reads all its files. */
+    boolean isServedBy(Manifest published) {
+        return (!full || published.previous() == null) && damageOf(published).isEmpty();
+    }
+
+    /**
+     * If T has not moved since the last backup, this one takes its place, and keeps those of its files that still serve.
+     * It fails with CORRUPT unless a restore would then find a whole backup.
+     *
+     * @param parts in which {@link #faultOf} has found nothing
+     * @param lacksBatches see {@link Backup#lacksBatches}
+     */
+    Manifest publish(EdgeCode code, Sums sums, List<Stored> parts, boolean lacksBatches) {
         List<Long> bases = parts.stream()
                 .map(Stored::previous)
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
-        if (bases.size() > 1 || (full && !bases.isEmpty())) {
+        if (bases.size() > 1) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "the machines have not built on the same backup; take it again, with the same options on each");
@@ -99,10 +141,43 @@ public final class BackupWriter {
                 bases.isEmpty() ? null : bases.getFirst(),
                 parts.stream().map(Stored::share).toList(),
                 storeAlerts(code.watermark()));
+        String folder = Long.toString(code.watermark());
+        if (lacksBatches) {
+            location.write(folder + "/" + Backup.LACKS_BATCHES, LACKS_BATCHES_TEXT.getBytes(StandardCharsets.UTF_8));
+        }
+        Manifest published = replaceWith(own, sums);
+        // Another backup at this watermark may have had the last word.
+        Backup found = Backup.open(location, code.watermark());
+        if (found.manifest().equals(published)) {
+            found.readAlerts(_ -> {});
+        } else {
+            found.verify(new Progress());
+        }
+        if (!lacksBatches && found.lacksBatches()) {
+            location.delete(folder, List.of(Backup.LACKS_BATCHES));
+        }
+        return published;
+    }
+
+    private Manifest replaceWith(Manifest own, Sums sums) {
         while (true) {
             Optional<Manifest> replaced = catalogue.at(own);
-            Manifest manifest =
-                    replaced.map(found -> replacing(found, own, sums)).orElse(own);
+            Manifest kept = replaced.map(found -> whoseEdgesStay(found, own)).orElse(own);
+            // The backups before a full one may be deleted at any time.
+            boolean mustBeFull = full
+                    || replaced.filter(found -> found.previous() == null).isPresent()
+                    || Manifest.hasFullCopy(location, own.watermark());
+            boolean isJoined = mustBeFull && kept.previous() != null;
+            // The alerts are new, since analysts go on working while T is frozen.
+            Manifest manifest = manifest(
+                    kept.edgeCode(),
+                    sums,
+                    isJoined ? null : kept.previous(),
+                    isJoined ? joinChain(Backup.of(location, kept)) : kept.shares(),
+                    hasAlerts ? own.alertFiles() : kept.alertFiles());
+            if (isJoined) {
+                Backup.of(location, manifest).verify(new Progress());
+            }
             // If another backup has appeared there meanwhile, a later one may be building on it already.
             if (catalogue.at(own).equals(replaced)) {
                 manifest.publish(location);
@@ -111,23 +186,13 @@ public final class BackupWriter {
         }
     }
 
-    /**
-     * The stored edges are kept if they are intact, since a later backup may build on them.
-     * The alerts are new, since analysts go on working while T is frozen.
-     */
-    private Manifest replacing(Manifest replaced, Manifest own, Sums sums) {
-        try {
-            Backup stored = Backup.open(location, own.watermark());
-            stored.verify(new Progress());
-            return manifest(
-                    replaced.edgeCode(),
-                    sums,
-                    full ? null : replaced.previous(),
-                    full && replaced.previous() != null ? joinChain(stored) : replaced.shares(),
-                    hasAlerts ? own.alertFiles() : replaced.alertFiles());
-        } catch (TercetException e) {
-            warnOfDamage(e);
+    /** The stored edges are kept if they are intact, since a later backup may build on them. */
+    private Manifest whoseEdgesStay(Manifest replaced, Manifest own) {
+        Optional<String> damage = damageOf(replaced);
+        if (damage.isEmpty()) {
+            return replaced;
         }
+        warnings.accept("Replacing every file of the last backup at this watermark, since " + damage.get());
         if (!replaced.checksums(Manifest.Share::edgeTable).equals(own.checksums(Manifest.Share::edgeTable))
                 && catalogue.isBuiltOn(own.watermark())) {
             throw new TercetException(
@@ -137,11 +202,21 @@ public final class BackupWriter {
         return own;
     }
 
-    private void warnOfDamage(TercetException e) {
+    private Optional<String> damageOf(Manifest manifest) {
+        try {
+            Backup.of(location, manifest).verify(new Progress());
+            return Optional.empty();
+        } catch (TercetException e) {
+            return Optional.of(damageIn(e));
+        }
+    }
+
+    /** Any other failure than damage is thrown on. */
+    private static String damageIn(TercetException e) {
         if (e.code() != ErrorCode.CORRUPT) {
             throw e;
         }
-        warnings.accept("Storing in full instead of building on an earlier backup, since " + e.getMessage());
+        return String.valueOf(e.getMessage());
     }
 
     private List<Manifest.Share> joinChain(Backup stored) {

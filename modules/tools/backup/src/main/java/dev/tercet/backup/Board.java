@@ -4,13 +4,14 @@ import dev.tercet.model.Json;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where the workers of a backup tell each other how far each part is. It names no subscriber. A note that an earlier backup
- * has left is of an earlier watermark, and so is only waited for.
+ * has left is of the same watermark if T is frozen, so no note proves that the files which it names are still there.
  */
 final class Board {
     /**
@@ -18,6 +19,7 @@ final class Board {
      * @param wholeAt see {@link Draft#wholeAt}
      * @param stored at the watermark at which it is closed
      * @param published in the first part's note, once the manifest is written
+     * @param refusals in the first part's note, what keeps it from writing the manifest
      */
     record Note(
             String cluster,
@@ -25,9 +27,21 @@ final class Board {
             @Nullable Long wholeAt,
             Draft.@Nullable Closed closed,
             BackupWriter.@Nullable Stored stored,
-            boolean published) {
+            boolean published,
+            List<Refusal> refusals) {
+        Note {
+            refusals = Objects.requireNonNullElse(refusals, List.of());
+        }
+
         boolean isClosedAt(long watermark) {
             return closed != null && closed.watermark() == watermark;
+        }
+    }
+
+    /** @param digest of what was stored of the part, and cannot be used */
+    record Refusal(int part, String digest, String reason) {
+        boolean isOf(BackupWriter.@Nullable Stored stored) {
+            return stored != null && stored.digest().equals(digest);
         }
     }
 
@@ -70,6 +84,10 @@ final class Board {
             notes.add(note.get());
         }
         return Optional.of(notes);
+    }
+
+    void await(int part) {
+        awaited = part;
     }
 
     /** The part that was last found to be behind. */

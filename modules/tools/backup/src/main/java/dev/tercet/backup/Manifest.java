@@ -158,6 +158,11 @@ public record Manifest(
         }
     }
 
+    /** Whether an incremental backup at this watermark would be hidden by a full one's copy, intact or not. */
+    static boolean hasFullCopy(Location location, long watermark) {
+        return location.read(watermark + FULL_COPY).isPresent();
+    }
+
     static Manifest read(Location location, long watermark) {
         String name = name(watermark);
         byte[] bytes = location.read(name).orElseThrow(() -> refusal(location, name, "is missing"));

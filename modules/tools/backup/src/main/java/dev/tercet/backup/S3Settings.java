@@ -28,6 +28,9 @@ final class S3Settings {
     private static final Duration FIRST_PAUSE = Duration.ofMillis(200);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(20);
 
+    /** Twice the SDK's own wait for a reply, which therefore comes first. */
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(60);
+
     private final ProfileFile profiles = ProfileFile.defaultProfileFile();
 
     /** Whether the user has asked for the SDK's own checksums. */
@@ -60,7 +63,8 @@ final class S3Settings {
                             ? request
                             : request.toBuilder().forcePathStyle(true).build()));
         }
-        return builder.httpClientBuilder(UrlConnectionHttpClient.builder()).build();
+        return builder.httpClient(new WholeExchanges(UrlConnectionHttpClient.create(), LONGEST_STALL))
+                .build();
     }
 
     private Optional<String> setting(SdkSystemSetting variable, String property) {

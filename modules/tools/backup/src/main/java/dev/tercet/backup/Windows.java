@@ -4,15 +4,17 @@ import dev.tercet.api.Privacy;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
 
-/** The windows of retention that a cluster has had, by stamps. */
-record Windows(Privacy.Retention retention) {
-    /**
-     * The seconds that were in force at a watermark, which a frozen T may have kept far behind the present setting. The
-     * first era also holds before its start, since a restored cluster has ages before its first epoch.
-     */
+/**
+ * The windows of retention that a cluster has had, by stamps.
+ *
+ * @param firstStamp the cluster's
+ */
+record Windows(Privacy.Retention retention, long firstStamp) {
+    /** The seconds that were in force at a watermark, which a frozen T may have kept far behind the present setting. */
     long secondsAt(long watermark) {
         return retention.eras().stream()
-                .reduce((earlier, era) -> hasBegun(era, watermark) ? era : earlier)
+                .filter(era -> hasBegun(era, watermark))
+                .reduce((_, later) -> later)
                 .map(RetentionPolicy.Era::seconds)
                 .orElse(0L);
     }
@@ -36,7 +38,9 @@ record Windows(Privacy.Retention retention) {
                 .orElse(0);
     }
 
+    /** The era with which a cluster was founded always has, since a restored cluster has ages before its first epoch. */
     private boolean hasBegun(RetentionPolicy.Era era, long watermark) {
-        return era.from() >= 0 && era.from() * retention.epochMs() <= watermark;
+        return era.from() >= 0
+                && era.from() * retention.epochMs() <= Math.max(watermark, firstStamp + retention.epochMs());
     }
 }

@@ -334,6 +334,32 @@ class BackupTest {
     }
 
     @Test
+    void whileTStandsStillADamagedFullBackupIsReplacedByAWholeAndFullOne() throws IOException {
+        graph.grow(1_000);
+        long watermark = 0;
+        for (String damaged : List.of("edges-0", "edges-0 manifest.json", "manifest.json full.json")) {
+            graph.backUp(location, watermark += 100, scratch);
+            graph.grow(10);
+            graph.backUp(location, watermark += 100, scratch, true);
+            for (String file : damaged.split(" ", -1)) {
+                Files.write(folder.resolve(watermark + "/" + file), new byte[1]);
+            }
+
+            graph.backUp(location, watermark, scratch);
+            assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+            assertThat(Backup.open(location, null).chain()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aBackupThatDoesNotReadBackIsNotReported() {
+        graph.grow(100);
+        graph.alerts.add(watching(7));
+        Location losing = new Intercepted(location, "manifest", () -> location.delete("100", List.of("alerts-0")));
+        assertThatThrownBy(() -> graph.backUp(losing, 100, scratch)).hasMessageContaining("alerts-0 is missing");
+    }
+
+    @Test
     void aReplacementThatIsInterruptedLeavesTheBackupAsItWas() throws IOException {
         graph.grow(1_000);
         graph.backUp(location, 100, scratch);

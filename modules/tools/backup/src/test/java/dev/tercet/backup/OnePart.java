@@ -68,7 +68,7 @@ final class OnePart {
             writer.addAlerts(alerts::forEach);
             Sums sums = rows.sums();
             sums.requireToMatch(sums.corners() / 3, sums.ends() / 2);
-            return writer.publish(code, sums, List.of(writer.store(code, 0, 1, rows)));
+            return writer.publish(code, sums, List.of(writer.store(code, 0, 1, rows)), false);
         } finally {
             folder.discard("");
         }

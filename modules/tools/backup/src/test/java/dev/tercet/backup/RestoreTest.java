@@ -76,6 +76,7 @@ class RestoreTest {
     private long watermark;
     private Moment moment = Moment.LATEST;
     private int pagesToFail;
+    private long chainMillis = Long.MAX_VALUE;
     private Function<Path, DiskRoom> disks = DiskRoom::of;
 
     @BeforeEach
@@ -627,6 +628,93 @@ class RestoreTest {
     }
 
     @Test
+    void noAgeIsTooEarlyIfRetentionIsFirstTurnedOnDuringABackup() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        try (BackupWorker early = worker(cluster(_ -> {}), "early", 1_000, part -> part > 0)) {
+            assertWaits(early);
+            world.runFor(45_000);
+            ingest(someRepeats());
+            setRetention(200);
+            world.runFor(12_000);
+            try (BackupWorker late = worker(cluster(_ -> {}), "late", 1_000, part -> part == 0)) {
+                finish(late, early);
+            }
+        }
+
+        Backup backup = Backup.open(location, null);
+        EdgeCode code = backup.manifest().edgeCode();
+        assertThat(code.retentionS()).isEqualTo(200);
+        Model.readEdges(
+                backup, (_, packed) -> assertThat(code.lastSeen(packed)).isGreaterThanOrEqualTo(moment.minWatermark()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void atAFrozenTNoWorkerTrustsTheNotesOfTheLastBackup(boolean isFirstPartEarly, boolean isDeleted) {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        backUpWithAges(_ -> {});
+        ingest(graph.grow(500));
+        world.runFor(3_000);
+        List.of(world.machine("c-1"), world.machine("c-2")).forEach(Machine::kill);
+        world.runFor(10_000);
+        moment = Moment.LATEST;
+        IntPredicate isEarly = part -> part < 3 == isFirstPartEarly;
+        try (BackupWorker early = worker(cluster(_ -> {}), "early", 1_000, isEarly);
+                BackupWorker late = worker(cluster(_ -> {}), "late", 1_000, isEarly.negate())) {
+            String taken = Long.toString(finish(early, late));
+            if (isDeleted) {
+                location.delete(taken, location.files(taken));
+            } else {
+                chainMillis = 0;
+            }
+        }
+
+        try (BackupWorker early = worker(cluster(_ -> {}), "early", 1_000, isEarly)) {
+            assertWaits(early);
+            try (BackupWorker late = worker(cluster(_ -> {}), "late", 1_000, isEarly.negate())) {
+                finish(late, early);
+            }
+        }
+        assertThat(Backup.open(location, null).chain()).hasSize(isDeleted ? 2 : 1);
+        assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+    }
+
+    @Test
+    void aBackupWhoseFileIsLostMeanwhileFailsAndCanBeRepeated() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        Location place = location;
+        location = new Intercepted(
+                place,
+                "counts-5",
+                () -> place.delete(Backup.watermarks(place).getLast().toString(), List.of("edges-2-0")));
+
+        assertThatThrownBy(() -> backUpWithAges(_ -> {})).hasMessageContaining("edges-2-0 is missing");
+        long taken = backUpWithAges(_ -> {}).watermark();
+        assertThat(Model.edgesOf(Backup.open(location, taken))).isEqualTo(graph.edges());
+    }
+
+    @Test
+    void aWorkerWithoutPartsSeesALongBackupEnd() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        try (BackupWorker idle = worker(cluster(_ -> {}), "idle", 1_000, _ -> false);
+                BackupWorker slow = worker(cluster(_ -> {}), "slow", 1_000, _ -> true)) {
+            world.runFor(40_000);
+            assertWaits(idle);
+            finish(slow, idle);
+        }
+    }
+
+    private static void assertWaits(BackupWorker worker) {
+        for (int step = 0; step < 10; step++) {
+            assertThat(worker.step(() -> 0)).isEmpty();
+        }
+    }
+
+    @Test
     void onlyThePartWhoseEarlierFileIsDamagedIsStoredInFull() throws IOException {
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
@@ -777,7 +865,7 @@ class RestoreTest {
         };
         return new BackupWorker(
                 source,
-                new BackupWorker.Job(location, name, moment, Long.MAX_VALUE, folder, pageRows),
+                new BackupWorker.Job(location, name, moment, 0, chainMillis, folder, pageRows),
                 Runnable::run,
                 new Progress(),
                 disks);

@@ -1,7 +1,6 @@
 package dev.tercet.cli;
 
 import dev.tercet.api.Answers;
-import dev.tercet.api.Moment;
 import dev.tercet.backup.Backup;
 import dev.tercet.backup.BackupWorker;
 import dev.tercet.backup.Location;
@@ -48,14 +47,22 @@ final class BackupCommand implements Callable<Void> {
             long edges,
             long bytes,
             List<Long> needs,
-            @Nullable String cluster) {
+            @Nullable String cluster,
+            boolean lacksBatches) {
         static Result of(Backup backup) {
             Manifest own = backup.manifest();
             List<Long> needs = backup.chain().stream()
                     .map(Manifest::watermark)
                     .filter(earlier -> earlier < own.watermark())
                     .toList();
-            return new Result(own.watermark(), own.triangles(), own.edges(), own.bytes(), needs, own.cluster());
+            return new Result(
+                    own.watermark(),
+                    own.triangles(),
+                    own.edges(),
+                    own.bytes(),
+                    needs,
+                    own.cluster(),
+                    backup.lacksBatches());
         }
 
         String text() {
@@ -66,7 +73,7 @@ final class BackupCommand implements Callable<Void> {
         }
     }
 
-    /** A bare number could be meant as backups or as days, and a wrong guess would delete too much. */
+    /** A bare number could be meant as backups or as days, and 6m as months. A wrong guess would delete too much. */
     static final class Keep implements ITypeConverter<Long> {
         @Override
         public Long convert(String text) {
@@ -74,6 +81,7 @@ final class BackupCommand implements Callable<Void> {
             if (millis <= 0) {
                 throw new TypeConversionException("'" + text + "' is not a span of time like 36h or 14d");
             }
+            Span.requirePlain(text);
             return millis;
         }
     }
@@ -180,10 +188,15 @@ final class BackupCommand implements Callable<Void> {
         return explained(Backup.toRestore(location, watermark), location, watermark, output);
     }
 
-    /** Says so if the newest backup is not the one with the highest watermark, or if it lacks ages. */
+    /** Says so if the newest backup is not the one with the highest watermark, or if it lacks ages or batches. */
     private static Backup explained(Backup backup, Location location, @Nullable Long watermark, Output output) {
         if (backup.lacksAges()) {
             output.note("This backup lacks the ages of some edges, which count as last seen at its watermark.");
+        }
+        if (backup.lacksBatches()) {
+            output.note("T was held back when this backup was taken, so it may lack batches or erasures that were"
+                    + " acknowledged before then. Their stamps are after "
+                    + backup.manifest().watermark() + ".");
         }
         List<Long> later = Backup.watermarks(location).stream()
                 .filter(other -> other > backup.manifest().watermark())
@@ -216,8 +229,7 @@ final class BackupCommand implements Callable<Void> {
         TercetClient cluster = target.client();
         BackupSchedule schedule = new BackupSchedule(
                 periodMillis,
-                () -> Backup.newestOf(location, cluster.identity())
-                        .map(last -> new BackupSchedule.Taken(last.watermark(), Objects.requireNonNull(last.taken()))),
+                () -> Backup.newestOf(location, cluster.identity()).map(last -> taken(last, location, cluster)),
                 () -> backUp(location),
                 output::note);
         try (Closeable _ = metrics.serve(schedule::bindTo)) {
@@ -227,13 +239,17 @@ final class BackupCommand implements Callable<Void> {
         }
     }
 
+    /** A backup that lacks batches serves for its period only until T moves. */
+    private static BackupSchedule.Taken taken(Manifest last, Location location, TercetClient cluster) {
+        boolean lacksBatches = Backup.lacksBatches(location, last.watermark());
+        boolean isOutdated = lacksBatches && cluster.status().watermark() >= Objects.requireNonNull(last.taken());
+        return new BackupSchedule.Taken(
+                last.watermark(), isOutdated ? -1 : Objects.requireNonNull(last.taken()), lacksBatches);
+    }
+
     private void backUp(Location location) {
         long chainMillis = full ? 0 : Objects.requireNonNullElse(keepMillis, Long.MAX_VALUE);
-        Moment start = BackupStart.choose(
-                target.client()::status,
-                () -> LockSupport.parkNanos(
-                        Duration.ofMillis(BackupStart.POLL_MILLIS).toNanos()),
-                output::note);
+        BackupStart start = BackupStart.await(target.client(), output::note);
         Progress progress = new Progress();
         Backup backup;
         boolean hasFirstPart;
@@ -241,7 +257,13 @@ final class BackupCommand implements Callable<Void> {
                 BackupWorker worker = new BackupWorker(
                         new BackupSource(target, streams, node, withoutAlerts, output),
                         new BackupWorker.Job(
-                                location, node, start, chainMillis, scratch.folder(), Answers.MAX_EXPORT_ROWS),
+                                location,
+                                node,
+                                start.moment(),
+                                start.dueStamp(),
+                                chainMillis,
+                                scratch.folder(),
+                                Answers.MAX_EXPORT_ROWS),
                         threads,
                         progress);
                 JobProgress shown =
@@ -252,6 +274,13 @@ final class BackupCommand implements Callable<Void> {
         }
         requireClocksToAgree(backup.manifest());
         Result result = Result.of(backup);
+        if (result.lacksBatches || start.isUnmetAt(result.watermark)) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY,
+                    "T is held back, so the backup may lack batches or erasures that were acknowledged with stamps after "
+                            + result.watermark + ". It is stored, and can be restored as the graph at that watermark."
+                            + " Take another once T moves; `tercet status` says what holds it back");
+        }
         output.print(result, () -> "The " + result.text());
         if (keepMillis != null && hasFirstPart) {
             new Pruning(location, backup.manifest(), keepMillis)

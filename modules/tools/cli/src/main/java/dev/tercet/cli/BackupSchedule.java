@@ -23,7 +23,11 @@ final class BackupSchedule {
     private static final Set<ErrorCode> FINAL =
             Set.of(ErrorCode.BAD_REQUEST, ErrorCode.UNAUTHENTICATED, ErrorCode.FORBIDDEN, ErrorCode.NOT_FOUND);
 
-    record Taken(long watermark, long storedMillis) {}
+    /**
+     * @param storedMillis -1 if another is due at once
+     * @param isMakeshift whether another may become due before the period ends
+     */
+    record Taken(long watermark, long storedMillis, boolean isMakeshift) {}
 
     private final long periodMillis;
     private final Supplier<Optional<Taken>> newest;
@@ -52,14 +56,14 @@ final class BackupSchedule {
     /** Takes a backup if one is due. Returns the milliseconds until the next call. */
     long step(long nowMillis) {
         try {
-            Taken last = newest.get().orElse(new Taken(0, -1));
+            Taken last = newest.get().orElse(new Taken(0, -1, false));
             watermark.set(last.watermark);
             long dueMillis = (Math.floorDiv(last.storedMillis, periodMillis) + 1) * periodMillis;
             if (nowMillis >= dueMillis) {
                 backUp.run();
             }
             retryMillis = FIRST_RETRY_MILLIS;
-            return Math.max(0, dueMillis - nowMillis);
+            return Math.clamp(dueMillis - nowMillis, 0, last.isMakeshift ? FIRST_RETRY_MILLIS : Long.MAX_VALUE);
         } catch (TercetException | UncheckedIOException e) {
             if (e instanceof TercetException refusal && FINAL.contains(refusal.code())) {
                 throw e;

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -56,11 +57,27 @@ final class EraseCommand implements Callable<Integer> {
 
         @Option(
                 names = "--since",
-                required = true,
                 paramLabel = "STAMP",
                 description =
-                        "With --again: the backup's watermark. Erasures that were done by then are applied only to the alerts.")
-        private long since;
+                        "With --again: erasures that were done by then are applied only to the alerts. Default: the"
+                                + " watermark of the backup that was restored.")
+        private @Nullable Long since;
+
+        /** No erasure after the restored backup may be passed over. Its watermark was rounded down by under a second. */
+        long since(long restoredAt) {
+            if (restoredAt == 0 && !Objects.equals(since, 0L)) {
+                throw new TercetException(
+                        ErrorCode.BAD_REQUEST,
+                        "this cluster was not restored from a backup. To erase everybody on the list all the same, give --since 0");
+            }
+            if (since != null && since >= restoredAt + 1_000) {
+                throw new TercetException(
+                        ErrorCode.BAD_REQUEST,
+                        "this cluster was restored from the backup at " + restoredAt + ", so --since " + since
+                                + " would pass over erasures that it lacks. Leave --since out");
+            }
+            return Math.min(restoredAt, Objects.requireNonNullElse(since, restoredAt));
+        }
     }
 
     @Parameters(paramLabel = "NUMBER", converter = SubscriberNumber.class)
@@ -90,7 +107,8 @@ final class EraseCommand implements Callable<Integer> {
         }
         Set<Long> inUse = new TreeSet<>();
         if (again != null) {
-            numbers.addAll(find(target.client(SEARCH_TIMEOUT), new ErasureFile(again.list).read(), again.since, inUse));
+            long since = again.since(client.identity().firstStamp());
+            numbers.addAll(find(target.client(SEARCH_TIMEOUT), new ErasureFile(again.list).read(), since, inUse));
         }
         Result result = erase(client, numbers.stream().distinct().toList());
         output.print(

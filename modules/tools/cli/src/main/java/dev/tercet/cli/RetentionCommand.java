@@ -12,7 +12,6 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "retention", description = "Show or change how long an edge stays after its last record.")
 final class RetentionCommand implements Runnable {
@@ -20,10 +19,7 @@ final class RetentionCommand implements Runnable {
     static final class PlainSpan implements ITypeConverter<Integer> {
         @Override
         public Integer convert(String text) {
-            if (text.matches("[\\d.]*[1-9][\\d.]*m?")) {
-                throw new TypeConversionException(
-                        "'" + text + "' is easily misread; give days, hours or seconds, as in 90d, 12h or 180s");
-            }
+            Span.requirePlain(text);
             return new Span.Seconds().convert(text);
         }
     }

@@ -43,6 +43,14 @@ final class Span {
         return WITH_UNITS.matcher(text).matches();
     }
 
+    /** For a span that decides what is deleted. A bare number may be meant as days, and 3m as months. */
+    static void requirePlain(String text) {
+        if (text.matches("[\\d.]*[1-9][\\d.]*m?|[\\d.]+m[\\d.]+[dh].*")) {
+            throw new TypeConversionException(
+                    "'" + text + "' is easily misread; give days, hours or seconds, as in 90d, 12h or 180s");
+        }
+    }
+
     private static long parse(String text, String unit, long min, long max) {
         String spelled = text.matches("-?\\d+") ? text + unit : text;
         if (!hasUnits(spelled)) {

@@ -8,6 +8,7 @@ import dev.tercet.backup.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,6 +16,26 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupCommandTest {
     @TempDir
     Path folder;
+
+    private volatile long firstStamp;
+    private volatile boolean hasLaterBatches;
+
+    @Test
+    void aBackupThatMayLackAcknowledgedBatchesFailsAndIsMarkedButCanBeRestored() throws IOException {
+        Path place = folder.resolve("place");
+        hasLaterBatches = true;
+        Run run = tryBackUp();
+        assertThat(run.exitCode()).isEqualTo(Exit.UNAVAILABLE.code());
+        assertThat(run.out()).isEmpty();
+        Run restored = restore(place, "--json");
+        assertThat(restored.exitCode()).isZero();
+        assertThat(List.of(run, restored, Run.tercet("backup", "verify", place)))
+                .allSatisfy(each -> assertThat(each.err()).contains("may lack batches"));
+
+        hasLaterBatches = false;
+        backUp();
+        assertThat(Run.tercet("backup", "verify", place).err()).doesNotContain("may lack");
+    }
 
     @Test
     void aBackupAtAFrozenTIsRestoredWithoutAQuestion() throws IOException {
@@ -39,6 +60,7 @@ class BackupCommandTest {
 
     @Test
     void aRestoredClusterHasAgesBeforeItsFirstEpoch() throws IOException {
+        firstStamp = 1_000_000;
         assertThat(backUp(era(200, 4_001)).retentionS()).isEqualTo(200);
     }
 
@@ -62,14 +84,18 @@ class BackupCommandTest {
         return "{'seconds': " + seconds + ", 'from': " + from + ", 'slot': 0}";
     }
 
-    private Manifest backUp(String... eras) throws IOException {
+    private Run tryBackUp(String... eras) throws IOException {
         Path place = folder.resolve("place");
         String retention = "{'retention_s': 0, 'epoch_ms': 250, 'parts': 1, 'eras': [" + String.join(", ", eras) + "]}";
         try (StandIn node = new StandIn(target -> target.startsWith("/v1/retention") ? retention : reply(target))) {
-            Run run = Run.tercet("backup", "--url", node.url(), "--to", place, "--streams", 1, "--without-alerts");
-            assertThat(run.exitCode()).as(run.err()).isZero();
+            return Run.tercet("backup", "--url", node.url(), "--to", place, "--streams", 1, "--without-alerts");
         }
-        try (Location location = Location.of(place.toString())) {
+    }
+
+    private Manifest backUp(String... eras) throws IOException {
+        Run run = tryBackUp(eras);
+        assertThat(run.exitCode()).as(run.err()).isZero();
+        try (Location location = Location.of(folder.resolve("place").toString())) {
             return Backup.open(location, null).manifest();
         }
     }
@@ -86,9 +112,11 @@ class BackupCommandTest {
                 option);
     }
 
-    private static String reply(String target) {
+    private String reply(String target) {
         return switch (target.replaceAll("\\?.*", "")) {
-            case "/v1/cluster" -> "{'name': 'one', 'first_stamp': 0}";
+            case "/v1/cluster" -> "{'name': 'one', 'first_stamp': " + firstStamp + "}";
+            case "/v1/batches-after/1000000" -> "{'possible': " + hasLaterBatches + "}";
+            case "/v1/erasures" -> "{'salt': 's', 'complete': true, 'erasures': []}";
             case "/v1/status" ->
                 "{'watermark': 1000000, 'now': 1060000, 'state': 'frozen', 'held_back_by': [],"
                         + " 'sites': [{'regions': [{'name': 'a'}]}]}";

@@ -58,6 +58,9 @@ class BackupScheduleTest {
     @Test
     void whatIsKeptNeedsItsUnit() {
         assertThat(Run.tercet("backup", "--to", "nowhere", "--keep", 14).err()).contains("like 36h or 14d");
+        for (String months : List.of("6m", "1m15d")) {
+            assertThat(Run.tercet("backup", "--keep", months).err()).contains("easily misread");
+        }
     }
 
     private BackupSchedule schedule() {
@@ -69,7 +72,7 @@ class BackupScheduleTest {
         if (failure != null) {
             throw new TercetException(failure, "it failed");
         }
-        newest = Optional.of(new BackupSchedule.Taken(now, now + 10_000));
+        newest = Optional.of(new BackupSchedule.Taken(now, now + 10_000, false));
         now += 10_000;
     }
 

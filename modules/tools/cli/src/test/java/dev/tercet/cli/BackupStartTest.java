@@ -14,26 +14,41 @@ class BackupStartTest {
 
     private final List<String> notes = new ArrayList<>();
     private long now = BEGAN;
+    private long lastDone;
+    private boolean hasLaterBatches = true;
 
     @Test
     void aBackupWaitsForATThatIsLateButWithinThePromise() {
-        assertThat(choose(Status.State.LAGGING, at -> at - 10_000)).isEqualTo(Moment.atLeast(BEGAN));
+        assertThat(choose(Status.State.LAGGING, at -> at - 10_000))
+                .isEqualTo(new BackupStart(Moment.atLeast(BEGAN), BEGAN));
         assertThat(notes).isEmpty();
     }
 
     @Test
-    void aBackupAtAFrozenTSaysWhatItMayLack() {
-        assertThat(choose(Status.State.FROZEN, _ -> BEGAN - 4_000)).isEqualTo(Moment.LATEST);
-        assertThat(notes).singleElement().asString().contains("may lack batches");
+    void itWaitsForTheEndOfAnErasureThatHasBeenAcknowledged() {
+        lastDone = BEGAN + 100_000;
+        assertThat(choose(Status.State.FRESH, at -> at - 500).moment()).isEqualTo(Moment.atLeast(lastDone));
+    }
+
+    @Test
+    void aBackupAtAFrozenTKnowsWhatItMayLack() {
+        assertThat(choose(Status.State.FROZEN, _ -> BEGAN - 4_000)).isEqualTo(new BackupStart(Moment.LATEST, BEGAN));
     }
 
     @Test
     void soDoesOneAtATThatHasOnlyJustStopped() {
-        assertThat(choose(Status.State.FRESH, _ -> BEGAN - 1_000)).isEqualTo(Moment.LATEST);
-        assertThat(notes).singleElement().asString().contains("may lack batches");
+        assertThat(choose(Status.State.FRESH, _ -> BEGAN - 1_000)).isEqualTo(new BackupStart(Moment.LATEST, BEGAN));
     }
 
-    private Moment choose(Status.State state, LongUnaryOperator watermarkAt) {
+    @Test
+    void itLacksNothingIfNoLaneHasALaterBatchAndNoErasureIsUnderWay() {
+        hasLaterBatches = false;
+        assertThat(choose(Status.State.FROZEN, _ -> BEGAN - 4_000).dueStamp()).isEqualTo(BEGAN - 4_000);
+        lastDone = BEGAN - 3_000;
+        assertThat(choose(Status.State.FROZEN, _ -> BEGAN - 4_000).dueStamp()).isEqualTo(lastDone);
+    }
+
+    private BackupStart choose(Status.State state, LongUnaryOperator watermarkAt) {
         return BackupStart.choose(
                 () -> new Status(
                         watermarkAt.applyAsLong(now),
@@ -50,6 +65,8 @@ class BackupStartTest {
                         List.of(),
                         List.of(),
                         List.of()),
+                lastDone,
+                _ -> hasLaterBatches,
                 () -> now += BackupStart.POLL_MILLIS,
                 notes::add);
     }

@@ -81,6 +81,21 @@ class ForgettingCommandsTest {
         assertThat(run.err()).contains("left in the graph: [48]", "47 was erased at 500");
     }
 
+    @Test
+    void noErasureAfterTheRestoredBackupIsPassedOver() throws IOException {
+        Path list = folder.resolve("erasures.json");
+        Privacy.Order order = new Privacy.Order(1_000, 1_000, List.of(Privacy.fingerprint("salt", 48)));
+        new ErasureFile(list).add(new Privacy.OrderPage("salt", true, List.of(order), null));
+
+        Run late = tercet("erase", "--again", list, "--since", 5_000);
+        assertThat(late.exitCode()).isNotZero();
+        assertThat(late.err()).contains("restored from the backup at 900");
+        assertThat(changes).isEmpty();
+        tercet("erase", "--again", list);
+        tercet("erase", "--again", list, "--since", 1_100);
+        assertThat(changes).containsExactly("/v1/erasures?numbers=48", "/v1/erasures?numbers=48");
+    }
+
     /** The first export was taken before the loss was accepted. */
     @Test
     void aLostErasureFromBeforeTheBackupIsNotPassedOverUntilItHasBeenMadeAgain() throws IOException {
