@@ -7,12 +7,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
@@ -88,7 +90,7 @@ final class GroupOffsets {
     }
 
     /** What each partition's last consumer may have sent. It is empty while the brokers cannot say. */
-    Map<TopicPartition, List<Slice>> slicesOf(Set<TopicPartition> partitions) {
+    Map<TopicPartition, Optional<Position>> positionsOf(Set<TopicPartition> partitions) {
         Map<TopicPartition, OffsetAndMetadata> offsets;
         try {
             offsets = consumer.committed(partitions, TIMEOUT);
@@ -96,16 +98,20 @@ final class GroupOffsets {
             throwUnlessPassing(e);
             return Map.of();
         }
-        Map<TopicPartition, List<Slice>> slices = new HashMap<>();
+        Map<TopicPartition, Optional<Position>> positions = new HashMap<>();
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata offset = offsets.get(partition);
             requireOurs(partition, offset);
             Matcher metadata = METADATA.matcher(offset == null ? "" : offset.metadata());
-            slices.put(
-                    partition,
-                    metadata.matches() && metadata.group(1) != null ? Slice.decode(metadata.group(1)) : List.of());
+            List<Slice> slices =
+                    metadata.matches() && metadata.group(1) != null ? Slice.decode(metadata.group(1)) : List.of();
+            positions.put(partition, Optional.ofNullable(offset).map(next -> new Position(next, slices)));
         }
-        return slices;
+        return positions;
+    }
+
+    long nowNanos() {
+        return nanos.getAsLong();
     }
 
     /** Kafka forgets the offsets of a group that is idle for a week, so a group without any may not be new. */
@@ -148,6 +154,23 @@ final class GroupOffsets {
                 problem + ". Load those records from elsewhere if you can. To go on without them, stop the group's"
                         + " sources and run kafka-consumer-groups.sh --reset-offsets --to-earliest --execute for the group"
                         + " and the topic");
+    }
+
+    static TercetException truncated(LogTruncationException cut) {
+        String places = cut.partitions().stream()
+                .map(partition -> partition
+                        + Optional.ofNullable(cut.divergentOffsets().get(partition))
+                                .map(at -> " from offset " + at.offset())
+                                .orElse(""))
+                .sorted()
+                .collect(Collectors.joining(", "));
+        return new TercetException(
+                ErrorCode.HISTORY_GONE,
+                "the brokers have lost messages that the group had read, in " + places
+                        + ", and give their offsets to new"
+                        + " ones. Start the source again. If it then says the same, stop the group's sources and run"
+                        + " kafka-consumer-groups.sh --reset-offsets --to-offset OFFSET --execute for the group and each"
+                        + " of those partitions");
     }
 
     /** Commits go one at a time, so that an older one cannot overwrite a newer. */

@@ -1,5 +1,7 @@
 package dev.tercet.kafka;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,19 +10,28 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One partition's messages, from their reading until they are confirmed, for as long as this consumer has it. */
 final class Partition {
+    private static final Logger LOG = LoggerFactory.getLogger(Partition.class);
+
     /** About what a message takes on the heap beside its value. */
     private static final long MESSAGE_BYTES = 100;
 
     static final int LARGE_BYTES = 1 << 20;
 
     /** Kafka allows 4 kB beside an offset. This leaves room for one more slice, and for the cluster's name. */
-    private static final int MOST_CHARACTERS = 3_500;
+    private static final int MOST_CHARACTERS = 3_700;
+
+    /** A new leader may show less of its log for a moment than the old one did. */
+    private static final Duration SHORT_FOR = Duration.ofSeconds(5);
 
     /** @param next the offset to commit once it is confirmed */
     record Cut(Partition partition, Slice slice, List<Message> messages, OffsetAndMetadata next) {}
@@ -35,16 +46,26 @@ final class Partition {
     /** The slices that an earlier consumer may have sent, or null until they are known. */
     private @Nullable Deque<Slice> inherited;
 
+    /** Inherited slices whose messages have been read again, and are the same. They come before the others. */
+    private final Deque<Slice> replays = new ArrayDeque<>();
+
+    /** Since when the log has been seen to end among the next inherited slices. */
+    private @Nullable Long shortSinceNanos;
+
+    /** Each of these offsets has its leader's epoch, by which the brokers tell that their log was cut before it. */
     private OffsetAndMetadata confirmed;
+
+    private OffsetAndMetadata afterLastCut;
     private OffsetAndMetadata read;
     private long cutThrough;
-    private long namedThrough = -1;
+    private List<Slice> named = List.of();
     private long waitingBytes;
 
     Partition(TopicPartition name, long firstOffset) {
         this.name = name;
         confirmed = new OffsetAndMetadata(firstOffset);
         read = confirmed;
+        afterLastCut = confirmed;
         // A transaction's marker moves the offset without a message. Left uncommitted, it would later pass for a loss.
         cutThrough = -1;
     }
@@ -57,30 +78,99 @@ final class Partition {
 
     /** Whether the group's offset names this slice, so that it may be sent. */
     boolean hasNamed(Slice slice) {
-        return slice.end() <= namedThrough;
+        return named.contains(slice);
     }
 
     void committed(GroupOffsets.Position position) {
-        position.slices().forEach(slice -> namedThrough = Math.max(namedThrough, slice.end()));
+        named = position.slices();
     }
 
     boolean knowsItsPast() {
         return inherited != null;
     }
 
-    void inherit(List<Slice> slices) {
-        inherited = new ArrayDeque<>(slices);
+    /** @param committed nothing if the group has no offset here */
+    void inherit(Optional<GroupOffsets.Position> committed) {
+        inherited =
+                new ArrayDeque<>(committed.map(GroupOffsets.Position::slices).orElse(List.of()));
         inherited.removeIf(slice -> slice.end() <= confirmed.offset());
+        confirmed = committed
+                .map(GroupOffsets.Position::next)
+                .filter(next -> next.offset() <= confirmed.offset())
+                .orElse(confirmed);
+        afterLastCut = confirmed;
     }
 
-    /** The next slice of an earlier consumer, once all its messages have been read. */
+    /** The next slice of an earlier consumer, once its messages have been read again and found to be the same. */
     Optional<Slice> nextReplay() {
-        return Optional.ofNullable(inherited == null ? null : inherited.peekFirst())
-                .filter(slice -> read.offset() >= slice.end());
+        if (replays.isEmpty() && inherited != null && !inherited.isEmpty()) {
+            compareNext(inherited);
+        }
+        return Optional.ofNullable(replays.peekFirst());
+    }
+
+    /** Compares the slices that share the next content. A list that was committed without contents can only be trusted. */
+    private void compareNext(Deque<Slice> slices) {
+        Slice last = slices.stream()
+                .filter(slice -> slice.content() != null)
+                .findFirst()
+                .orElse(slices.getFirst());
+        Content expected = last.content();
+        if (read.offset() < last.end() && (expected == null || waiting.size() <= expected.messages())) {
+            return;
+        }
+        Deque<Message> messages = waiting.stream()
+                .takeWhile(message -> message.original().offset() < last.end())
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        List<Slice> same = new ArrayList<>();
+        Content found = Content.NONE;
+        for (Slice slice :
+                slices.stream().takeWhile(each -> each.end() <= last.end()).toList()) {
+            Content content = Content.of(takeBefore(slice.end(), messages));
+            same.add(slice.holding(content));
+            found = found.plus(content);
+        }
+        if (expected == null || expected.equals(found)) {
+            slices.removeIf(slice -> slice.end() <= last.end());
+            replays.addAll(same);
+            shortSinceNanos = null;
+        } else {
+            disown(slices);
+        }
+    }
+
+    /** Whether it waits for more of the messages that an earlier consumer has read. */
+    boolean lacksInheritedMessages() {
+        return nextReplay().isEmpty() && inherited != null && !inherited.isEmpty();
+    }
+
+    /** Only if it {@link #lacksInheritedMessages}, although the whole log has been read. */
+    void logHasEnded(long nowNanos) {
+        if (shortSinceNanos == null) {
+            shortSinceNanos = nowNanos;
+        } else if (nowNanos - shortSinceNanos >= SHORT_FOR.toNanos()) {
+            disown(Objects.requireNonNull(inherited));
+        }
+    }
+
+    /** What is saved under these slices' names says nothing about the messages that now have their offsets. */
+    private void disown(Deque<Slice> slices) {
+        LOG.warn(
+                "From offset {} on, {} no longer holds the messages that were sent from it, as after a broker's loss of"
+                        + " data, a compaction or a move to a mirror. What it holds now is sent as new. If numbers have"
+                        + " been erased since {}, erase them again",
+                afterLastCut.offset(),
+                name,
+                Instant.ofEpochMilli(slices.getFirst().cutMillis()));
+        slices.clear();
     }
 
     boolean hasNewSlice() {
-        return inherited != null && inherited.isEmpty() && read.offset() > cutThrough && !isFull();
+        return hasReplayedAll() && read.offset() > cutThrough && !isFull();
+    }
+
+    private boolean hasReplayedAll() {
+        return inherited != null && inherited.isEmpty() && replays.isEmpty();
     }
 
     long waitingBytes() {
@@ -89,9 +179,7 @@ final class Partition {
 
     /** Whether it has as many slices as can be committed, so that no new one can be cut until some are confirmed. */
     boolean isFull() {
-        return inherited != null
-                && inherited.isEmpty()
-                && Slice.encode(position().slices()).length() > MOST_CHARACTERS;
+        return hasReplayedAll() && Slice.encode(position().slices()).length() > MOST_CHARACTERS;
     }
 
     boolean isLarge() {
@@ -100,30 +188,38 @@ final class Partition {
 
     /** Only if it has a {@link #nextReplay}. */
     Cut cutReplay() {
-        return cut(Objects.requireNonNull(inherited).removeFirst());
+        Slice slice = replays.removeFirst();
+        return cut(slice, takeBefore(slice.end(), waiting));
     }
 
     /** @param newSlice makes a slice with the given end */
     Cut cutNew(LongFunction<Slice> newSlice) {
-        return cut(newSlice.apply(read.offset()));
+        List<Message> messages = takeBefore(read.offset(), waiting);
+        return cut(newSlice.apply(read.offset()).holding(Content.of(messages)), messages);
     }
 
-    private Cut cut(Slice slice) {
-        List<Message> messages = new ArrayList<>();
-        while (!waiting.isEmpty() && waiting.getFirst().original().offset() < slice.end()) {
-            messages.add(waiting.removeFirst());
-            waitingBytes -= bytesOf(messages.getLast());
+    private static List<Message> takeBefore(long end, Deque<Message> messages) {
+        List<Message> taken = new ArrayList<>();
+        while (!messages.isEmpty() && messages.getFirst().original().offset() < end) {
+            taken.add(messages.removeFirst());
         }
+        return taken;
+    }
+
+    private Cut cut(Slice slice, List<Message> messages) {
+        waitingBytes -= messages.stream().mapToLong(Partition::bytesOf).sum();
         inFlight.add(slice);
         cutThrough = slice.end();
-        Optional<Integer> leaderEpoch = messages.isEmpty()
-                ? Optional.empty()
-                : messages.getLast().original().leaderEpoch();
-        return new Cut(
-                this,
-                slice,
-                messages,
-                slice.end() == read.offset() ? read : new OffsetAndMetadata(slice.end(), leaderEpoch, ""));
+        if (slice.end() == read.offset()) {
+            afterLastCut = read;
+        } else if (!messages.isEmpty()) {
+            afterLastCut = after(messages.getLast().original());
+        }
+        return new Cut(this, slice, messages, afterLastCut);
+    }
+
+    static OffsetAndMetadata after(ConsumerRecord<?, ?> message) {
+        return new OffsetAndMetadata(message.offset() + 1, message.leaderEpoch(), "");
     }
 
     /** Takes the cuts in their order. */
@@ -150,6 +246,7 @@ final class Partition {
         List<Slice> slices = new ArrayList<>();
         unconfirmed.forEach(saved -> slices.add(saved.slice));
         slices.addAll(inFlight);
+        slices.addAll(replays);
         slices.addAll(Objects.requireNonNull(inherited));
         return new GroupOffsets.Position(confirmed, slices);
     }

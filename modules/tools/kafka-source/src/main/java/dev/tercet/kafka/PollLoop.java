@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -163,6 +164,8 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         } catch (NoOffsetForPartitionException e) {
             group.begin(e.partitions());
             return ConsumerRecords.empty();
+        } catch (LogTruncationException e) {
+            throw GroupOffsets.truncated(e);
         } catch (OffsetOutOfRangeException e) {
             throw GroupOffsets.lost(
                     "the topic no longer has the group's next messages, at " + e.offsetOutOfRangePartitions());
@@ -178,9 +181,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         // An interceptor may have left them out.
         polled.partitions()
                 .forEach(name -> nextOffsets.computeIfAbsent(
-                        name,
-                        _ -> new OffsetAndMetadata(
-                                polled.records(name).getLast().offset() + 1)));
+                        name, _ -> Partition.after(polled.records(name).getLast())));
         nextOffsets.forEach((name, next) -> {
             var messages = polled.records(name);
             long first =
@@ -212,13 +213,20 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
                 .filter(partition -> !partition.knowsItsPast())
                 .map(partition -> partition.name)
                 .collect(Collectors.toSet());
-        Map<TopicPartition, List<Slice>> past = unknown.isEmpty() ? Map.of() : group.slicesOf(unknown);
+        Map<TopicPartition, Optional<GroupOffsets.Position>> past =
+                unknown.isEmpty() ? Map.of() : group.positionsOf(unknown);
         if (past.size() < unknown.size()) {
             waitsForBrokers = true;
             return;
         }
         past.forEach(
-                (name, slices) -> Objects.requireNonNull(partitions.get(name)).inherit(slices));
+                (name, position) -> Objects.requireNonNull(partitions.get(name)).inherit(position));
+        for (Partition partition : partitions.values()) {
+            if (partition.lacksInheritedMessages()
+                    && consumer.currentLag(partition.name).orElse(1) <= 0) {
+                partition.logHasEnded(group.nowNanos());
+            }
+        }
         List<Partition> trusted = partitions.values().stream()
                 .filter(partition -> reader.trusts(partition.name.topic()))
                 .toList();

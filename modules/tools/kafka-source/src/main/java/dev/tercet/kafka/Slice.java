@@ -2,6 +2,7 @@ package dev.tercet.kafka;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run of one partition's messages, and the name under which it is saved. It begins where the slice before it ends.
@@ -18,18 +19,38 @@ import java.util.List;
  * entry = producer:sequence:end:cutMillis[:place]
  *       | sequence:end[:place]    the first two as steps from the slice before, which also gives the rest
  *       | =savedBy                for all slices before it
+ *       | #messages:checksum      the {@link Content} of the slices since the last such entry
  * </pre>
  *
  * @param end the offset after its last message
  * @param cutMillis when it was cut, or a little earlier, by the source's clock
  * @param place from 1 in its bundle, whose sequence is this much lower; 0 if it is in none
  * @param savedBy 0 until it is acknowledged, and then a stamp that none of its records exceeds
+ * @param content that of its messages, and of the slices just before it that have none; null if a later slice has it
  */
-record Slice(String producer, long sequence, long end, long cutMillis, int place, long savedBy) {
+record Slice(
+        String producer,
+        long sequence,
+        long end,
+        long cutMillis,
+        int place,
+        long savedBy,
+        @Nullable Content content) {
     private static final long SAME_TIME_MILLIS = 60_000;
+
+    /** Hundreds of slices must fit beside an offset, so in a long list several share one content. */
+    private static final int MOST_CONTENTS = 16;
+
+    Slice(String producer, long sequence, long end, long cutMillis, int place, long savedBy) {
+        this(producer, sequence, end, cutMillis, place, savedBy, null);
+    }
 
     Slice(String producer, long sequence, long end, long cutMillis) {
         this(producer, sequence, end, cutMillis, 0, 0);
+    }
+
+    Slice holding(Content messages) {
+        return new Slice(producer, sequence, end, cutMillis, place, savedBy, messages);
     }
 
     /** The sequence under which it is first tried: its bundle's, or its own. */
@@ -47,7 +68,7 @@ record Slice(String producer, long sequence, long end, long cutMillis, int place
 
     /** @param stamp 0 if it had no records */
     Slice acknowledged(long stamp) {
-        return new Slice(producer, sequence, end, cutMillis, place, Math.max(stamp, 1));
+        return new Slice(producer, sequence, end, cutMillis, place, Math.max(stamp, 1), content);
     }
 
     /** @param slices those that were acknowledged come first */
@@ -55,7 +76,10 @@ record Slice(String producer, long sequence, long end, long cutMillis, int place
         List<String> entries = new ArrayList<>();
         Slice whole = null;
         Slice previous = null;
-        for (Slice slice : slices) {
+        long acknowledged = slices.stream().filter(Slice::wasAcknowledged).count();
+        List<Slice> thinned = withFewContents(slices);
+        for (int i = 0; i < thinned.size(); i++) {
+            Slice slice = thinned.get(i);
             String place = slice.place == 0 ? "" : ":" + slice.place;
             if (whole != null && previous != null && slice.isLike(whole)) {
                 entries.add((slice.sequence - previous.sequence) + ":" + (slice.end - previous.end) + place);
@@ -64,14 +88,42 @@ record Slice(String producer, long sequence, long end, long cutMillis, int place
                 whole = slice;
             }
             previous = slice;
+            if (slice.content != null) {
+                entries.add("#" + slice.content.encode());
+            }
+            if (i + 1 == acknowledged) {
+                entries.add(
+                        "=" + slices.stream().mapToLong(Slice::savedBy).max().orElseThrow());
+            }
         }
-        slices.stream()
-                .mapToLong(Slice::savedBy)
-                .filter(stamp -> stamp > 0)
-                .max()
-                .ifPresent(stamp -> entries.add(
-                        (int) slices.stream().filter(Slice::wasAcknowledged).count(), "=" + stamp));
         return String.join(",", entries);
+    }
+
+    private static List<Slice> withFewContents(List<Slice> slices) {
+        int stride = Math.ceilDiv(slices.size(), MOST_CONTENTS);
+        List<Slice> thinned = new ArrayList<>(slices);
+        int keeper = Integer.MAX_VALUE;
+        Content sum = Content.NONE;
+        for (int i = slices.size() - 1; i >= 0; i--) {
+            Slice slice = slices.get(i);
+            if (slice.content != null && keeper - i >= stride) {
+                keeper = i;
+                sum = slice.content;
+            } else if (slice.content != null) {
+                sum = sum.plus(slice.content);
+                thinned.set(keeper, slices.get(keeper).holding(sum));
+                thinned.set(
+                        i,
+                        new Slice(
+                                slice.producer,
+                                slice.sequence,
+                                slice.end,
+                                slice.cutMillis,
+                                slice.place,
+                                slice.savedBy));
+            }
+        }
+        return thinned;
     }
 
     private boolean isLike(Slice earlier) {
@@ -85,6 +137,8 @@ record Slice(String producer, long sequence, long end, long cutMillis, int place
             int place = fields.length == 3 || fields.length == 5 ? Integer.parseInt(fields[fields.length - 1]) : 0;
             if (entry.startsWith("=")) {
                 slices.replaceAll(slice -> slice.acknowledged(Long.parseLong(entry.substring(1))));
+            } else if (entry.startsWith("#")) {
+                slices.add(slices.removeLast().holding(Content.decode(entry.substring(1))));
             } else if (fields.length < 4) {
                 Slice previous = slices.getLast();
                 slices.add(new Slice(

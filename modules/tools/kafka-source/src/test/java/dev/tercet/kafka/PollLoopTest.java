@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -408,6 +409,84 @@ class PollLoopTest {
         assertThat(saved).containsExactlyInAnyOrder(SLOW + ",1", "1,2", "3,4", "5,6");
         assertThat(consumer.committed(Set.of(CALLS)).get(CALLS))
                 .isEqualTo(new OffsetAndMetadata(4, "tercet cluster production"));
+    }
+
+    @Test
+    void newMessagesAtTheOffsetsOfLostOnesAreSentUnderNewNames() throws InterruptedException {
+        deadTopic = _ -> CompletableFuture.completedFuture(null);
+        crashAfterSending("1,2", "3,4", "5,6");
+        poll("1,2", "7,8", "x", "9,10");
+        stepUntil(_ -> committed() == 4);
+        assertThat(saved).containsExactlyInAnyOrder("1,2", "3,4", "5,6", "7,8", "9,10");
+        assertThat(loop.step().deadLetters()).isOne();
+    }
+
+    @Test
+    void theyDoNotWaitForTheLogToGrowAsLongAsItWas() throws InterruptedException {
+        nextOffset = 50;
+        crashAfterSending("1,2");
+        poll("7,8");
+        nanos = () -> System.nanoTime() + Duration.ofSeconds(5).toNanos();
+        stepUntil(_ -> committed() == 1);
+        assertThat(saved).containsExactly("1,2", "7,8");
+    }
+
+    @Test
+    void aMirrorsMessagesDoNotPileUpBeforeTheOffsetsOfTheOriginal() throws InterruptedException {
+        nanos = () -> 0;
+        loop = loop("production");
+        nextOffset = 1_000_000;
+        crashAfterSending("1,2");
+        poll("7,8", "9,10");
+        stepUntil(_ -> committed() == 2);
+        assertThat(saved).containsExactly("1,2", "7,8", "9,10");
+    }
+
+    @Test
+    void anOffsetKeepsItsLeadersEpochWhenTheNextSourceCommitsItAgain() throws InterruptedException {
+        consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(7, Optional.of(3), "")));
+        nextOffset = 7;
+        poll(REFUSED + ",1");
+        stepUntil(KafkaSource.Progress::paused);
+        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS).leaderEpoch()).hasValue(3);
+    }
+
+    @Test
+    void slicesThatShareAChecksumKeepTheirNamesThroughTwoCrashes() throws InterruptedException {
+        String[] messages = IntStream.range(2, 42).mapToObj(i -> "1," + i).toArray(String[]::new);
+        crashAfterSending(messages);
+        confirmed = new CompletableFuture<>();
+        poll(Arrays.copyOf(messages, 20));
+        stepUntil(_ -> sent.size() > messages.length);
+        crashAfterSending();
+        poll(messages);
+        stepUntil(_ -> committed() == messages.length);
+        assertThat(saved).containsExactly(messages);
+    }
+
+    @Test
+    void theSlicesOfTenSecondsFitBesideAnOffsetWithTheirChecksums() {
+        List<Slice> slices = IntStream.range(0, 520)
+                .mapToObj(i -> new Slice("kafka-a", i, 300L * i, 5).holding(new Content(300, 1L << 40)))
+                .toList();
+        assertThat(Slice.encode(slices)).hasSizeLessThan(3_700);
+    }
+
+    /** Each message goes in a slice of its own, which is not confirmed. The next source finds the log empty. */
+    private void crashAfterSending(String... messages) throws InterruptedException {
+        confirmed = new CompletableFuture<>();
+        for (String message : messages) {
+            long before = loop.step().records();
+            poll(message);
+            stepUntil(progress -> progress.records() > before);
+        }
+        loop.close();
+        confirmed = CompletableFuture.completedFuture(null);
+        String slices = consumer.committed(Set.of(CALLS)).get(CALLS).metadata();
+        consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(0, slices)));
+        loop = loop("production");
+        nextOffset = 0;
+        consumer.seek(CALLS, 0);
     }
 
     @Test
