@@ -42,7 +42,7 @@ _REQUEST_TIMEOUT_S = 30
 _PROBE_EVERY_S = 1
 _PROBE_TIMEOUT_S = 3
 # A node sends something every 2 s, even while T stands still.
-_WATCH_SILENCE_S = 10
+_WATCH_SILENCE_S = 4.5
 _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 2.0
 _TOO_NARROW = "is too narrow for this batch"
@@ -53,6 +53,14 @@ _HOLD_S = 10
 _MOST_HELD_BYTES = 64 << 20
 # After these, a change may have been made all the same.
 _MAY_HAVE_LANDED = {"in_doubt", "no_reply", "no_quorum", "internal", "corrupt", "fenced"}
+# As in files, an earlier time is a placeholder, and a later one is a mistake.
+_EARLIEST_CALL_MS = 631_152_000_000
+_MOST_AHEAD_MS = 86_400_000
+# A country code and a 0, except in the countries whose subscribers' numbers can begin with one.
+_TRUNK_ZERO = re.compile(
+    r"\+(?!39|378|22[579]|24[12]|250|268|501|67[69])"
+    r"([17]|2[07]|3[0-46]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|(2[1-69]|3[578]|42|5[09]|6[7-9]|8[58]|9[679])[0-9])0"
+)
 
 Json = typing.Dict[str, typing.Any]
 
@@ -93,6 +101,17 @@ class _Held:
     since: float
 
 
+@dataclasses.dataclass
+class _Outgoing:
+    """A batch on its way."""
+
+    sequence: int
+    pairs: np.ndarray
+    about: dict[str, object]
+    # The latest not_after among the attempts that were not refused, or 0.
+    doubtful_through: int = 0
+
+
 class Client:
     """Tries the nodes in turn, with backoff, for up to `patience_s` for each request. Use it from one thread.
 
@@ -113,8 +132,8 @@ class Client:
         self._site: str | None = None
         # The cluster's time minus the monotonic clock. This machine's own time serves until the first reply.
         self._offset_ms: float | None = None
-        # The last batch that was left in doubt, as its sequence and its latest not_after.
-        self._doubt: tuple[int, int] | None = None
+        # The last batch that `ingest` has left in doubt.
+        self._doubt: _Outgoing | None = None
         self._held: dict[int, _Held] = {}
         self._held_bytes = 0
         self._suspects_an_outage = False
@@ -156,43 +175,44 @@ class Client:
                 raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
         if batch < 1:
             raise ValueError("a batch holds at least one record")
-        minutes = None if called_at is None else _minutes(pd.Series(called_at, index=frame.index))
+        minutes = None if called_at is None else _minutes(_for_each_row(called_at, records, len(frame)))
         if minutes is not None:
             order = np.argsort(minutes, kind="stable")
             pairs, minutes = pairs[order], minutes[order]
         stamps = []
         start = 0
-        while start < len(pairs):
-            some = pairs[start : start + batch]
-            about: dict[str, object] = {"backfill": "true"} if backfill else {}
-            if minutes is not None:
-                about["called_at"] = int(minutes[start])
-                some = some[: np.searchsorted(minutes[start:], minutes[start], side="right")]
-            try:
-                stamps.append(self._save(some, about))
+        try:
+            while start < len(pairs):
+                some = pairs[start : start + batch]
+                about: dict[str, object] = {"backfill": "true"} if backfill else {}
+                if minutes is not None:
+                    about["called_at"] = int(minutes[start])
+                    some = some[: np.searchsorted(minutes[start:], minutes[start], side="right")]
+                try:
+                    stamps.append(self._save_new(_Outgoing(next(self._sequences), some, about)))
+                except _TooLarge:
+                    batch = (len(some) + 1) // 2
+                    continue
                 start += len(some)
-            except _TooLarge:
-                batch = (len(some) + 1) // 2
-                continue
-            except TercetError as error:
-                if not stamps:
-                    raise
-                detail = f"the first {start:,} of {len(pairs):,} rows are saved, and the next batch failed: {error.detail}"
-                raise TercetError(error.code, detail, error.status, error.may_be_saved, error.retry_after_s, start) from error
-            stamps.append(self._review())
-        if self._suspects_an_outage:
-            stamps.append(self.confirm())
+                stamps.append(self._review())
+            if self._suspects_an_outage:
+                stamps.append(self.confirm())
+        except TercetError as error:
+            if not start:
+                raise
+            detail = f"the first {start:,} of {len(pairs):,} rows are saved, but then: {error.detail}"
+            raise TercetError(error.code, detail, error.status, error.may_be_saved, error.retry_after_s, start) from error
         return max(stamps)
 
     def settle(self) -> int | None:
         """After "in_doubt": returns that batch's stamp, or None once no attempt can save it any more, which takes a minute."""
         if self._doubt is None:
             raise ValueError("no batch was left in doubt")
-        sequence, not_after = self._doubt
+        sequence, not_after = self._doubt.sequence, self._doubt.doubtful_through
         deadline = time.monotonic() + _ATTEMPT_LIFE_S + self.patience_s
         while time.monotonic() < deadline:
             try:
-                return self._stamp_of(sequence, self.patience_s)
+                return self._hold(self._doubt, self._stamp_of(sequence, self.patience_s))
             except TercetError as error:
                 if error.through is None:
                     raise
@@ -222,8 +242,7 @@ class Client:
 
     def subscribers(self, numbers, at=None):
         """A row for each number, in the order given, and all at one T. A lone number counts as a list of one."""
-        numbers = numbers if pd.api.types.is_list_like(numbers) else [numbers]
-        numbers = _numbers(pd.Series(list(numbers), dtype=object))
+        numbers = _one_or_more(numbers)
         at = self.count()["watermark"] if at is None else at
 
         def look_up(client: Client, start: int) -> list[Json]:
@@ -283,9 +302,9 @@ class Client:
         rows = {row[0]: row for page in pages for row in page["rows"]}
         return _frame(list(rows.values()), pages[0]["columns"], pages[0]["watermark"], "int64")
 
-    def watch(self, numbers: typing.Iterable[int | str] = (), after: int | None = None) -> typing.Iterator[Json]:
+    def watch(self, numbers: typing.Iterable[int | str] | int = (), after: int | None = None) -> typing.Iterator[Json]:
         """Yields a dict for each advance of T, without gaps, also across nodes. `after` is the last watermark already seen."""
-        query = _given(numbers=",".join(str(_number(number)) for number in numbers) or None, consistency="local")
+        query = _given(numbers=",".join(map(str, _one_or_more(numbers))) or None, consistency="local")
 
         def connect(url: str) -> typing.Any:
             headers = {**self._headers, **({"Last-Event-ID": str(after)} if after else {})}
@@ -444,14 +463,15 @@ class Client:
                 return None if error.temporary else batch.stamp
             self._suspects_an_outage = True
             detail = f"the site has lost {len(pairs):,} rows that it had acknowledged, and sending them again failed: {error.detail}"
-            raise TercetError(error.code, detail, error.status, error.may_be_saved) from error
+            # It stays held and is tried again, so there is nothing to settle. "in_doubt" would blame the caller's next batch.
+            raise TercetError("no_reply" if error.may_be_saved else error.code, detail, error.status) from error
         if self._held.get(sequence) is batch:
             self._release(sequence)
         return stamp
 
     def _save_in_pieces(self, pairs: np.ndarray, about: dict[str, object], sequence: int | None, patience_s: float) -> int:
         try:
-            return self._save(pairs, about, sequence, patience_s)
+            return self._save(_Outgoing(sequence or next(self._sequences), pairs, about), patience_s)
         except _TooLarge:
             return max(self._save_in_pieces(half, about, None, patience_s) for half in np.array_split(pairs, 2))
 
@@ -476,28 +496,34 @@ class Client:
         offset_ms = stamp - time.monotonic() * 1000
         self._offset_ms = offset_ms if self._offset_ms is None else max(self._offset_ms, offset_ms)
 
-    def _save(self, pairs, about, sequence=None, patience_s=None):
-        sequence = next(self._sequences) if sequence is None else sequence
-        body = pairs.tobytes()
-        in_doubt = False
-        doubtful_through = 0
+    def _save_new(self, batch: _Outgoing) -> int:
+        try:
+            return self._save(batch, self.patience_s)
+        except BaseException:
+            # An interrupt leaves a doubt too.
+            if batch.doubtful_through:
+                self._doubt = batch
+            raise
+
+    def _save(self, batch: _Outgoing, patience_s: float) -> int:
+        body = batch.pairs.tobytes()
 
         def send(url):
-            nonlocal in_doubt, doubtful_through
             not_after = self._not_after()
+            earlier_doubt = batch.doubtful_through
+            batch.doubtful_through = max(earlier_doubt, not_after)
             try:
-                name = {"producer": self._producer, "sequence": sequence}
-                return self._request(url + "/v1/edges", {**name, **about, "not_after": not_after}, body)
+                name = {"producer": self._producer, "sequence": batch.sequence}
+                return self._request(url + "/v1/edges", {**name, **batch.about, "not_after": not_after}, body)
             except TercetError as error:
-                if error.may_be_saved:
-                    in_doubt = True
-                    doubtful_through = max(doubtful_through, not_after)
+                if not error.may_be_saved:
+                    batch.doubtful_through = earlier_doubt
                 if error.code == "too_late":
                     with contextlib.suppress(TercetError):
                         self._hear(self._request(url + "/v1/status", {})["now"])
                 is_for_its_size = error.code == "too_large" or error.code == "buffers_full" and _TOO_NARROW in error.detail
                 # Only the same batch can settle an attempt that is in doubt.
-                if is_for_its_size and not in_doubt and len(pairs) > 1:
+                if is_for_its_size and not batch.doubtful_through and len(batch.pairs) > 1:
                     raise _TooLarge from error
                 raise
 
@@ -505,15 +531,18 @@ class Client:
             stamp = self._retry(send, patience_s)["stamp"]
         except TercetError as error:
             # A later refusal says nothing about an earlier attempt that got no reply.
-            if in_doubt:
-                self._doubt = (sequence, doubtful_through)
+            if batch.doubtful_through:
                 raise TercetError("in_doubt", f"the batch may have been saved: {error.detail}", may_be_saved=True) from error
             raise
+        return self._hold(batch, stamp)
+
+    def _hold(self, batch: _Outgoing, stamp: int) -> int:
+        """The batch is saved, so later questions wait for it, and it is looked up once more. Returns the stamp."""
         self.watermark = max(self.watermark, stamp)
         self._hear(stamp)
-        self._release(sequence)
-        self._held[sequence] = _Held(stamp, body, about, time.monotonic())
-        self._held_bytes += len(body)
+        self._release(batch.sequence)
+        self._held[batch.sequence] = _Held(stamp, batch.pairs.tobytes(), batch.about, time.monotonic())
+        self._held_bytes += batch.pairs.nbytes
         return stamp
 
     def _ask(self, path, **query):
@@ -645,6 +674,10 @@ def _number(number: int | str) -> int:
     return int(_numbers(pd.Series([number], dtype=object))[0])
 
 
+def _one_or_more(numbers: typing.Any) -> np.ndarray:
+    return _numbers(pd.Series(list(numbers) if pd.api.types.is_list_like(numbers) else [numbers], dtype=object))
+
+
 def _unless_given_up(body, claim):
     """Runs only once there is a connection."""
     if not claim.acquire(blocking=False):
@@ -668,16 +701,33 @@ def _are_plain_pairs(records):
     return isinstance(records, (list, tuple, set)) and all(type(row) in (list, tuple) and len(row) == 2 for row in records)
 
 
+def _for_each_row(times: object, records: object, rows: int) -> pd.Series:
+    """Times go with rows by their positions. Labels that would pair them differently leave a doubt."""
+    if isinstance(times, pd.Series) and isinstance(records, pd.DataFrame) and not times.index.equals(records.index):
+        raise ValueError("called_at has another index than the frame; make it a column, and give that column's name")
+    if not pd.api.types.is_list_like(times):
+        return pd.Series(times, index=range(rows))
+    each = pd.Series(times)
+    if len(each) != rows:
+        raise ValueError(f"called_at has {len(each):,} times for {rows:,} rows")
+    return each
+
+
 def _minutes(times: pd.Series) -> np.ndarray:
     """The start of each time's minute, in milliseconds since 1970."""
     if times.isna().any():
         raise ValueError("the time of a call is missing")
-    if isinstance(times.dtype, pd.DatetimeTZDtype):
-        times = (times - pd.Timestamp(0, tz="UTC")) // pd.Timedelta(milliseconds=1)
-    elif not pd.api.types.is_numeric_dtype(times):
+    if pd.api.types.is_numeric_dtype(times):
+        if not times.between(10**12, 10**13 - 1).all():
+            raise ValueError("called_at is a number, but does not have the 13 digits of milliseconds since 1970")
+    elif isinstance(times.dtype, pd.DatetimeTZDtype) or all(getattr(one, "tzinfo", None) for one in times):
+        times = (pd.to_datetime(times, utc=True) - pd.Timestamp(0, tz="UTC")) // pd.Timedelta(milliseconds=1)
+    else:
         raise ValueError("called_at takes times with a zone; make them with pandas.to_datetime and tz_localize")
-    if not times.between(10**11, 10**13).all():
-        raise ValueError("called_at is not in milliseconds since 1970, or is a placeholder")
+    if times.min() < _EARLIEST_CALL_MS:
+        raise ValueError("the time of a call is before 1990, so it may be a placeholder")
+    if times.max() > time.time() * 1000 + _MOST_AHEAD_MS:
+        raise ValueError("the time of a call is over a day ahead of this machine's clock; its day and month may have been swapped")
     return times.to_numpy("int64") // 60_000 * 60_000
 
 
@@ -687,10 +737,11 @@ def _numbers(column):
         valid = column.between(1, MAX_NUMBER).fillna(False)
     else:
         column = column.astype(object).map(str)
-        valid = column.map(re.compile(r"\+?[1-9][0-9]{0,14}").fullmatch).notna()
+        valid = column.map(re.compile(r"\+?[1-9][0-9]{0,14}").fullmatch).notna() & column.map(_TRUNK_ZERO.match).isna()
     if not valid.all():
         row = int(np.argmin(valid.to_numpy(dtype=bool)))
-        raise ValueError(f"row {column.index[row]}: {column.iloc[row]} is not an international number, as an integer or digits")
+        wanted = "an international number, as an integer or digits, with no 0 before or just after its country code"
+        raise ValueError(f"row {column.index[row]}: {column.iloc[row]} is not {wanted}")
     return column.astype("int64").to_numpy()
 
 

@@ -11,6 +11,7 @@ import threading
 import unittest
 import unittest.mock
 import urllib.parse
+import urllib.request
 
 import pandas as pd
 
@@ -21,6 +22,9 @@ MEMBERS = [65_000_000_000 + i for i in range(12)]
 NOBODY = "http://127.0.0.1:1"
 PATIENCE_S = 180
 FAR_AHEAD = 9_000_000_000_000
+SAVED = (200, {"stamp": 700})
+DENIED = (404, {"code": "not_found", "detail": "it is not saved", "through": FAR_AHEAD})
+NO_GATEWAY = (502, "a proxy")
 
 
 class StandInTest(unittest.TestCase):
@@ -142,6 +146,69 @@ class StandInTest(unittest.TestCase):
             client = tercet.Client(url, patience_s=0)
             self.assertRaises(tercet.TercetError, client.ingest, [(1, 2)])
             self.assertEqual((client.settle(), replies), (outcome, []))
+
+    def scripted(self, replies, look_up):
+        """A client whose batches get these replies in turn, and whose look-ups are answered by their sequence."""
+        return tercet.Client(self.serve(lambda _: replies.pop(0), lambda path: look_up(int(path.rstrip("?").rpartition("/")[2]))), patience_s=0)
+
+    def test_a_resend_does_not_take_the_place_of_the_batch_that_is_in_doubt(self):
+        fates = {1: (503, {"code": "not_ready", "detail": "it is starting"}), 2: DENIED}
+        client = self.scripted([SAVED, NO_GATEWAY, NO_GATEWAY], fates.get)
+        client.ingest([(1, 2)])
+        self.assertRaisesRegex(tercet.TercetError, "in_doubt", client.ingest, [(3, 4)])
+        self.assertWarns(UserWarning, client.confirm)
+        fates[1] = SAVED
+        self.assertIsNone(client.settle())
+
+    def test_an_interrupted_batch_is_the_one_that_is_settled(self):
+        client = self.scripted([NO_GATEWAY], {1: SAVED, 2: DENIED}.get)
+        self.assertRaisesRegex(tercet.TercetError, "in_doubt", client.ingest, [(1, 2)])
+        with unittest.mock.patch.object(client, "_request", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, client.ingest, [(3, 4)])
+        self.assertIsNone(client.settle())
+
+    def test_a_batch_that_is_settled_as_saved_is_waited_for_and_held(self):
+        fates = {1: SAVED}
+        client = self.scripted([NO_GATEWAY, (200, {"stamp": 900})], fates.get)
+        self.assertRaisesRegex(tercet.TercetError, "in_doubt", client.ingest, [(1, 2)])
+        self.assertEqual((client.settle(), client.watermark), (700, 700))
+        fates[1] = DENIED
+        with self.assertWarnsRegex(UserWarning, "had lost 1 rows"):
+            self.assertEqual(client.confirm(), 900)
+
+    def test_a_failed_resend_leaves_the_account_of_the_new_rows_true(self):
+        for failure, code in [((403, {"code": "forbidden", "detail": "no", "outcome": "refused"}), "forbidden"), (NO_GATEWAY, "no_reply")]:
+            client = self.scripted([SAVED, SAVED, failure], {1: DENIED}.get)
+            client.ingest([(1, 2)])
+            with unittest.mock.patch.object(tercet, "_HOLD_S", 0), self.assertRaisesRegex(tercet.TercetError, "has lost 1 rows") as caught:
+                client.ingest([(3, 4)] * 5, batch=2)
+            self.assertEqual((caught.exception.code, caught.exception.saved_rows, caught.exception.may_be_saved), (code, 2, False))
+
+    def test_a_watch_of_a_lone_number_leaves_a_paused_node(self):
+        asked = []
+        with socket.create_server(("127.0.0.1", 0)) as never_accepts:
+            paused = f"http://127.0.0.1:{never_accepts.getsockname()[1]}"
+            refusing = self.serve(lambda path: asked.append(path) or (403, {"code": "forbidden", "detail": "no"}))
+            with unittest.mock.patch("urllib.request.urlopen", wraps=urllib.request.urlopen) as opened:
+                self.assertRaisesRegex(tercet.TercetError, "forbidden", next, tercet.Client([paused, refusing]).watch("4791234567", after=1))
+        self.assertLess(opened.call_args_list[0].kwargs["timeout"], 5)
+        self.assertIn("numbers=4791234567&", asked[0])
+
+    def test_times_and_numbers_that_the_command_would_not_save_are_refused(self):
+        client = tercet.Client(NOBODY, patience_s=0)
+        now = pd.Timestamp.now(tz="UTC")
+        for at, cause in [(now + pd.Timedelta(days=2), "ahead"), (202701081505, "13 digits"), (pd.Timestamp("1980", tz="UTC"), "1990"), ([now] * 2, "2 times")]:
+            self.assertRaisesRegex(ValueError, cause, client.ingest, [(1, 2)], called_at=at)
+        frame = pd.DataFrame([("+1", "+2"), ("+3", "+4")])
+        self.assertRaisesRegex(ValueError, "another index", client.ingest, frame, called_at=pd.Series([now, now], index=[1, 0]))
+        for number in ["+4402079460958", "+3530871234567"]:
+            self.assertRaisesRegex(ValueError, "after its country code", client.ingest, [("+4791234567", number)])
+        self.assertEqual(tercet.Client(self.healthy()).ingest([("+390236618300", "+420601123456")]), 700)
+
+    def test_the_times_of_a_sorted_frame_stay_with_their_pairs(self):
+        client = tercet.Client(self.healthy())
+        client.ingest([(1, 2), (3, 4)], called_at=pd.Series([1772636760000, 1772636820000], index=[1, 0]))
+        self.assertEqual({held.body[0]: held.about["called_at"] for held in client._held.values()}, {1: 1772636760000, 3: 1772636820000})
 
     def test_a_client_whose_clock_is_behind_goes_by_the_time_of_the_cluster(self):
         def reply(path):

@@ -1,6 +1,9 @@
 package dev.tercet.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
 
 /**
  * Gives each attempt at a batch its {@code not_after}. That is in the cluster's time, which is followed from the stamps
@@ -14,8 +17,32 @@ final class AttemptLimits {
     private boolean hasHeard;
     private long doubtfulThrough;
 
-    synchronized long next() {
-        return monotonicMillis() + offsetMillis + LIFE.toMillis();
+    /** The limits of the attempts that other threads still wait for. */
+    private final List<Long> underWay = new ArrayList<>();
+
+    /** Makes an attempt with the next limit. It is in doubt from before it is sent, and until a reply says otherwise. */
+    Attempt attempt(LongFunction<Attempt> send) {
+        long notAfter = begin();
+        boolean isAnswered = false;
+        try {
+            Attempt attempt = send.apply(notAfter);
+            isAnswered = !(attempt instanceof Attempt.Unknown);
+            return attempt;
+        } finally {
+            end(notAfter, isAnswered);
+        }
+    }
+
+    private synchronized long begin() {
+        underWay.add(monotonicMillis() + offsetMillis + LIFE.toMillis());
+        return underWay.getLast();
+    }
+
+    private synchronized void end(long notAfter, boolean isAnswered) {
+        underWay.remove(Long.valueOf(notAfter));
+        if (!isAnswered) {
+            doubtfulThrough = Math.max(doubtfulThrough, notAfter);
+        }
     }
 
     /** The cluster's time has reached this stamp. */
@@ -25,13 +52,9 @@ final class AttemptLimits {
         hasHeard = true;
     }
 
-    synchronized void leftInDoubt(long notAfter) {
-        doubtfulThrough = Math.max(doubtfulThrough, notAfter);
-    }
-
     /** No attempt whose outcome is unknown can be stamped later than this. */
     synchronized long doubtfulThrough() {
-        return doubtfulThrough;
+        return underWay.stream().reduce(doubtfulThrough, Math::max);
     }
 
     private static long monotonicMillis() {

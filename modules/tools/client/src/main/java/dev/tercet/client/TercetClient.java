@@ -17,6 +17,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -132,7 +134,8 @@ public final class TercetClient extends Requests {
 
     /**
      * Sends a batch until it is acknowledged. Fails with IN_DOUBT if any attempt may have saved it, and otherwise with the
-     * last refusal. Each attempt has a {@code not_after}, so that {@link #settle} can end the doubt.
+     * last refusal. Each attempt has a {@code not_after}, so that {@link #settle} can end the doubt. An interrupt
+     * also ends it as IN_DOUBT, unless every attempt was refused, and the thread stays interrupted.
      *
      * @param onRetry is told why, whenever an attempt is not acknowledged
      */
@@ -166,13 +169,32 @@ public final class TercetClient extends Requests {
             long calledAt,
             Consumer<String> onRetry,
             Splitting splitting) {
+        AtomicBoolean mayBeSaved = new AtomicBoolean();
+        try {
+            return saveWithRetries(producer, sequence, records, calledAt, onRetry, splitting, mayBeSaved);
+        } catch (CancellationException interrupted) {
+            throw mayBeSaved.get() ? inDoubt(producer, sequence, "its thread was interrupted") : interrupted;
+        }
+    }
+
+    /** @param mayBeSaved is kept true for as long as any attempt is without a refusal, however this call ends */
+    private Receipt saveWithRetries(
+            @Nullable String producer,
+            long sequence,
+            Edges records,
+            long calledAt,
+            Consumer<String> onRetry,
+            Splitting splitting,
+            AtomicBoolean mayBeSaved) {
         byte[] packed = NodeClient.pack(records);
         Backoff backoff = new Backoff(timeout);
         boolean inDoubt = false;
         while (true) {
             NodeClient node = homeNodes.fromCurrent().getFirst();
-            long notAfter = limits.next();
-            Attempt attempt = node.send(producer, sequence, packed, notAfter, calledAt);
+            mayBeSaved.set(true);
+            Attempt attempt = limits.attempt(notAfter -> node.send(producer, sequence, packed, notAfter, calledAt));
+            inDoubt |= attempt instanceof Attempt.Unknown;
+            mayBeSaved.set(inDoubt);
             if (attempt instanceof Attempt.Acknowledged(long stamp, int saved)) {
                 limits.heard(stamp);
                 return new Receipt(stamp, saved);
@@ -186,8 +208,6 @@ public final class TercetClient extends Requests {
                 learnTimeFrom(node);
             }
             if (attempt instanceof Attempt.Unknown(String detail)) {
-                inDoubt = true;
-                limits.leftInDoubt(notAfter);
                 if (!backoff.pause(Duration.ZERO)) {
                     throw inDoubt(producer, sequence, detail);
                 }
@@ -340,11 +360,14 @@ public final class TercetClient extends Requests {
                     }
                 }
                 throw e;
+            } catch (CancellationException interrupted) {
+                doubt.set(new TercetException(ErrorCode.NO_REPLY, "its thread was interrupted"));
+                return Optional.empty();
             }
         };
         try {
             return failingOver(attempt, null).orElseThrow(() -> Objects.requireNonNull(doubt.get()));
-        } catch (TercetException e) {
+        } catch (TercetException | CancellationException e) {
             // A later refusal says nothing about an earlier attempt that got no reply.
             throw doubt.get() != null
                     ? new TercetException(

@@ -36,6 +36,9 @@ final class ScriptedNode implements AutoCloseable {
     /** The reply to every probe. Probes are not among the requests. */
     volatile String livez = "{\"live\": true}";
 
+    /** Runs when a request has arrived, before its reply. */
+    volatile Runnable onRequest = () -> {};
+
     private final HttpServer server;
     private final List<Reply> replies;
 
@@ -66,6 +69,7 @@ final class ScriptedNode implements AutoCloseable {
                     exchange.getRequestHeaders().getFirst("Last-Event-ID"),
                     exchange.getRequestBody().readAllBytes(),
                     System.nanoTime()));
+            onRequest.run();
             for (int i = 0; i < reply.headers.length; i += 2) {
                 exchange.getResponseHeaders().add(reply.headers[i], reply.headers[i + 1]);
             }

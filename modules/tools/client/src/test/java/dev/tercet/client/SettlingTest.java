@@ -4,6 +4,7 @@ import static dev.tercet.client.ScriptedNode.Reply.ok;
 import static dev.tercet.client.ScriptedNode.Reply.problem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tercet.client.ScriptedNode.Reply;
 import dev.tercet.model.Edges;
@@ -11,6 +12,7 @@ import dev.tercet.model.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SettlingTest {
@@ -26,6 +28,47 @@ class SettlingTest {
                     .hasMessageContaining("producer p, sequence 1, not after " + notAfter(node, 0));
             assertThat(client.settle("p", 1)).hasValue(700);
         }
+    }
+
+    @Test
+    void norIsItAfterAnInterruptedSave() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(SAVED, OSLO, denied(600), SAVED)) {
+            TercetClient client = new TercetClient(List.of(node.at("oslo")));
+            assertInDoubtIfInterrupted(node, () -> client.save("p", 1, BATCH));
+            assertThat(client.settle("p", 1)).hasValue(700);
+        }
+    }
+
+    @Test
+    void norWhileAnotherThreadStillWaitsForItsAttempt() {
+        AttemptLimits limits = new AttemptLimits();
+        limits.attempt(notAfter -> {
+            assertThat(limits.doubtfulThrough()).isEqualTo(notAfter);
+            return new Attempt.Acknowledged(700, 1);
+        });
+        assertThat(limits.doubtfulThrough()).isZero();
+    }
+
+    @Test
+    void anInterruptedChangeIsInDoubtToo() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(SAVED)) {
+            TercetClient client = new TercetClient(List.of(node.at("oslo")));
+            assertInDoubtIfInterrupted(node, () -> client.change("DELETE", "/v1/subscribers/47", new byte[0]));
+        }
+    }
+
+    private static void assertInDoubtIfInterrupted(ScriptedNode node, Runnable call) {
+        Thread caller = Thread.currentThread();
+        CompletableFuture<Void> ended = new CompletableFuture<>();
+        node.onRequest = () -> {
+            node.onRequest = () -> {};
+            caller.interrupt();
+            ended.join();
+        };
+        Throwable failure = catchThrowable(call::run);
+        ended.complete(null);
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(failure).hasFieldOrPropertyWithValue("code", ErrorCode.IN_DOUBT);
     }
 
     @Test
