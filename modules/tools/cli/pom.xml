@@ -83,7 +83,8 @@
     <dependency>
       <groupId>dev.hardwood</groupId>
       <artifactId>hardwood-core</artifactId>
-      <version>1.1.0.Final</version>
+      <!-- 1.1.0 refuses the padding that fastparquet puts after each page. -->
+      <version>1.0.1.Final</version>
     </dependency>
     <!-- Hardwood only reads. This is Apache Parquet's own writer, with stand-ins for the few Hadoop classes that it needs. -->
     <dependency>

@@ -58,6 +58,10 @@ final class CallDates {
                             : "the date may have its day or its month first")
                     + "; give --date-order dmy, mdy or ymd");
         }
+        if (order == Order.MDY && namedMonth == 1) {
+            throw new Rejected(
+                    "the date's month is named in the middle, so its order is not mdy; give --date-order dmy or ymd");
+        }
         return switch (order) {
             case YMD -> day(first, second, third);
             case MDY -> day(third, first, second);

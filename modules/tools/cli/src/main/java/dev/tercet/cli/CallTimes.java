@@ -9,6 +9,8 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +18,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,13 +41,19 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
     private static final Pattern SPACES = Pattern.compile("\\h+");
     private static final Pattern NUMBER = Pattern.compile("\\d{1,20}([.,]\\d{1,20})?([eE]\\+?\\d{1,2})?");
     private static final Pattern COMPACT = Pattern.compile(
-            "((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)(?:[T _-]?(\\d\\d)(\\d\\d)(?:\\d\\d(?:\\d{3}|\\.\\d+)?)?( ?[A-Z+-].*)?)?");
+            "((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)(?:[T _-]?(\\d\\d):?(\\d\\d)(?::?\\d\\d(?:\\d{3}|\\.\\d+)?)?( ?[A-Z+-].*)?)?");
     /** As a number, it may have lost its leading 0. */
     private static final Pattern COMPACT_WITH_YEAR_LAST =
             Pattern.compile("([0-3]?\\d)([0-3]\\d)(20\\d\\d)(?: ?([0-2]\\d)([0-5]\\d)(?:[0-5]\\d)?)?");
 
     private static final Pattern TIME_OF_DAY = Pattern.compile(
-            "(?i)(?:(?<=\\d)T|[ _]|(?<=\\d{4}):)(\\d{1,2})([:.])(\\d\\d)(?:\\2\\d\\d(?:[.,:]\\d+)?)?(?!\\d) ?(?:([ap])\\.?m\\b\\.?)?");
+            "(?i)(?:(?<=\\d)T|[ _]|(?<=\\d{4}):)(\\d{1,2})([:.])(\\d\\d)(?:\\2\\d\\d(?:[.,:]\\d+)?)?(?!\\d)"
+                    // A lone capital may be a military zone.
+                    + "(?: ?([ap](?=\\.?m\\b)|(?-i:[ap])\\b)(?:\\.?m\\.?)?)?");
+    private static final Pattern DATE_LAST = Pattern.compile(
+            "(?i)^(\\d{1,2}:\\d\\d.*?),? ((?:(?:mon|tue|wed|thu|fri|sat|sun)\\w*,? )?\\w+[ ./-]\\w+,?[ ./-]\\d+)$");
+    private static final Pattern SHORT_YEAR_FIRST =
+            Pattern.compile("(?!19|20)\\d{6}[T _-]?\\d\\d:?\\d\\d:?\\d\\d( ?[A-Z+-].*)?");
     private static final Pattern ZONE = Pattern.compile(
             "(?i) ?(?:(?:UTC|GMT)? ?([+-])(\\d{1,2})(?::?(\\d\\d))?(?: ?[\\[(].*[\\])]| [A-Z]{3,5})?|([A-Z][\\w/+-]*))?( \\d{4})?");
 
@@ -51,7 +61,10 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
     private static final Map<String, Integer> ABBREVIATIONS = Map.ofEntries(
             Map.entry("Z", 0),
             Map.entry("UTC", 0),
+            Map.entry("UT", 0),
             Map.entry("GMT", 0),
+            Map.entry("WET", 0),
+            Map.entry("WEST", 1),
             Map.entry("CET", 1),
             Map.entry("CEST", 2),
             Map.entry("EET", 2),
@@ -62,6 +75,12 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
             Map.entry("BRT", -3),
             Map.entry("SGT", 8),
             Map.entry("JST", 9));
+
+    /** By their names in capitals, as Oracle writes them. */
+    private static final Map<String, String> ZONES = ZoneId.getAvailableZoneIds().stream()
+            .collect(Collectors.toMap(name -> name.toUpperCase(Locale.ROOT), name -> name));
+
+    private static final DateTimeFormatter SHORT_NAME = DateTimeFormatter.ofPattern("z", Locale.US);
 
     /** Returns milliseconds since 1970. */
     long read(@Nullable Object value) throws Rejected {
@@ -93,9 +112,16 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
         if (text.isEmpty()) {
             throw new Rejected("the time is missing");
         }
+        text = DATE_LAST.matcher(text).replaceFirst("$2 $1");
+        if (order == CallDates.Order.YMD && SHORT_YEAR_FIRST.matcher(text).matches()) {
+            text = "20" + text;
+        }
         Matcher compact = COMPACT.matcher(text);
         Matcher yearLast = COMPACT_WITH_YEAR_LAST.matcher(text);
-        if (yearLast.matches()) {
+        if (order == null && SHORT_YEAR_FIRST.matcher(text).matches()) {
+            throw new Rejected(
+                    "the digits may begin with the year, the day or the month; give --date-order dmy, mdy or ymd");
+        } else if (yearLast.matches()) {
             text = yearLast.group(1) + "/" + yearLast.group(2) + "/" + yearLast.group(3)
                     + (yearLast.group(4) == null ? "" : " " + yearLast.group(4) + ":" + yearLast.group(5));
         } else if (text.length() > 1
@@ -119,7 +145,7 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
             throw new Rejected(UNKNOWN);
         }
         LocalDate day = CallDates.read(text.substring(0, clock.start()) + Objects.toString(after.group(5), ""), order);
-        return inZone(day.atTime(hourOf(clock), Integer.parseInt(clock.group(3))), zoneOf(after));
+        return inWrittenZone(day.atTime(hourOf(clock), Integer.parseInt(clock.group(3))), after);
     }
 
     /** The unit shows in the length: from 2001 to 2286, seconds have ten digits. */
@@ -146,25 +172,42 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
                 : ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12 + (half.equalsIgnoreCase("p") ? 12 : 0);
     }
 
-    private @Nullable ZoneId zoneOf(Matcher written) throws Rejected {
+    private Instant inWrittenZone(LocalDateTime local, Matcher written) throws Rejected {
         if (written.group(1) != null) {
-            int sign = written.group(1).equals("-") ? -1 : 1;
-            return ZoneOffset.ofHoursMinutes(
-                    sign * Integer.parseInt(written.group(2)),
-                    sign * Integer.parseInt(Objects.toString(written.group(3), "0")));
+            return local.toInstant(offsetOf(written));
+        } else if (written.group(4) == null) {
+            return inZone(local, zone);
         }
-        String name = written.group(4);
-        if (name == null) {
-            return zone;
+        String name = written.group(4).toUpperCase(Locale.ROOT);
+        Integer hours = ABBREVIATIONS.get(name);
+        if (hours != null) {
+            return local.toInstant(ZoneOffset.ofHours(hours));
         } else if (name.contains("/")) {
-            return ZoneId.of(name);
+            return inZone(local, ZoneId.of(ZONES.getOrDefault(name, name)));
         }
-        Integer hours = ABBREVIATIONS.get(name.toUpperCase(Locale.ROOT));
-        if (hours == null && zone == null) {
+        // Any other word must be what the given zone is called at that time, which also settles a doubled hour.
+        List<Instant> named = Stream.ofNullable(zone)
+                .flatMap(given -> given.getRules().getValidOffsets(local).stream()
+                        .map(offset -> ZonedDateTime.ofStrict(local, offset, given)))
+                .filter(time -> SHORT_NAME.format(time).equalsIgnoreCase(name))
+                .map(ZonedDateTime::toInstant)
+                .toList();
+        if (named.size() != 1) {
             throw new Rejected(
-                    "the time's zone has a short name that is unknown or has several meanings; give --time-zone, as in America/Chicago");
+                    "the word after the time is unknown or names several zones; give --time-zone with a zone that has"
+                            + " that short name at that time, as America/Chicago has CST");
         }
-        return hours == null ? zone : ZoneOffset.ofHours(hours);
+        return named.getFirst();
+    }
+
+    private static ZoneOffset offsetOf(Matcher written) throws Rejected {
+        int sign = written.group(1).equals("-") ? -1 : 1;
+        int hours = sign * Integer.parseInt(written.group(2));
+        int minutes = Integer.parseInt(Objects.toString(written.group(3), "0"));
+        if (hours < -12 || hours > 14 || (minutes != 0 && minutes != 30 && minutes != 45)) {
+            throw new Rejected("no zone has the offset after the time, so that may be the end of the call");
+        }
+        return ZoneOffset.ofHoursMinutes(hours, sign * minutes);
     }
 
     private static Instant inZone(LocalDateTime local, @Nullable ZoneId zone) throws Rejected {

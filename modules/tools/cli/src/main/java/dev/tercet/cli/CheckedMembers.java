@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -51,7 +52,11 @@ final class CheckedMembers extends InputStream {
 
     private void inflateMember() throws IOException {
         member.truncate(0);
-        new GzipCompressorInputStream(gzip).transferTo(Channels.newOutputStream(member));
+        try {
+            new GzipCompressorInputStream(gzip).transferTo(Channels.newOutputStream(member));
+        } catch (EOFException e) {
+            throw new IOException("the last gzipped file in the pipe is cut off, so none of that one was sent", e);
+        }
         member.position(0);
     }
 }

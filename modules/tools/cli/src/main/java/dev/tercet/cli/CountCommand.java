@@ -1,14 +1,17 @@
 package dev.tercet.cli;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.RecordSink;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.LongFunction;
@@ -25,7 +28,8 @@ import picocli.CommandLine.Spec;
 @Command(name = "count", description = "Count the triangles and edges of a cluster's graph, or of a file.")
 final class CountCommand implements Callable<Void> {
     private static final String FILES = "files";
-    private static final List<String> FILE_OPTIONS = List.of("--top", "--per-vertex");
+    private static final List<String> FILE_OPTIONS =
+            List.of("--top", "--per-vertex", "--time-column", "--time-zone", "--date-order", "--backfill");
 
     /** A smaller file is read in about a second. */
     private static final long SHOWS_PROGRESS_BYTES = 10_000_000;
@@ -37,6 +41,8 @@ final class CountCommand implements Callable<Void> {
             long repeats,
             long selfLoops,
             @Nullable Long rejected,
+            @Nullable Long earliestCall,
+            @Nullable Long latestCall,
             @Nullable List<Vertex> top) {}
 
     /** @param vertex a number or a name */
@@ -58,6 +64,15 @@ final class CountCommand implements Callable<Void> {
             description = "With FILE: write vertex,triangles,contacts for every vertex to this CSV file.")
     private @Nullable Path perVertex;
 
+    @Option(
+            names = "--time-column",
+            paramLabel = "NAME",
+            description = "With FILE: read the times as ingest does, and show the earliest and the latest.")
+    private @Nullable String timeColumn;
+
+    @Mixin
+    private TimeOptions times;
+
     @Mixin
     private Target target;
 
@@ -69,6 +84,8 @@ final class CountCommand implements Callable<Void> {
 
     @Spec
     private CommandSpec spec;
+
+    private final LongSummaryStatistics callTimes = new LongSummaryStatistics();
 
     @Override
     public Void call() throws IOException {
@@ -114,6 +131,8 @@ final class CountCommand implements Callable<Void> {
                 graph.repeats(),
                 graph.selfLoops(),
                 files.hasRejects() ? rejects.count() : null,
+                callTimes.getCount() > 0 ? callTimes.getMin() : null,
+                callTimes.getCount() > 0 ? callTimes.getMax() : null,
                 top > 0
                         ? graph.byTriangles()
                                 .limit(top)
@@ -133,8 +152,25 @@ final class CountCommand implements Callable<Void> {
             if (size > SHOWS_PROGRESS_BYTES) {
                 progress.start();
             }
-            return files.readGraph(edges::add, rejects);
+            return files.readGraph(notingTimes(edges), TimeColumn.of(timeColumn, times.reader()), rejects);
         }
+    }
+
+    private RecordSink notingTimes(Graph.Builder edges) {
+        return new RecordSink() {
+            @Override
+            public void add(long first, long second) {
+                edges.add(first, second);
+            }
+
+            @Override
+            public RecordSink at(long calledAt) {
+                return (first, second) -> {
+                    callTimes.accept(calledAt);
+                    edges.add(first, second);
+                };
+            }
+        };
     }
 
     private static void write(Stream<Vertex> vertices, Path path) throws IOException {
@@ -142,7 +178,9 @@ final class CountCommand implements Callable<Void> {
             out.write("vertex,triangles,contacts\n");
             for (Iterator<Vertex> rows = vertices.iterator(); rows.hasNext(); ) {
                 Vertex row = rows.next();
-                Object id = row.vertex() instanceof String name ? CSVFormat.RFC4180.format(name) : row.vertex();
+                Object id = row.vertex() instanceof String name
+                        ? CSVFormat.RFC4180.format(Cells.asText(name))
+                        : row.vertex();
                 out.write(id + "," + row.triangles() + "," + row.contacts() + "\n");
             }
         }
@@ -154,6 +192,10 @@ final class CountCommand implements Callable<Void> {
         if (result.repeats + result.selfLoops > 0) {
             text += "; " + Words.number(result.repeats) + " repeats and " + Words.number(result.selfLoops)
                     + " self-loops add nothing";
+        }
+        if (result.earliestCall != null && result.latestCall != null) {
+            text += "\nThe calls were made from " + Instant.ofEpochMilli(result.earliestCall) + " to "
+                    + Instant.ofEpochMilli(result.latestCall);
         }
         if (result.top == null) {
             return text;

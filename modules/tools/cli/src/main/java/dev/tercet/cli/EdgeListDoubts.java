@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Graph files of several other formats are also lines of integers, and say nothing about themselves. This refuses a file
@@ -19,7 +20,11 @@ final class EdgeListDoubts {
     /** Fewer rows fit any pattern by chance. */
     private static final int ENOUGH_ROWS = 4;
 
+    /** An edge seldom has more than a weight and a time beside it. */
+    private static final int LONG_ROW = 5;
+
     private final InputFile file;
+    private final List<List<String>> sampleRows = new ArrayList<>();
     private final List<Set<String>> sample = List.of(new HashSet<>(), new HashSet<>(), new HashSet<>());
     /** Of each column. Those after the first two are only sampled. */
     private final List<LongSummaryStatistics> ranges = new ArrayList<>();
@@ -29,13 +34,26 @@ final class EdgeListDoubts {
     private long rows;
     private long mayBeVertices;
     private boolean mayBeMatrix = true;
+    private long leastLaterId = Long.MAX_VALUE;
 
     EdgeListDoubts(InputFile file) {
         this.file = file;
     }
 
-    /** @param row at least two fields */
-    void add(List<String> row, long line) {
+    /**
+     * @param row at least two fields
+     * @param isSpaced whether spaces part them
+     */
+    void add(List<String> row, long line, boolean isSpaced) {
+        if (isSpaced && !Heading.beginsWithNumber(row.getFirst())) {
+            requireNamesOfOneWord(row, line);
+        }
+        if (rows > 0) {
+            leastLaterId = Math.min(leastLaterId, Math.min(number(row, 0), number(row, 1)));
+        }
+        if (rows < SAMPLE_ROWS) {
+            sampleRows.add(row.stream().limit(SAMPLE_COLUMNS).toList());
+        }
         if (rows++ == 0) {
             firstRow = row;
             firstLine = line;
@@ -67,12 +85,40 @@ final class EdgeListDoubts {
         }
     }
 
+    private void requireNamesOfOneWord(List<String> row, long line) {
+        List<String> further = furtherFields(row);
+        if (further.stream().anyMatch(field -> !field.isEmpty() && Character.isLetter(field.charAt(0)))
+                || (rows > 0 && further.size() != furtherFields(firstRow).size())) {
+            throw file.badLine(
+                    line,
+                    "its names may have spaces in them, so nobody can tell where the first ends. Part them with a comma or a tab"
+                            + OVERRULE);
+        }
+    }
+
+    /** Those after the two ids, and before NetworkX's attributes or a comment. */
+    private static List<String> furtherFields(List<String> row) {
+        return row.stream()
+                .skip(2)
+                .takeWhile(field -> !field.startsWith("{") && !field.startsWith("#"))
+                .toList();
+    }
+
     void atEnd() {
         if (mayBeMatrix && rows > 2 && rows == firstRow.size()) {
             throw file.badRequest("may be an adjacency matrix, which is not read" + OVERRULE);
+        } else if (mayBeNumberedColumns()) {
+            throw file.badLine(
+                    firstLine,
+                    "this may be the header that pandas gives to unnamed columns; if so, put # before it" + OVERRULE);
+        } else if (mayBeSideways()) {
+            throw file.badRequest("may have a row of sources and a row of targets, which are not read" + OVERRULE);
         } else if (rows < ENOUGH_ROWS) {
             return;
-        } else if (mayBeVertices > 0 && number(firstRow, 1) == rows - 1) {
+        } else if (mayBeNeighbours()) {
+            throw file.badRequest(
+                    "may have a vertex and its neighbours on each line, and such lists are not read" + OVERRULE);
+        } else if (mayBeSizes()) {
             throw file.badLine(
                     firstLine, "this may be the numbers of vertices and edges; if so, put # before it" + OVERRULE);
         }
@@ -88,6 +134,48 @@ final class EdgeListDoubts {
         if (!overlap(ranges.get(0), ranges.get(1))) {
             requireNoLikelierColumns();
         }
+    }
+
+    /** Among ids from 0, such a header cannot be told from the edge with which very many lists begin. */
+    private boolean mayBeNumberedColumns() {
+        return rows > 1
+                && leastLaterId > (firstRow.size() > 2 ? 0 : 1)
+                && IntStream.range(0, firstRow.size()).allMatch(column -> number(firstRow, column) == column);
+    }
+
+    private boolean mayBeSideways() {
+        if (rows < 2 || rows >= ENOUGH_ROWS || firstRow.size() <= 2 || !hasOnlyIntegers(firstRow)) {
+            return false;
+        }
+        List<String> second = sampleRows.get(1);
+        return firstRow.size() >= LONG_ROW
+                || (rows == 2
+                        && second.subList(0, 2).contains(firstRow.get(2))
+                        && firstRow.contains(second.get(2))
+                        && !firstRow.get(2).equals(second.get(2)));
+    }
+
+    /** Each vertex begins one line and is nowhere twice, and the third column is as varied as ids are. */
+    private boolean mayBeNeighbours() {
+        long least = Math.min(ranges.get(0).getMin(), ranges.get(1).getMin());
+        long most = Math.max(ranges.get(0).getMax(), ranges.get(1).getMax());
+        return sample.getFirst().size() == sampleRows.size()
+ && overlap(ranges.get(0), ranges.get(1))
+                && sample.get(2).size() >= Math.max(2, sampleRows.size() / 3)
+                && sampleRows.stream()
+                        .allMatch(row -> hasOnlyIntegers(row) && Set.copyOf(row).size() == row.size())
+                && ranges.stream().allMatch(range -> range.getMin() >= least && range.getMax() <= most);
+    }
+
+    /** The edges may follow once, or in both directions. A matrix gives the number of vertices twice. */
+    private boolean mayBeSizes() {
+        long second = number(firstRow, 1);
+        boolean isSymmetric =
+                ranges.get(0).getSum() - mayBeVertices == ranges.get(1).getSum() - second;
+        return mayBeVertices > 0
+                && (second == rows - 1
+                        || (isSymmetric && 2 * second == rows - 1)
+                        || (second == mayBeVertices && firstRow.size() == 3 && number(firstRow, 2) == rows - 1));
     }
 
     private void requireNoLikelierColumns() {

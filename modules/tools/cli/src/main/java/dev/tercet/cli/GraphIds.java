@@ -59,6 +59,7 @@ final class GraphIds implements Ids {
         } else if (hasNames) {
             return named(text);
         }
+        text = SubscriberReader.plain(text);
         long id = SubscriberReader.digits(text);
         if (id < 0 || id >= SubscriberReader.TOO_MANY_DIGITS) {
             if (INTEGER.matcher(text).matches()) {
@@ -73,6 +74,11 @@ final class GraphIds implements Ids {
         requireOneSpelling(text);
         hasIntegers = true;
         return id;
+    }
+
+    @Override
+    public boolean areAsWritten() {
+        return asWritten;
     }
 
     /** If ids are padded in different ways, then 01 and 1 may be one vertex or two. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param names the header; empty if there is none
  * @param columns null if each row is just a pair, which may have a delimiter of its own
  * @param firstRow a line that has been read, and turned out to be a row
+ * @param declaredRows how many rows the file says that it has, if it does
  */
 record Heading(
         List<String> names,
         @Nullable Columns columns,
         char delimiter,
-        @Nullable String firstRow) {
+        @Nullable String firstRow,
+        OptionalLong declaredRows) {
     static final String HEADER_OR_ROW = " may be a header or an edge. Name a header's two columns with --columns, or"
             + " give --no-header --columns 1,2";
 
@@ -32,6 +35,10 @@ record Heading(
     private static final Pattern BEGINS_WITH_NUMBER = Pattern.compile("[\\s\"'=+(-]*[0-9]");
     private static final Pattern NOT_TEXT = Pattern.compile("[\\x00-\\x08\\x0e-\\x1a]");
     private static final Pattern TWO_MODES = Pattern.compile("(?i)[%#]\\s*(bip|bipartite|two-mode)\\b.*");
+
+    Heading(List<String> names, @Nullable Columns columns, char delimiter, @Nullable String firstRow) {
+        this(names, columns, delimiter, firstRow, OptionalLong.empty());
+    }
 
     static Heading read(InputFile file, Layout layout, Lines lines) throws IOException {
         return new Search(file, layout, lines).run();
@@ -51,6 +58,22 @@ record Heading(
 
     static boolean isNumber(String field) {
         return NUMBER.matcher(field).matches();
+    }
+
+    static boolean beginsWithNumber(String text) {
+        return SubscriberReader.digits(text) >= 0
+                || BEGINS_WITH_NUMBER.matcher(text).lookingAt();
+    }
+
+    /** Those that a file may have. */
+    static List<Character> delimiters(Layout layout) {
+        if (layout.delimiter() != null) {
+            return List.of(layout.delimiter());
+        }
+        return (Fields.USUAL_DELIMITERS + (layout.isEdgeList() ? Fields.BLANKS : ""))
+                .chars()
+                .mapToObj(delimiter -> (char) delimiter)
+                .toList();
     }
 
     /** A look at one line. An open quote is closed at its end, and other broken quoting is taken as plain text. */
@@ -129,7 +152,7 @@ record Heading(
             if (!isNamed && (TextRows.isComment(line, layout) || isRow(line))) {
                 return Optional.empty();
             }
-            for (char delimiter : delimiters()) {
+            for (char delimiter : delimiters(layout)) {
                 List<String> names = fields(line, delimiter);
                 Optional<Columns> columns =
                         isNamed ? Columns.named(layout.columns(), names) : Columns.usual(names, layout);
@@ -165,7 +188,12 @@ record Heading(
                 if (fields.size() != 3 || !fields.get(0).equals(fields.get(1))) {
                     throw file.badLine(lines.rowLine(), "only a square matrix of coordinates is read as a graph");
                 }
-                return new Heading(List.of(), Columns.LEADING, delimiter, null);
+                return new Heading(
+                        List.of(),
+                        Columns.LEADING,
+                        delimiter,
+                        null,
+                        OptionalLong.of(SubscriberReader.digits(fields.get(2))));
             }
             for (String comment : comments.reversed()) {
                 String text = comment.replaceFirst("^[#%]+\\s*((?i)(columns|fields|format)\\s*:\\s*)?", "");
@@ -232,7 +260,7 @@ record Heading(
 
         /** The one that gives most fields. Blanks are the last resort, since other fields may hold them. */
         private char delimiterOf(String line) throws IOException {
-            List<Character> delimiters = delimiters();
+            List<Character> delimiters = delimiters(layout);
             List<Integer> widths = new ArrayList<>();
             for (char delimiter : delimiters) {
                 int width = fields(line, delimiter).size();
@@ -240,16 +268,6 @@ record Heading(
             }
             return delimiters.get(widths.indexOf(
                     widths.stream().max(Comparator.naturalOrder()).orElseThrow()));
-        }
-
-        private List<Character> delimiters() {
-            if (layout.delimiter() != null) {
-                return List.of(layout.delimiter());
-            }
-            return (Fields.USUAL_DELIMITERS + (layout.isEdgeList() ? Fields.BLANKS : ""))
-                    .chars()
-                    .mapToObj(delimiter -> (char) delimiter)
-                    .toList();
         }
 
         private List<String> fields(String line, char delimiter) throws IOException {

@@ -12,6 +12,13 @@ interface Ids {
         sink.add(read(first), read(second));
     }
 
+    default boolean areTelephoneNumbers() {
+        return false;
+    }
+
+    /** Whether the user has said that each id is meant as it is written. */
+    boolean areAsWritten();
+
     /** For an id of a binary file. */
     default long checked(long id) throws Rejected {
         return read(id);

@@ -79,6 +79,8 @@ final class IngestCommand implements Callable<Void> {
         Producer producer = new Producer(
                 client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()), output::note);
         Rejects rejects = files.openRejects();
+        Thread lastWords = new Thread(() -> reportSignal(producer, rejects));
+        Runtime.getRuntime().addShutdownHook(lastWords);
         try {
             send(client, producer, rejects);
             files.requireNoneMisread();
@@ -87,6 +89,7 @@ final class IngestCommand implements Callable<Void> {
             throwAnyDoubtBehind(e, producer);
             throw e;
         } finally {
+            withdraw(lastWords);
             rejects.report(output);
         }
         Producer.Progress sent = producer.progress();
@@ -108,6 +111,26 @@ final class IngestCommand implements Callable<Void> {
                                         ? "; every answer from T = " + sent.stamp() + " on includes them"
                                         : ""));
         return null;
+    }
+
+    private void reportSignal(Producer producer, Rejects rejects) {
+        output.note(
+                "Stopped by a signal with " + Words.number(producer.progress().records())
+                        + " records acknowledged. Batches that were under way may be saved too.");
+        try {
+            rejects.flush();
+            rejects.report(output);
+        } catch (IOException e) {
+            output.note("The file of rejects may lack its last lines: " + e.getMessage());
+        }
+    }
+
+    private static void withdraw(Thread hook) {
+        try {
+            Runtime.getRuntime().removeShutdownHook(hook);
+        } catch (IllegalStateException _) {
+            // A signal has just come, and the hook is running.
+        }
     }
 
     /** Only a plain no stops the ingest. Records can be saved while no count can be had. */

@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.BufferedInputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,12 +17,26 @@ import org.apache.commons.io.input.ProxyInputStream;
 
 /** A file that was named on the command line, gzipped or not. The name {@code -} means standard input. */
 record InputFile(String name) {
-    private static final int BUFFER_BYTES = 1 << 16;
+    static final int BUFFER_BYTES = 1 << 16;
     private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
+
+    record Version(long bytes, long changedMillis) {}
+
+    /** That of a file that is gone has zeros. */
+    Version version() {
+        File file = new File(name);
+        return new Version(file.length(), file.lastModified());
+    }
+
+    TercetException changed() {
+        return badRequest(
+                "was cut short or overwritten while it was read, so some of its rows are missing. Read it again"
+                        + " once it is whole");
+    }
 
     /** The bytes as they are stored. */
     InputStream openRaw() throws IOException {
-        return isStandardInput() ? System.in : Files.newInputStream(Path.of(name));
+        return isStandardInput() ? System.in : isRegular() ? new SteadyFile(this) : Files.newInputStream(Path.of(name));
     }
 
     /** The same, and tells how many more have been read. */

@@ -22,11 +22,14 @@ final class Lines {
     private long linesRead;
     private long rowLine;
     private long rowChars;
+    private boolean hasEnded;
+    private boolean lacksLineEnd;
 
     Lines(InputFile file, InputStream in) throws IOException {
         text = new BufferedReader(new ProxyReader(decode(in)) {
             @Override
             protected void afterRead(int chars) {
+                hasEnded |= chars < 0;
                 rowChars += chars;
                 if (rowChars > MAX_ROW_CHARS) {
                     throw file.badLine(rowLine, "the row does not end within a million characters");
@@ -49,16 +52,23 @@ final class Lines {
     String continueRow() throws IOException {
         String line = peek();
         peeked = null;
+        // A line that has its end is given before any more is read.
+        lacksLineEnd = hasEnded;
         linesRead++;
         return line;
     }
 
     @Nullable
     String peek() throws IOException {
-        if (peeked == null) {
+        if (peeked == null && !hasEnded) {
             peeked = text.readLine();
         }
         return peeked;
+    }
+
+    /** Whether the current row is the last, and has no line end. */
+    boolean lacksLineEnd() {
+        return lacksLineEnd;
     }
 
     /** Where the current row began, counted from 1. */

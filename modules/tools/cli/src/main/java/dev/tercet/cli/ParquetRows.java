@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
@@ -8,8 +9,9 @@ import dev.hardwood.schema.SchemaNode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -24,6 +26,8 @@ final class ParquetRows {
     /** Hardwood would print notes about itself. The field keeps the logger, and so its level, from being collected. */
     private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
 
+    private static final int ROWS_BETWEEN_CHECKS = 1_024;
+
     private ParquetRows() {}
 
     /** @param bytesRead is given each row's share of the file's size */
@@ -31,7 +35,7 @@ final class ParquetRows {
             throws IOException {
         LIBRARY_LOG.setLevel(Level.WARNING);
         Path path = Path.of(file.name());
-        long bytes = Files.size(path);
+        InputFile.Version opened = file.version();
         try (ParquetFileReader parquet = ParquetFileReader.open(dev.hardwood.InputFile.of(path))) {
             List<String> header = parquet.getFileSchema().getRootNode().children().stream()
                     .map(SchemaNode::name)
@@ -42,7 +46,11 @@ final class ParquetRows {
             List<String> when = time == null
                     ? List.of()
                     : time.placesIn(file, header).stream().map(header::get).toList();
-            double bytesPerRow = (double) bytes / parquet.getFileMetaData().numRows();
+            if (time != null) {
+                requireKnownZone(file, parquet, when, time.times().zone());
+            }
+            double bytesPerRow =
+                    (double) opened.bytes() / parquet.getFileMetaData().numRows();
             try (RowReader rows = parquet.buildRowReader()
                     .projection(projection(
                             parquet.getFileSchema(),
@@ -52,6 +60,9 @@ final class ParquetRows {
                     .build()) {
                 for (long row = 1; rows.hasNext(); row++) {
                     rows.next();
+                    if (row % ROWS_BETWEEN_CHECKS == 1) {
+                        requireUnchanged(file, opened);
+                    }
                     Object caller = rows.getValue(columns.get(0));
                     Object callee = rows.getValue(columns.get(1));
                     List<Object> times = when.isEmpty()
@@ -71,12 +82,36 @@ final class ParquetRows {
                     bytesRead.accept((long) (row * bytesPerRow) - (long) ((row - 1) * bytesPerRow));
                 }
             }
+            requireUnchanged(file, opened);
         } catch (TercetException e) {
             throw e;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | InternalError e) {
+            requireUnchanged(file, opened);
             // Hardwood meets damage with unchecked exceptions of many kinds.
             throw new IOException(
                     file.label() + " cannot be read as Parquet: " + Objects.toString(e.getMessage(), e.toString()), e);
+        }
+    }
+
+    private static void requireUnchanged(InputFile file, InputFile.Version opened) {
+        if (!opened.equals(file.version())) {
+            throw file.changed();
+        }
+    }
+
+    /** The library takes INT96 for UTC, as Spark writes it. Impala and PyArrow also write local times in that type. */
+    private static void requireKnownZone(
+            InputFile file, ParquetFileReader parquet, List<String> when, @Nullable ZoneId zone) {
+        boolean isUtc = (zone != null && zone.normalized().equals(ZoneOffset.UTC))
+                || parquet.getFileMetaData().keyValueMetadata().keySet().stream()
+                        .anyMatch(key -> key.startsWith("org.apache.spark."));
+        if (!isUtc
+                && parquet.getFileSchema().getColumns().stream()
+                        .anyMatch(column -> column.type() == PhysicalType.INT96
+                                && when.contains(column.fieldPath().topLevelName()))) {
+            throw file.badRequest(
+                    "has its times as INT96, which does not say whether they are local or in UTC. If they are"
+                            + " in UTC, give --time-zone UTC. Otherwise write the file with timestamps of INT64");
         }
     }
 

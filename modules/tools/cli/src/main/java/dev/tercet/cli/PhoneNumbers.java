@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongHashSet;
 import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
@@ -20,6 +21,10 @@ final class PhoneNumbers {
      * punctuation. Each of those can give somebody else's number.
      */
     private static final Pattern PLAINLY_WRITTEN = Pattern.compile("\\(?\\+?[0-9][0-9 ()-]*");
+
+    /** Points may part groups, as in 202.555.0123, unless they may be a decimal point or part the thousands. */
+    private static final Pattern WITH_POINTS =
+            Pattern.compile("(?![0-9]{1,3}(\\.[0-9]{3})+$)\\(?\\+?[0-9][0-9 ()-]*(\\.[0-9][0-9 -]*){2,7}");
 
     /** The library's name for no region. */
     private static final String NOWHERE = "ZZ";
@@ -55,19 +60,54 @@ final class PhoneNumbers {
     /** @param number with its country code */
     static boolean isTooShort(long number) {
         return number < SEVEN_DIGITS
-                || number < NINE_DIGITS
-                        && INTERNATIONAL
-                                .parse("+" + number)
-                                .filter(INTERNATIONAL.library::isValidNumber)
-                                .isEmpty();
+                || number < NINE_DIGITS && validReading(number).isEmpty();
+    }
+
+    /** The valid number that these digits reach after a plus sign. */
+    static Optional<Long> validReading(long number) {
+        return INTERNATIONAL
+                .parse("+" + number)
+                .filter(INTERNATIONAL.library::isValidNumber)
+                .map(valid -> Long.parseLong(INTERNATIONAL.digits(valid)));
+    }
+
+    static boolean isValid(long number) {
+        return validReading(number).equals(Optional.of(number));
+    }
+
+    static boolean hasRightLength(long number) {
+        return lengthOf(number) == ValidationResult.IS_POSSIBLE;
+    }
+
+    static boolean isTooLong(long number) {
+        return lengthOf(number) == ValidationResult.TOO_LONG;
+    }
+
+    /** A 0 that the library drops as it parses is counted all the same. */
+    private static ValidationResult lengthOf(long number) {
+        return INTERNATIONAL
+                .parse("+" + number)
+                .map(parsed -> INTERNATIONAL.digits(parsed).equals(Long.toString(number))
+                        ? INTERNATIONAL.library.isPossibleNumberWithReason(parsed)
+                        : INTERNATIONAL.library.isPossibleNumberWithReason(parsed.setItalianLeadingZero(true)))
+                .orElse(ValidationResult.INVALID_LENGTH);
     }
 
     /** Returns the country code and the national number, as digits alone. */
     String normalise(String text) throws Rejected {
-        if (!PLAINLY_WRITTEN.matcher(text).matches()) {
+        if (!PLAINLY_WRITTEN.matcher(text).matches()
+                && !WITH_POINTS.matcher(text).matches()) {
             throw new Rejected("a number has only digits, a leading +, spaces, hyphens and brackets");
         }
         Optional<PhoneNumber> asDialled = parse(text);
+        Optional<PhoneNumber> afterZeros = afterTwoZeros(text);
+        if (afterZeros.isPresent()) {
+            if (asDialled.filter(library::isValidNumber).isPresent() && !asDialled.equals(afterZeros)) {
+                throw new Rejected("it is one number as dialled in " + region
+                        + ", and another if 00 stands for +; write it with a +");
+            }
+            return digits(afterZeros.get());
+        }
         // Call records often give international numbers without the plus sign.
         Optional<PhoneNumber> withPlus = onlyNational || text.contains("+") || text.startsWith("(")
                 ? Optional.empty()
@@ -86,6 +126,14 @@ final class PhoneNumbers {
                     "may be a number in " + region + ", or an international one without its + (see --national)");
         }
         return digits(withPlus.get());
+    }
+
+    /** Records have 00 for a plus sign also where a longer prefix is dialled. No country's code begins with 11, as in 0011. */
+    private Optional<PhoneNumber> afterTwoZeros(String text) {
+        String digits = PhoneNumberUtil.normalizeDigitsOnly(text);
+        return text.contains("+") || !digits.startsWith("00") || digits.startsWith("0011")
+                ? Optional.empty()
+                : parse("+" + digits.substring(2)).filter(library::isValidNumber);
     }
 
     private static LongHashSet placeholders() {

@@ -108,10 +108,6 @@ final class RecordFiles {
     void read(RecordSink sink, @Nullable TimeColumn time, Rejects rejects, Supplier<SiteCountries> site)
             throws IOException {
         Layout layout = layout(false, time);
-        refuseIf(
-                time != null
-                        && files().stream().anyMatch(file -> open(file, layout).isBinary()),
-                "--time-column is not for binary files");
         read(
                 layout,
                 numbers.reader(() -> SiteCountries.NONE),
@@ -121,15 +117,19 @@ final class RecordFiles {
     }
 
     /** Takes any id, unless the options speak of telephone numbers. Returns what the files call each vertex. */
-    LongFunction<Object> readGraph(RecordSink sink, Rejects rejects) throws IOException {
+    LongFunction<Object> readGraph(RecordSink sink, @Nullable TimeColumn time, Rejects rejects) throws IOException {
         GraphIds anyId = new GraphIds(numbers.isAnyId());
         Ids ids = numbers.saysHowNumbersAreWritten() ? numbers.reader(() -> SiteCountries.NONE) : anyId;
-        read(layout(true, null), ids, () -> ids, sink, rejects);
+        read(layout(true, time), ids, () -> ids, sink, rejects);
         return anyId::written;
     }
 
     private void read(Layout layout, Ids inPairs, Supplier<Ids> inTable, RecordSink sink, Rejects rejects)
             throws IOException {
+        refuseIf(
+                layout.time() != null
+                        && files().stream().anyMatch(file -> open(file, layout).isBinary()),
+                "--time-column is not for binary files");
         for (InputFile file : files()) {
             long rejectedBefore = rejects.count();
             taken = 0;

@@ -17,6 +17,10 @@ final class Records {
         this.sink = sink;
     }
 
+    Ids ids() {
+        return ids;
+    }
+
     /**
      * @param label the row's first field that is not empty, unless that is one of the two
      * @param when the fields that hold the call's time, if that is wanted
@@ -25,8 +29,11 @@ final class Records {
             throws Rejected {
         String first = SubscriberReader.text(caller);
         String second = SubscriberReader.text(callee);
-        if (totals.isSum(Math.max(0, SubscriberReader.digits(first)), Math.max(0, SubscriberReader.digits(second)))
-                || Totals.isLabel(label)) {
+        if (!ids.areAsWritten()
+                && totals.isSum(
+                        Math.max(0, SubscriberReader.digits(first)), Math.max(0, SubscriberReader.digits(second)))) {
+            throw new Rejected(Totals.REASON + "; if it is an edge, give --any-id");
+        } else if (Totals.isLabel(label)) {
             throw new Rejected(Totals.REASON);
         }
         ids.readPair(first, second, time == null ? sink : sink.at(time.read(when)));

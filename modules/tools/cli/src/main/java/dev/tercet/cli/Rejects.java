@@ -1,11 +1,18 @@
 package dev.tercet.cli;
 
+import java.nio.file.LinkOption;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -26,14 +33,29 @@ final class Rejects implements Closeable {
 
     Rejects(@Nullable Path path) throws IOException {
         this.path = path;
-        printer = path == null ? null : new CSVPrinter(Files.newBufferedWriter(path), FORMAT);
+        printer = path == null ? null : new CSVPrinter(open(path), FORMAT);
     }
 
-    void add(InputFile file, long line, String reason, String text) throws IOException {
+    /** The lines hold subscribers' numbers, so only its owner can read a new file. */
+    private static Writer open(Path path) throws IOException {
+        if (Files.notExists(path, LinkOption.NOFOLLOW_LINKS)) {
+            Files.createFile(path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        }
+        return Files.newBufferedWriter(path);
+    }
+
+    /** Any thread may call it. */
+    synchronized void flush() throws IOException {
+        if (printer != null) {
+            printer.flush();
+        }
+    }
+
+    synchronized void add(InputFile file, long line, String reason, String text) throws IOException {
         if (printer == null) {
             throw file.badLine(line, reason + "; --rejects FILE sets such lines aside");
         }
-        printer.printRecord(file.label(), line, reason, text);
+        printer.printRecord(file.label(), line, reason, Cells.asText(text));
         byReason.merge(reason, 1L, Long::sum);
         count.incrementAndGet();
     }
@@ -44,7 +66,7 @@ final class Rejects implements Closeable {
     }
 
     /** Tells the user, if there were any. */
-    void report(Output output) {
+    synchronized void report(Output output) {
         if (count() > 0) {
             output.note(Words.number(count()) + " lines rejected, and written to " + path + ":\n"
                     + summary(">LINES", byReason));

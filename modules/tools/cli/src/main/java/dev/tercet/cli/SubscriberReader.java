@@ -20,7 +20,11 @@ final class SubscriberReader implements Ids {
 
     private static final String RANGE = BadRecord.RANGE + "; docs/clients.md says how to send longer pseudonyms";
     private static final Pattern FORMATTED =
-            Pattern.compile("[0-9]+([.,'\\u00a0\\u202f][0-9]+){1,5}([eE][+-]?[0-9]+)?|[0-9][eE][+-][0-9]+");
+            Pattern.compile("[0-9]+([.,'][0-9]+){1,5}([eE][+-]?[0-9]+)?|[0-9][eE][+-][0-9]+");
+    private static final Pattern UNSEEN = Pattern.compile("\\p{Cf}");
+    private static final Pattern SPACE = Pattern.compile("\\p{Zs}");
+    private static final Pattern HYPHEN = Pattern.compile("\\p{Pd}");
+    private static final Pattern GUARDED = Pattern.compile("^=\"(.*)\"$|^'([^']*)'?$");
     private static final String OTHER_IDS = "; give --any-id if the ids are not telephone numbers";
 
     private final @Nullable PhoneNumbers region;
@@ -45,7 +49,7 @@ final class SubscriberReader implements Ids {
     /** @param field text, its UTF-8 bytes, or a whole number; null if it is missing */
     @Override
     public long read(@Nullable Object field) throws Rejected {
-        String text = text(field);
+        String text = plain(text(field));
         if (text.isEmpty()) {
             throw new Rejected("a number is missing");
         } else if (region != null) {
@@ -65,7 +69,31 @@ final class SubscriberReader implements Ids {
         } else if (!hasPlus && number <= Numbers.MAX && !PhoneNumbers.isPlaceholder(number)) {
             countries.requireNotNational(text);
         }
-        return checked(number);
+        return checked(
+                isTelephone && number <= Numbers.MAX && !PhoneNumbers.isPlaceholder(number)
+                        ? TrunkPrefixes.drop(number)
+                        : number);
+    }
+
+    @Override
+    public boolean areTelephoneNumbers() {
+        return isTelephone;
+    }
+
+    @Override
+    public boolean areAsWritten() {
+        return !isTelephone;
+    }
+
+    /** A number as it looks: without a spreadsheet's guard against rounding, unseen marks, or unusual spaces and hyphens. */
+    static String plain(String text) {
+        if (digits(text) >= 0) {
+            return text;
+        }
+        String spaced = SPACE.matcher(UNSEEN.matcher(text).replaceAll("")).replaceAll(" ");
+        return GUARDED.matcher(HYPHEN.matcher(spaced).replaceAll("-").strip())
+                .replaceFirst("$1$2")
+                .strip();
     }
 
     /** A line of {@code a,b}, with a comma or a tab. One that is empty, or begins with {@code "# "}, is skipped. */

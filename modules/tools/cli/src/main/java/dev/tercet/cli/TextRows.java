@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -13,22 +14,30 @@ final class TextRows {
     private static final String NO_QUOTES = "; give --no-quotes if quotes are plain text in this file";
     private static final Pattern SPREADSHEET_ERROR =
             Pattern.compile("#(N/A|NV|[\\p{Lu}/0_¡¿]+[!?]|#+\\s*[,;\t]\\s*\\d)");
+    private static final Pattern DIALLED_CODE = Pattern.compile("#[0-9]+[#*]");
     private static final Pattern SPACED_NUMBERS_OR_NAME =
             Pattern.compile("\\s*([+(\\p{L}]|([0-9 -]{7,}|[0-9]+ [0-9 -]+)[,;\t|]\\s*[0-9+(][0-9()-]* +[0-9])");
 
     private final InputFile file;
     private final Layout layout;
     private final Lines lines;
-    private final Heading heading;
     private final Records records;
     private final Rejects rejects;
     private final EdgeListDoubts doubts;
     private final Predicate<String> isLikeHeader;
+    private final LaterHeaders headers;
+    private final LastField lastField = new LastField();
     /** The lines of the current row after its first. */
     private final List<String> furtherLines = new ArrayList<>();
     /** How many fields each row of a table has. It is 0 until the first row. */
     private int width;
 
+    private Heading heading;
+    /** Where the time of a call is. */
+    private List<Integer> when = List.of();
+
+    private List<String> row = List.of();
+    private long rows;
     private boolean hasPairs;
     private boolean mayHaveBlanks;
 
@@ -40,6 +49,7 @@ final class TextRows {
         this.records = records;
         this.rejects = rejects;
         this.doubts = new EdgeListDoubts(file);
+        this.headers = new LaterHeaders(file, layout);
         this.isLikeHeader = heading.likeNamesOfEnds();
     }
 
@@ -49,7 +59,9 @@ final class TextRows {
         if (text.isEmpty() || text.charAt(0) != '#') {
             return layout.isEdgeList() && text.startsWith("%");
         }
-        return layout.isEdgeList() ? !isError(text) : text.equals("#") || text.startsWith("# ");
+        return layout.isEdgeList()
+                ? !isError(text) && !DIALLED_CODE.matcher(text).lookingAt()
+                : text.equals("#") || text.startsWith("# ");
     }
 
     /** Whether the text begins as a spreadsheet's cell does when its formula has failed. */
@@ -63,22 +75,36 @@ final class TextRows {
         if (time != null && columns == null && heading.firstRow() != null) {
             throw file.badRequest("has no header, so give positions, as in --no-header --columns 1,2 --time-column 3");
         }
-        List<Integer> when = time == null || columns == null ? List.of() : time.placesIn(file, heading.names());
+        readBy(heading);
         String line = heading.firstRow() != null ? heading.firstRow() : lines.beginRow();
         for (; line != null; line = lines.beginRow()) {
             furtherLines.clear();
+            columns = heading.columns();
             try {
                 if (columns == null) {
                     addPair(line);
                 } else {
-                    addRow(line, columns, when);
+                    addRow(line, columns);
                 }
             } catch (Rejected e) {
+                headers.rejected(row, lines.rowLine(), heading);
                 furtherLines.addFirst(line);
                 rejects.add(file, lines.rowLine(), e.reason(), String.join("\n", furtherLines));
             }
         }
         doubts.atEnd();
+        if (heading.declaredRows().orElse(rows) != rows) {
+            throw file.badRequest(
+                    "says that it has " + Words.number(heading.declaredRows().getAsLong()) + " entries, but "
+                            + Words.number(rows) + " follow, so it may have been cut off or joined to another");
+        }
+    }
+
+    private void readBy(Heading next) {
+        heading = next;
+        width = 0;
+        TimeColumn time = layout.time();
+        when = time == null || next.columns() == null ? List.of() : time.placesIn(file, next.names());
     }
 
     private void addPair(String line) throws IOException, Rejected {
@@ -86,8 +112,7 @@ final class TextRows {
             return;
         }
         char delimiter = delimiterOfPair(line);
-        List<String> row =
-                layout.hasQuotes() ? Fields.split(line, delimiter, () -> null) : Fields.splitPlainly(line, delimiter);
+        row = layout.hasQuotes() ? Fields.split(line, delimiter, () -> null) : Fields.splitPlainly(line, delimiter);
         while (!row.isEmpty() && row.getLast().isBlank()) {
             row.removeLast();
         }
@@ -104,11 +129,11 @@ final class TextRows {
                     lines.rowLine(),
                     "an id begins as a comment does, so rows may be taken for comments. Give --no-header --columns 1,2");
         } else if (layout.isEdgeList()) {
-            doubts.add(row, lines.rowLine());
+            doubts.add(row, lines.rowLine(), delimiter == Fields.BLANKS && line.contains(" "));
         } else if (row.size() > 2) {
             throw new Rejected("the row has more than two fields; choose two with --no-header --columns 1,2");
         }
-        records.add(row.get(0), row.get(1), "", List.of());
+        take(line, Columns.LEADING, "");
     }
 
     /** Spaces part the ids only in an edge list that began without commas, since they also part a number's digits or a name's words. */
@@ -134,35 +159,56 @@ final class TextRows {
         return isBlanks && mayHaveBlanks ? Fields.BLANKS : found == Fields.BLANKS ? ',' : found;
     }
 
-    private void addRow(String line, Columns columns, List<Integer> when) throws IOException, Rejected {
+    private void addRow(String line, Columns columns) throws IOException, Rejected {
         if (isCommentInTable(line, columns)) {
+            headers.comment(line, lines.rowLine(), heading);
             return;
         }
-        List<String> row = split(line, columns);
+        row = split(line, columns);
         int filled = 0;
         while (filled < row.size() && row.get(filled).isBlank()) {
             filled++;
         }
-        if (filled == row.size() || isHeaderAgain(row, columns)) {
+        if (filled == row.size() || turnsToHeader(line, columns)) {
             return;
         }
-        requireWidth(row, columns);
+        rows++;
+        requireWidth(columns);
         if (layout.isEdgeList() && layout.columns().isEmpty()) {
-            requireNoIdInHeader(row, columns);
+            requireNoIdInHeader(columns);
         }
+        take(line, columns, columns.contains(filled) ? "" : row.get(filled));
+    }
+
+    private void take(String line, Columns columns, String label) throws Rejected {
+        headers.beforeRecord(row, columns);
+        String earlier = row.get(Math.min(columns.first(), columns.second()));
+        String later = row.get(columns.reach() - 1);
+        lastField.noteId(earlier);
+        // A closing quote or a delimiter shows that the field is whole.
+        if (lines.lacksLineEnd() && line.endsWith(row.getLast())) {
+            if (columns.reach() == row.size()) {
+                lastField.requireWholeId(later, records.ids());
+            } else if (when.contains(row.size() - 1)) {
+                lastField.requireWholeTime(row.getLast());
+            }
+        }
+        lastField.noteId(later);
+        lastField.noteTime(row.getLast());
         records.add(
                 row.get(columns.first()),
                 row.get(columns.second()),
-                columns.contains(filled) ? "" : row.get(filled),
+                label,
                 when.isEmpty()
                         ? List.of()
                         : when.stream()
                                 .map(at -> at < row.size() ? row.get(at) : "")
                                 .toList());
+        headers.afterRecord();
     }
 
     /** A first row such as {@code a b} or {@code user1,user2} passes for a header until an id looks like one of its names. */
-    private void requireNoIdInHeader(List<String> row, Columns columns) {
+    private void requireNoIdInHeader(Columns columns) {
         if (isLikeHeader.test(row.get(columns.first()).strip())
                 || isLikeHeader.test(row.get(columns.second()).strip())) {
             throw file.badLine(
@@ -178,12 +224,20 @@ final class TextRows {
                         || Fields.splitPlainly(line, heading.delimiter()).size() < columns.reach());
     }
 
-    /** Files that were joined keep their headers. */
-    private boolean isHeaderAgain(List<String> row, Columns columns) {
-        return !heading.names().isEmpty()
-                && row.size() == heading.names().size()
-                && row.get(columns.first()).strip().equals(heading.names().get(columns.first()))
-                && row.stream().map(String::strip).toList().equals(heading.names());
+    /** A header that was only guessed may be a row of names, and so may the same names in another order. */
+    private boolean turnsToHeader(String line, Columns columns) throws IOException {
+        if (row.size() >= columns.reach()
+                && Heading.beginsWithNumber(row.get(columns.first()))
+                && !row.equals(heading.names())) {
+            return false;
+        }
+        Optional<Heading> next = headers.asHeader(line, heading)
+                .filter(found -> !layout.isEdgeList()
+                        || !layout.columns().isEmpty()
+                        || records.ids().areTelephoneNumbers()
+                        || found.names().equals(heading.names()));
+        next.ifPresent(this::readBy);
+        return next.isPresent();
     }
 
     /** Doubt about the quoting always stops the reading, because nobody can tell where the next row begins. */
@@ -191,9 +245,9 @@ final class TextRows {
         if (!layout.hasQuotes()) {
             return Fields.splitPlainly(line, heading.delimiter());
         }
-        List<String> row;
+        List<String> fields;
         try {
-            row = Fields.split(line, heading.delimiter(), this::furtherLine);
+            fields = Fields.split(line, heading.delimiter(), this::furtherLine);
         } catch (Rejected e) {
             throw file.badLine(lines.rowLine(), e.reason() + NO_QUOTES);
         }
@@ -207,7 +261,7 @@ final class TextRows {
                     "a quote joins " + (1 + furtherLines.size()) + " lines that look like rows of their own"
                             + NO_QUOTES);
         }
-        return row;
+        return fields;
     }
 
     private @Nullable String furtherLine() throws IOException {
@@ -219,16 +273,16 @@ final class TextRows {
     }
 
     private boolean looksLikeRow(String line, Columns columns) {
-        List<String> row = Fields.splitPlainly(line, heading.delimiter());
-        return row.size() >= Math.max(columns.reach(), heading.names().size())
+        List<String> fields = Fields.splitPlainly(line, heading.delimiter());
+        return fields.size() >= Math.max(columns.reach(), heading.names().size())
                 && Stream.of(columns.first(), columns.second())
-                        .map(column -> row.get(column).strip())
+                        .map(column -> fields.get(column).strip())
                         .allMatch(
                                 field -> Heading.isNumber(field) || layout.isEdgeList() && field.matches("[^\\s\"]+"));
     }
 
     /** A stray delimiter may have shifted another number into one of the two columns. */
-    private void requireWidth(List<String> row, Columns columns) throws IOException, Rejected {
+    private void requireWidth(Columns columns) throws IOException, Rejected {
         List<String> names = heading.names();
         if (row.size() < columns.reach()) {
             throw new Rejected("the row has too few fields");

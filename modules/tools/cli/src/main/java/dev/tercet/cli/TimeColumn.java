@@ -1,8 +1,9 @@
 package dev.tercet.cli;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param names one, or those of a date and a time of day; without a header, positions from 1
  */
 record TimeColumn(List<String> names, CallTimes times) {
+    /** As a number, 00:15:30 is written 1530. Four digits that begin with 0 have lost none. */
+    private static final Pattern SHORT_CLOCK = Pattern.compile("(?!0[0-9]{3}$)[0-9]{1,5}([.,]0)?");
+
     static @Nullable TimeColumn of(@Nullable String option, CallTimes times) {
         return option == null ? null : new TimeColumn(List.of(option.strip().split("\\s*,\\s*")), times);
     }
@@ -22,12 +26,22 @@ record TimeColumn(List<String> names, CallTimes times) {
 
     /** @param values one for each name */
     long read(List<? extends @Nullable Object> values) throws Rejected {
-        return times.read(
-                values.size() == 1
-                        ? values.getFirst()
-                        : values.stream()
-                                .map(value -> Objects.toString(value, ""))
-                                .collect(Collectors.joining(" ")));
+        if (values.size() == 1) {
+            return times.read(values.getFirst());
+        }
+        List<String> parts = values.stream().map(TimeColumn::text).toList();
+        if (parts.contains("")) {
+            throw new Rejected("the date or the time of day is missing");
+        } else if (SHORT_CLOCK.matcher(parts.get(1)).matches()) {
+            throw new Rejected(
+                    "the time of day may have lost its leading zeros; write it with six digits, or with colons");
+        }
+        return times.read(String.join(" ", parts));
+    }
+
+    private static String text(@Nullable Object value) {
+        return (value instanceof byte[] bytes ? new String(bytes, StandardCharsets.UTF_8) : Objects.toString(value, ""))
+                .strip();
     }
 
     private static int placeOf(String name, InputFile file, List<String> header) {

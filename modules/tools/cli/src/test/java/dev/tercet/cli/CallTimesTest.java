@@ -34,6 +34,10 @@ class CallTimesTest {
                 "2026-03-04 16:06:07 +0100 CET",
                 "2026/03/04 16:06 CET",
                 "2026-03-04 10:06:07 America/New_York",
+                "2026-03-04 15:06:07 WET",
+                "Wed, 04 Mar 2026 15:06:07 UT",
+                "15:06:07.000 UTC Wed Mar 04 2026",
+                "04-MAR-2026 11.06.07.000000 PM ASIA/SINGAPORE",
                 "1772636767.25",
                 "1772636767000",
                 "1772636767000000",
@@ -57,6 +61,9 @@ class CallTimesTest {
     @CsvSource(delimiter = '|', textBlock = """
             2026-03-04 16:06:07 | --time-zone
             20260304160607 | --time-zone
+            20260304 16:06:07 | --time-zone
+            Wed Mar  4 16:06:07 2026 | --time-zone
+            2026-03-04 04:06p | --time-zone
             202603041606 | --time-zone
             04032026160607 | --date-order
             4032026160607 | --date-order
@@ -86,6 +93,9 @@ class CallTimesTest {
             2026-03-04 16:06 PM | no such date
             2026-03-04 | --backfill
             16:06:07 | known way
+            2026-03-04 07:06 PST | word after
+            2026-03-04 04:06P | word after
+            2026-03-04 16:05-16:10 | end of the call
             yesterday | known way
             """)
     void whatIsNoTimeOfACallIsRejectedWithItsCause(String written, String cause) {
@@ -95,6 +105,38 @@ class CallTimesTest {
     @Test
     void tenDigitsAreSecondsUnlessTheUserSpeaksOfDates() throws Rejected {
         assertThat(UNTOLD.read("1772636767") / 60_000).isEqualTo(MINUTE);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2025-11-02 01:30 CDT | America/Chicago | 2025-11-02T06:30:00Z
+            2025-11-02 01:30 CST | America/Chicago | 2025-11-02T07:30:00Z
+            2026-03-04 07:06 PST | America/Los_Angeles | 2026-03-04T15:06:00Z
+            2026-03-04 23:06 CST | Asia/Shanghai | 2026-03-04T15:06:00Z
+            2026-03-04 20:36 IST | Asia/Kolkata | 2026-03-04T15:06:00Z
+            2026-03-04 18:06 MSK | Europe/Moscow | 2026-03-04T15:06:00Z
+            2025-07-04 16:06 BST | Europe/London | 2025-07-04T15:06:00Z
+            260320160500 | UTC | 2026-03-20T16:05:00Z
+            """)
+    void theOptionsSettleAShortNameOrAShortYear(String written, ZoneId zone, Instant meant) throws Rejected {
+        assertThat(new CallTimes(zone, CallDates.Order.YMD, false).read(written))
+                .isEqualTo(meant.toEpochMilli());
+    }
+
+    @Test
+    void aNamedMonthIsNeverTheDay() {
+        assertThatThrownBy(() -> new CallTimes(null, CallDates.Order.MDY, true).read("11-DEC-25"))
+                .hasMessageContaining("not mdy");
+    }
+
+    @Test
+    void aClockInAColumnOfItsOwnMustBeWhole() throws Rejected {
+        TimeColumn two = new TimeColumn(List.of("date", "clock"), new CallTimes(ZoneId.of("UTC"), null, true));
+        assertThat(two.read(List.of(20260304, 150607)) / 60_000).isEqualTo(MINUTE);
+        for (int clock : List.of(30, 1530, 90530)) {
+            assertThatThrownBy(() -> two.read(List.of(20260304, clock))).hasMessageContaining("leading zeros");
+        }
+        assertThatThrownBy(() -> two.read(List.of(20260304, ""))).hasMessageContaining("missing");
     }
 
     @Test

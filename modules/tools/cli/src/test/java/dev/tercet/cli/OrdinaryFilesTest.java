@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.client.NodeClient;
@@ -8,6 +9,8 @@ import dev.tercet.model.Edges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -80,6 +83,78 @@ class OrdinaryFilesTest {
         assertRejects("expected two ids", "A:C\nA,B\nB,C");
         assertRejects("rounded", "A,B\n4.79E+09,A\nB,C");
         assertRejects("header's 4 fields", "day,caller,callee,note\n1,A,C,B,\n2,A,B,\n3,B,C,", COLUMNS);
+    }
+
+    @Test
+    void joinedFilesAreEachReadByTheirOwnHeader() throws IOException {
+        String first = "day,caller,callee,imsi\n1,A,B,242010000000001\n";
+        for (String second : List.of(
+                "day,imsi,caller,callee\n2,242010000000002,B,C",
+                "\"callee\",\"caller\"\nC,B",
+                "callee;day;caller\nC;2;B")) {
+            assertGoesIn(first + second, COLUMNS);
+            assertGoesIn(first + second);
+        }
+    }
+
+    @Test
+    void noRowIsReadBelowAHeaderThatIsNotUnderstood() throws IOException {
+        String first = "day,caller,callee,imsi\n1,A,B,242010000000001";
+        for (String header : List.of(
+                "\nday,imsi,from,to",
+                "\ndate,sim,origin,dialled",
+                "day,imsi,caller,callee",
+                "\n# day,imsi,caller,callee")) {
+            String text = first + header + "\n2,242010000000002,B,C\n";
+            assertThatThrownBy(() -> read(text, COLUMNS, rejects())).hasMessageContaining("header of another file");
+            assertThatThrownBy(() -> read(text, "--no-header", "--columns=2,3", rejects()))
+                    .hasMessageContaining("header of another file");
+            assertThat(records).isSubsetOf(numbers("A,B"));
+        }
+        assertRejects("only digits", "caller,callee\nA,B\nanonymous,unknown\nB,C");
+        assertRejects(
+                "only digits", "day,caller,callee,ended_by\n1,A,B,caller\n1,anonymous,unknown,callee\n2,B,C,caller");
+    }
+
+    @Test
+    void aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails() {
+        String text = numbers("A,B\n").repeat(20_000);
+        for (String next : List.of("", numbers("C,C\n").repeat(30_000), numbers("B,C\n") + text.substring(22))) {
+            assertThatThrownBy(() -> readWhileWriting(text, next, StandardOpenOption.TRUNCATE_EXISTING))
+                    .hasMessageContaining("while it was read");
+            assertThat(records).containsOnly(numbers("A,B"));
+        }
+    }
+
+    @Test
+    void oneThatOnlyGrowsIsRead() throws IOException {
+        readWhileWriting(numbers("A,B\n").repeat(20_000), numbers("B,C\n"), StandardOpenOption.APPEND);
+        assertThat(records).hasSize(20_001);
+    }
+
+    private void readWhileWriting(String text, String next, StandardOpenOption how) throws IOException {
+        Path file = Files.writeString(folder.resolve("calls.csv"), text);
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1_000));
+        records.clear();
+        RecordFile.read(file.toString(), null, (first, second) -> {
+            if (records.isEmpty()) {
+                assertThatCode(() -> Files.writeString(file, next, how)).doesNotThrowAnyException();
+            }
+            records.add(first + "," + second);
+        });
+    }
+
+    @Test
+    void aFileThatIsCutOffInItsLastNumberGivesNoFalseEdge() throws IOException {
+        for (String start : List.of("479123000", "+3461234567", "+49301234567")) {
+            assertRejects("cut off", "A,B\nB,C\nA," + start);
+        }
+        assertRejects("cut off", "A,B\nB,C\nA,47912300", "--region=NO");
+        assertRejects("cut off", "A,B\nB,C\nA,4791", "--any-id");
+        for (String whole : List.of("+34612345678", "+49301234567\n", "\"+49301234567\"")) {
+            read("A,B\nA," + whole);
+            assertThat(records).hasSize(2);
+        }
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
@@ -29,6 +30,58 @@ class SubscriberReaderTest {
         for (Object field :
                 List.of("", "+", "+047912345678", "4791234567.0", 4.79e9, "+4791234567 12", "4".repeat(30))) {
             assertThatThrownBy(() -> reader().read(field)).as("%s", field).isInstanceOf(Rejected.class);
+        }
+    }
+
+    @Test
+    void spacesDoNotDecideWhoseNumberItIs() throws Rejected {
+        Map<String, Long> meant = Map.of(
+                "+44 020 7946 0958",
+                442079460958L,
+                "+7 8 912 345 67 89",
+                79123456789L,
+                "+1 1 202 555 0123",
+                12025550123L,
+                "+36 06 20 123 4567",
+                36201234567L,
+                "+54 11 15 2345 6789",
+                5491123456789L,
+                "+39 02 3661 8300",
+                390236618300L,
+                "+7 812 123 45 67",
+                78121234567L,
+                "+47 47 91 23 45",
+                4747912345L);
+        for (var number : meant.entrySet()) {
+            for (String left : List.of("^$", " ", "[+ ]")) {
+                assertThat(reader().read(number.getKey().replaceAll(left, ""))).isEqualTo(number.getValue());
+            }
+        }
+        for (String field : List.of("+474791234567", "+47091234567", "+4407700900123")) {
+            assertThatThrownBy(() -> reader().read(field)).as(field).hasMessageContaining("not valid");
+        }
+    }
+
+    @Test
+    void twoZerosAreAPlusSignUnlessTheRegionReadsThemOtherwise() throws Rejected {
+        for (String field : List.of("0034612345678", "00351912345678")) {
+            assertThatThrownBy(() -> reader("--region=SG", "--national").read(field))
+                    .hasMessageContaining("00 stands for +");
+        }
+        assertThat(reader("--region=US", "--national").read("004791234567")).isEqualTo(4_791_234_567L);
+        assertThat(reader("--region=SG").read("001 47 912 34 567")).isEqualTo(4_791_234_567L);
+        assertThat(reader("--region=AU").read("0011 47 923 45 678")).isEqualTo(4_792_345_678L);
+    }
+
+    @Test
+    void aNumberIsReadAsItLooks() throws Rejected {
+        for (String field : List.of(
+                "202.555.0123",
+                "202\u00a0555\u202f0123\u00a0",
+                "=\"+12025550123\"",
+                "'2025550123",
+                "\u200e202\u2011555\u20110123")) {
+            assertThat(reader("--region=US", "--national").read(field)).isEqualTo(12_025_550_123L);
         }
     }
 

@@ -1,0 +1,65 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Files as other programs have saved them. Their right counts are from NetworkX. */
+class SavedFilesTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            sum-by-chance.txt --any-id --no-header --columns=1,2 | 5 triangles among 8 edges
+            joined-with-other-columns.csv --columns=caller,callee | 6 triangles among 13 edges
+            trunk-zero.csv --international | 6 triangles among 13 edges
+            fastparquet.parquet --international | 6 triangles among 13 edges
+            no-break-spaces.csv --region=NO | 6 triangles among 13 edges
+            guarded-as-text.csv --international | 6 triangles among 13 edges
+            int64-local.parquet --time-column=start --time-zone=+01:00 | from 2027-01-08T15:05:00Z
+            int96-local.parquet --time-column=start --time-zone=UTC | from 2027-01-08T16:05:00Z
+            """)
+    void anOrdinaryFileGivesItsRightValue(String arguments, String right) {
+        Run run = count(arguments);
+        assertThat(run.out()).as(run.err()).contains(right);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            cut.mtx | 13 entries, but 8 follow
+            names-with-spaces.edgelist | spaces in them
+            neighbours-of-equal-length.txt | its neighbours
+            pandas-default-header.csv | pandas gives
+            sizes-then-both-directions.txt | numbers of vertices and edges
+            two-long-rows.csv | a row of sources
+            dialled-code-first.csv --region=NO | only digits
+            00-in-singapore.csv --region=SG --national | 00 stands for +
+            int96-local.parquet --time-column=start --time-zone=+01:00 | INT96
+            int96-local.parquet --time-column=start | INT96
+            """)
+    void aDoubtfulOneIsRefusedWithTheCause(String arguments, String cause) {
+        Run run = count(arguments);
+        assertThat(run.exitCode()).isEqualTo(Exit.BAD_INPUT.code());
+        assertThat(run.err()).contains(cause);
+    }
+
+    @Test
+    void noTextOfAFileReachesASpreadsheetAsAFormula(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("names.csv"), "source,target\n@ann,=ROW()\n@SUM(x),bo\n=1+1\n");
+        Path rejects = folder.resolve("rejects.csv");
+        Path counts = folder.resolve("counts.csv");
+        Run.tercet("count", file, "--rejects", rejects, "--per-vertex", counts);
+        assertThat(Files.readString(rejects)).endsWith(",'=1+1\n");
+        assertThat(Files.getPosixFilePermissions(rejects)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(Files.readAllLines(counts)).contains("@ann,0,1", "'=ROW(),0,1", "'@SUM(x),0,1");
+    }
+
+    private static Run count(String arguments) {
+        return Run.tercet((Object[]) ("count src/test/resources/saved/" + arguments).split(" "));
+    }
+}
