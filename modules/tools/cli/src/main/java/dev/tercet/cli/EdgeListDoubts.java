@@ -160,7 +160,7 @@ final class EdgeListDoubts {
         long least = Math.min(ranges.get(0).getMin(), ranges.get(1).getMin());
         long most = Math.max(ranges.get(0).getMax(), ranges.get(1).getMax());
         return sample.getFirst().size() == sampleRows.size()
- && overlap(ranges.get(0), ranges.get(1))
+                && overlap(ranges.get(0), ranges.get(1))
                 && sample.get(2).size() >= Math.max(2, sampleRows.size() / 3)
                 && sampleRows.stream()
                         .allMatch(row -> hasOnlyIntegers(row) && Set.copyOf(row).size() == row.size())

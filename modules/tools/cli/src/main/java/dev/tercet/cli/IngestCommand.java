@@ -114,9 +114,8 @@ final class IngestCommand implements Callable<Void> {
     }
 
     private void reportSignal(Producer producer, Rejects rejects) {
-        output.note(
-                "Stopped by a signal with " + Words.number(producer.progress().records())
-                        + " records acknowledged. Batches that were under way may be saved too.");
+        output.note("Stopped with " + Words.number(producer.progress().records())
+                + " records acknowledged, by a signal. Batches that were under way may be saved too.");
         try {
             rejects.flush();
             rejects.report(output);

@@ -1,0 +1,15 @@
+# `count` took more kinds of file for edge lists
+
+It printed a wrong count for a Matrix Market file that was cut off, names with spaces, lists of neighbours of one length, the header `0,1` of pandas, a line of sizes above edges in both directions, and two long rows. It skipped a pair that began with `#31#` as a comment. And no option would count an edge that was by chance the sum of those above it.
+
+**Found by** a tester, on real processes.
+
+**Cause.** The size line of a matrix was not compared with its rows, and the doubts about a file without a header were too narrow.
+
+**Fix.** Each of those files is refused, with its cause. `--any-id` turns the rule about sums off.
+
+**What cannot be mended.** A two-mode graph whose columns are both numbered from 1 is, byte for byte, also an ordinary edge list. So is a file with the header `0,1` above small ids. No reader can count both meanings rightly, and refusing them would refuse most public graphs.
+
+**Test.** `SavedFilesTest`.
+
+**Cost.** An edge list of names that has a word as its third field needs `--no-header --columns 1,2`.

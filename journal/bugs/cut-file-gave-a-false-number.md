@@ -1,0 +1,19 @@
+# A file that was cut short gave a false number and exit code 0
+
+A file was emptied in place during an ingest. Of 8,999 rows, 6,953 were neither saved nor reported, and a callee without its last digit became a subscriber. A file that was cut off beforehand did the same, and a cut in a time moved the call by five hours.
+
+**Found by** a tester, on real processes.
+
+**Cause.** Any end of the input was taken for the end of a whole file.
+
+**Fix.** After each read, `SteadyFile` checks that the file has not shrunk, and that the bytes just before are still those that it gave. If the file has changed at all, it compares a checksum of everything at the end. `LastField` rejects a last field without a line end if it may be the start of a longer number or time.
+
+| Option that was not taken | Why |
+|---|---|
+| Fail if the size or the time of change differs | A switch appends to its file all day, and such a file is safe to read |
+| Compare only at the end | The row at the seam has been sent by then |
+| Reject every last line without a line end | Editors and many programs save whole files so |
+
+**Test.** `OrdinaryFilesTest.aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails`, and the two after it.
+
+**Cost.** A whole file that ends without a line end, in a number of a country whose numbers vary in length, may have that line rejected. A cut between rows cannot be seen without gzip, and nor can one among ids of many lengths.

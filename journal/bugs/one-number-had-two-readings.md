@@ -1,0 +1,13 @@
+# A number's spelling decided whose it was
+
+`+44 020 7946 0958` and `+4402079460958` became two subscribers. With `--region SG`, the Spanish `0034612345678` became the Swedish 4612345678. Numbers with no-break spaces, with points between their groups, or as `="+4791234567"` were rejected.
+
+**Found by** a tester, on real processes.
+
+**Cause.** Only numbers with punctuation went to libphonenumber, which drops a national prefix. In Singapore, it takes any of 000 to 039 for the international prefix, and nothing compared that reading with the one after 00.
+
+**Fix.** `TrunkPrefixes` gives plain digits to the library whenever the national prefix, a 0 or the country code follows that code. A number after 00 is taken if that is its only valid reading, and rejected if it has another. The Kafka source shares the reader. Python has no such library, so it refuses a 0 after a `+` and a country code, except where numbers begin with one.
+
+**Test.** `SubscriberReaderTest.spacesDoNotDecideWhoseNumberItIs`, and the two after it.
+
+**Cost.** Each plain number costs a look-up in a table, which was not timed. Validating them all would be many times slower, and would reject ranges that the library does not know yet. Integers in binary files, in Java and in the API are still taken as they are.
