@@ -1,5 +1,7 @@
 package dev.tercet.backup;
 
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +10,14 @@ import java.util.Optional;
 public interface Location extends AutoCloseable {
     /** @param text a folder, or {@code s3://BUCKET/PREFIX} */
     static Location of(String text) {
+        // Any other address would become a folder in the working directory, on the machine that the backup should
+        // outlive.
+        if (!text.startsWith("s3://") && text.matches("(?s)\\s*|[^/]*:.*|[~\\\\].*")) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "'" + text + "' is neither a plain folder nor like s3://BUCKET/PREFIX. Give a folder by its full"
+                            + " path, or reach another store through its S3 interface with AWS_ENDPOINT_URL");
+        }
         return text.startsWith("s3://") ? S3Location.of(text) : new FolderLocation(Path.of(text), DiskRoom::of);
     }
 

@@ -352,6 +352,15 @@ class BackupTest {
     }
 
     @Test
+    void anAddressIsNotTakenForAFolderInTheWorkingDirectory() {
+        for (String place :
+                List.of("gs://bucket/a", "file:///a", "S3://bucket", "s3:/bucket", "me@host:a", "~/a", "")) {
+            assertThatThrownBy(() -> Location.of(place)).hasMessageContaining("s3://BUCKET/PREFIX");
+        }
+        assertThat(Location.of("./10:30").describe("a")).isEqualTo("./10:30/a");
+    }
+
+    @Test
     void aBackupThatDoesNotReadBackIsNotReported() {
         graph.grow(100);
         graph.alerts.add(watching(7));
