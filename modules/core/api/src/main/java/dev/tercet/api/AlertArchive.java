@@ -1,5 +1,8 @@
 package dev.tercet.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -9,8 +12,22 @@ import org.jspecify.annotations.Nullable;
  * One piece of a copy of all alerts and lists, as a backup holds it.
  *
  * @param alerts ascending by id, also from one piece to the next
+ * @param events of these alerts, each one's in order. Backups of format 9 and earlier have none.
  */
-public record AlertArchive(List<Alerts.Details> alerts, List<Alerts.Listed> allow, List<Alerts.Listed> watch) {
+public record AlertArchive(
+        List<Alerts.Details> alerts,
+        List<Alerts.Listed> allow,
+        List<Alerts.Listed> watch,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Mark> events) {
+    /** An {@link Alerts.Event} with only the id of its alert. */
+    public record Mark(long id, long position, Alerts.Happening event) {}
+
+    public AlertArchive(List<Alerts.Details> alerts, List<Alerts.Listed> allow, List<Alerts.Listed> watch) {
+        this(alerts, allow, watch, List.of());
+    }
+
     /** Every number that it may name, some more than once. */
     public LongStream mentions() {
         return LongStream.concat(

@@ -12,6 +12,9 @@ import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * Writes a backup's alerts onto the disks of a cluster that has not started yet. Beside the pages it leaves their
@@ -27,17 +30,33 @@ public final class FirstAlerts {
     private final List<Alerts.Listed> allow = new ArrayList<>();
     private final List<Alerts.Listed> watch = new ArrayList<>();
     private long lastId;
+    private long lastPosition;
+    private long lastMadeUp;
 
-    /** This and {@link #finish} block on the disks. */
-    public FirstAlerts(Collection<Disk> disks) {
+    /**
+     * This and {@link #finish} block on the disks.
+     *
+     * @param takenMillis when the backup was taken, which is beyond every position that its cluster had given out
+     */
+    public FirstAlerts(Collection<Disk> disks, long takenMillis) {
         this.disks = disks;
+        lastMadeUp = takenMillis;
     }
 
     public void add(AlertArchive piece) {
         allow.addAll(piece.allow());
         watch.addAll(piece.watch());
+        Map<Long, List<Change>> changes = piece.events().stream()
+                .collect(Collectors.groupingBy(
+                        AlertArchive.Mark::id,
+                        Collectors.mapping(mark -> new Change(mark.position(), mark.event()), Collectors.toList())));
         for (Alerts.Details details : piece.alerts()) {
-            StoredAlert alert = StoredAlert.of(details);
+            // If the backup does not say where an alert was raised, readers had better hear of it twice than never.
+            List<Change> own = Objects.requireNonNullElseGet(
+                    changes.get(Long.valueOf(details.alert().id())),
+                    () -> List.of(new Change(++lastMadeUp, Alerts.Happening.RAISED)));
+            lastPosition = Math.max(lastPosition, own.getLast().position());
+            StoredAlert alert = StoredAlert.of(details).with(own);
             if (pageOf(alert.summary().id()) != pageOf(lastId)) {
                 endPage();
             }
@@ -52,7 +71,8 @@ public final class FirstAlerts {
         if (!allow.isEmpty() || !watch.isEmpty()) {
             names.addFirst(write(PageName.LISTS, new Lists(allow, watch, List.of())));
         }
-        byte[] manifest = Json.write(new Manifest(Manifest.FORMAT, Math.max(lastId, nowMillis), 0, 0, names));
+        byte[] manifest =
+                Json.write(new Manifest(Manifest.FORMAT, Math.max(lastId, nowMillis), lastPosition, 0, names));
         String name = PageName.of(0, 0, manifest).text();
         disks.forEach(disk -> disk.replace(FOLDER + "/" + name, manifest));
     }

@@ -119,8 +119,8 @@ public final class Founder {
     }
 
     /** Must come before {@link #fill}. */
-    FirstAlerts alerts() {
-        return new FirstAlerts(disks.values());
+    FirstAlerts alerts(long takenMillis) {
+        return new FirstAlerts(disks.values(), takenMillis);
     }
 
     /** Uses all cores. Only once it has returned can the nodes found the cluster. */

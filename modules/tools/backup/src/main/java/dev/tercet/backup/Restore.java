@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,8 @@ public record Restore(
                             exchange.deal(backup, part, founder.grouping(), founder.homes(), scratch, progress));
         }
         try (BackedUpGraph graph = new BackedUpGraph(backup, founder, exchange, scratch, progress)) {
-            FirstAlerts alerts = founder.alerts();
+            FirstAlerts alerts =
+                    founder.alerts(Objects.requireNonNullElse(backup.manifest().taken(), watermark));
             backup.readAlerts(alerts::add);
             alerts.finish(nowMillis);
             founder.fill(graph, progress);

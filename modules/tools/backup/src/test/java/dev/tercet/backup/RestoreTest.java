@@ -914,6 +914,26 @@ class RestoreTest {
     }
 
     @Test
+    void aReaderOfEventsThatWasBehindMissesNoneAfterARestore() {
+        List<AlertArchive.Mark> events = List.of(
+                new AlertArchive.Mark(1, 1, Alerts.Happening.RAISED),
+                new AlertArchive.Mark(2, 7, Alerts.Happening.RAISED),
+                new AlertArchive.Mark(1, 8, Alerts.Happening.FRAUD));
+        graph.alerts.add(new AlertArchive(List.of(alert(1), alert(2)), List.of(), List.of(), events));
+        // As an earlier release stored it.
+        graph.alerts.add(new AlertArchive(List.of(alert(3)), List.of(), List.of()));
+        long taken = graph.backUp(location, watermark + 100, folder).taken();
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+
+        assertThat(askAlerts("b-1", alerts -> alerts.events(6, 10)).events())
+                .map(event ->
+                        new AlertArchive.Mark(Long.parseLong(event.alert().id()), event.position(), event.event()))
+                .containsExactly(
+                        events.get(1), events.get(2), new AlertArchive.Mark(3, taken + 1, Alerts.Happening.RAISED));
+    }
+
+    @Test
     void aRestoredClusterAcceptsNoOlderTokenAndGivesNoAlertAnIdThatMayHaveBeenUsed() {
         Token older = new Token("1", "nils", Role.OPERATOR, watermark + 1_000, null, null);
         long restoredMillis = world.nowMillis();

@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Operations;
@@ -8,7 +9,7 @@ import dev.tercet.kafka.AlertTopic;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -80,7 +81,12 @@ final class AlertsCommand implements Callable<Void> {
             TercetClient client = target.client(FOR_EVER);
             Operations.Identity cluster = client.identity();
             try (AlertTopic sink = new AlertTopic(settings, topic, cluster)) {
-                forward(client, sink.lastId(cluster.firstStamp() == 0 ? Set.of() : allIds(client)), sink);
+                List<AlertArchive.Mark> inherited =
+                        cluster.firstStamp() == 0 ? List.of() : new AlertCopy(client).eventsAfter(0);
+                forward(
+                        client,
+                        sink.lastId(inherited.stream().collect(Collectors.groupingBy(AlertArchive.Mark::id))),
+                        sink);
             }
         } else if (follow) {
             follow();
@@ -93,16 +99,6 @@ final class AlertsCommand implements Callable<Void> {
             output.print(page, () -> describe(page));
         }
         return null;
-    }
-
-    static Set<Long> allIds(TercetClient client) {
-        Set<Long> ids = new HashSet<>();
-        for (Alerts.Feed feed = client.alertFeed("0", Answers.MAX_LIMIT);
-                !feed.alerts().isEmpty();
-                feed = client.alertFeed(feed.after(), Answers.MAX_LIMIT)) {
-            feed.alerts().forEach(alert -> ids.add(Long.parseLong(alert.id())));
-        }
-        return ids;
     }
 
     private void forward(TercetClient client, long sent, AlertTopic sink) throws InterruptedException {

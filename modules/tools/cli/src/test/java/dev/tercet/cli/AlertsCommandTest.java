@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.client.TercetClient;
 import java.io.IOException;
@@ -20,14 +21,15 @@ class AlertsCommandTest {
 
     /** A page may be short without being the last, and a restore leaves a gap in the ids. */
     @Test
-    void theAlertsThatARestoredClusterMayHaveInheritedAreReadToTheEndOfItsFeed() throws IOException {
+    void theAlertsThatARestoredClusterMayHaveInheritedAreReadToTheEndOfItsEvents() throws IOException {
         Map<String, String> pages = Map.of(
-                "0", "{'alerts': [{'id': '1'}, {'id': '3'}], 'after': '3'}",
-                "3", "{'alerts': [{'id': '4'}], 'after': '9'}",
-                "9", "{'alerts': [{'id': '1800000000000'}], 'after': '1800000000000'}",
-                "1800000000000", "{'alerts': [], 'after': '1800000000000'}");
+                "0", "{'events': [{'id': '1', 'position': 1}, {'id': '3', 'position': 3}]}",
+                "3", "{'events': [{'id': '4', 'position': 9}]}",
+                "9", "{'events': [{'id': '1800000000000', 'position': 1800000000000}]}",
+                "1800000000000", "{'events': []}");
         try (StandIn node = new StandIn(target -> pages.getOrDefault(target.replaceAll(".*after=|&.*", ""), "{}"))) {
-            assertThat(AlertsCommand.allIds(TercetClient.of(List.of(node.url()), "t", null)))
+            assertThat(new AlertCopy(TercetClient.of(List.of(node.url()), "t", null)).eventsAfter(0))
+                    .map(AlertArchive.Mark::id)
                     .containsExactlyInAnyOrder(1L, 3L, 4L, 1_800_000_000_000L);
         }
     }

@@ -174,6 +174,7 @@ class ForgettingCommandsTest {
             case "/v1/lists/allow", "/v1/lists/watch" -> new Alerts.Numbers(List.of());
             case "/v1/alert-feed" ->
                 new Alerts.Feed(target.getQuery().contains("after=0") ? List.of(ALERT) : List.of(), "1");
+            case "/v1/alert-events" -> new Alerts.Events(List.of());
             case "/v1/alerts" -> new Alerts.Page(900, List.of(ALERT), null, Map.of(), Map.of());
             case "/v1/alerts/1" -> new Alerts.Details(900, ALERT, List.of(), List.of(), List.of());
             case "/v1/retention" -> new Privacy.Retention(policy.seconds(), 0, policy.eras(), 100, 1, "1");

@@ -1,5 +1,6 @@
 package dev.tercet.kafka;
 
+import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Operations;
 import dev.tercet.model.ErrorCode;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -63,9 +63,9 @@ public final class AlertTopic implements AutoCloseable {
     /**
      * The position of this cluster's last event in the topic, or 0.
      *
-     * @param inherited the ids of a restored cluster's alerts, which its origin may have sent
+     * @param inherited a restored cluster's events by the ids of their alerts, which its origin may have sent
      */
-    public long lastId(Set<Long> inherited) {
+    public long lastId(Map<Long, List<AlertArchive.Mark>> inherited) {
         try (Consumer<byte[], byte[]> consumer =
                 new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             List<TopicPartition> partitions = producer.partitionsFor(topic).stream()
@@ -81,7 +81,7 @@ public final class AlertTopic implements AutoCloseable {
             Consumer<byte[], byte[]> consumer,
             List<TopicPartition> partitions,
             Operations.Identity cluster,
-            Set<Long> inherited) {
+            Map<Long, List<AlertArchive.Mark>> inherited) {
         consumer.assign(partitions);
         long last = highestId(consumer, partitions, 1, cluster, inherited);
         return last == UNKNOWN ? highestId(consumer, partitions, Long.MAX_VALUE, cluster, inherited) : last;
@@ -93,7 +93,7 @@ public final class AlertTopic implements AutoCloseable {
             List<TopicPartition> partitions,
             long messages,
             Operations.Identity cluster,
-            Set<Long> inherited) {
+            Map<Long, List<AlertArchive.Mark>> inherited) {
         Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
         consumer.beginningOffsets(partitions)
                 .forEach((partition, first) ->
@@ -131,11 +131,14 @@ public final class AlertTopic implements AutoCloseable {
     }
 
     /**
-     * A restored cluster may go on in its origin's topic. Another cluster's id counts only if this one has that alert
-     * too. Any other, such as a drill's, says nothing about what has been sent. An inherited alert was raised at the
-     * position of its id.
+     * A restored cluster may go on in its origin's topic. Another cluster's message counts only if this one has that
+     * event too. Any other, such as a drill's, says nothing about what has been sent. An alert is raised only once, so
+     * that event is known even if the backup has not kept its position.
      */
-    static long idOf(ConsumerRecord<byte[], byte[]> message, Operations.Identity cluster, Set<Long> inherited) {
+    static long idOf(
+            ConsumerRecord<byte[], byte[]> message,
+            Operations.Identity cluster,
+            Map<Long, List<AlertArchive.Mark>> inherited) {
         String topic = message.topic();
         boolean isForeign = header(message, CLUSTER)
                 .filter(author -> !author.equals(cluster.name()))
@@ -151,13 +154,17 @@ public final class AlertTopic implements AutoCloseable {
             throw new TercetException(ErrorCode.CONFLICT, "the topic " + topic + " holds something other than alerts");
         }
         long id = Long.parseLong(key);
+        long position = header(message, POSITION).map(Long::valueOf).orElse(id);
         if (!isForeign) {
-            return header(message, POSITION).map(Long::valueOf).orElse(id);
+            return position;
         }
-        boolean isLater = header(message, EVENT)
-                .filter(event -> !event.equals(Alerts.Happening.RAISED.id()))
-                .isPresent();
-        return inherited.contains(id) && !isLater ? id : UNKNOWN;
+        String event = header(message, EVENT).orElse(Alerts.Happening.RAISED.id());
+        return inherited.getOrDefault(id, List.of()).stream()
+                .filter(own -> own.event().id().equals(event))
+                .filter(own -> own.event() == Alerts.Happening.RAISED || own.position() == position)
+                .mapToLong(AlertArchive.Mark::position)
+                .findFirst()
+                .orElse(UNKNOWN);
     }
 
     private static Optional<String> header(ConsumerRecord<byte[], byte[]> message, String name) {

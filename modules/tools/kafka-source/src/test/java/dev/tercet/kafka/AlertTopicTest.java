@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.AlertArchive.Mark;
+import dev.tercet.api.Alerts.Happening;
 import dev.tercet.api.Operations.Identity;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -19,10 +22,10 @@ class AlertTopicTest {
         var last = new ConsumerRecord<>("alerts", 0, 0, "500".getBytes(UTF_8), new byte[0]);
         last.headers().add("tercet.cluster", "first".getBytes(UTF_8));
 
-        assertThat(AlertTopic.idOf(last, new Identity("first", 0), Set.of())).isEqualTo(500);
-        assertThat(AlertTopic.idOf(last, new Identity("restored", 1_000), Set.of(500L)))
+        assertThat(AlertTopic.idOf(last, new Identity("first", 0), raised())).isEqualTo(500);
+        assertThat(AlertTopic.idOf(last, new Identity("restored", 1_000), raised(500L)))
                 .isEqualTo(500);
-        assertThatThrownBy(() -> AlertTopic.idOf(last, new Identity("new", 0), Set.of()))
+        assertThatThrownBy(() -> AlertTopic.idOf(last, new Identity("new", 0), raised()))
                 .hasMessageContaining("a topic of its own");
     }
 
@@ -30,7 +33,7 @@ class AlertTopicTest {
     void aRestoredClusterDoesNotResumeAfterTheAlertOfALaterDrill() {
         var last = new ConsumerRecord<>("alerts", 0, 0, "9001".getBytes(UTF_8), new byte[0]);
         last.headers().add("tercet.cluster", "drill".getBytes(UTF_8));
-        assertThat(AlertTopic.idOf(last, new Identity("restored", 1_000), Set.of(1L)))
+        assertThat(AlertTopic.idOf(last, new Identity("restored", 1_000), raised(1L)))
                 .isEqualTo(AlertTopic.UNKNOWN);
     }
 
@@ -38,7 +41,7 @@ class AlertTopicTest {
     void norAfterThatOfAnEarlierDrill() {
         var last = new ConsumerRecord<>("alerts", 0, 0, "901".getBytes(UTF_8), new byte[0]);
         last.headers().add("tercet.cluster", "drill".getBytes(UTF_8));
-        assertThat(AlertTopic.idOf(last, new Identity("restored", 1_000), Set.of(1L, 2L, 3L)))
+        assertThat(AlertTopic.idOf(last, new Identity("restored", 1_000), raised(1L, 2L, 3L)))
                 .isEqualTo(AlertTopic.UNKNOWN);
     }
 
@@ -47,6 +50,24 @@ class AlertTopicTest {
         assertThat(lastIdAmong("origin 1", "drill 901")).isEqualTo(1);
         assertThat(lastIdAmong("origin 1", "restored 1001", "drill 9001")).isEqualTo(1_001);
         assertThat(lastIdAmong("drill 901")).isZero();
+    }
+
+    @Test
+    void itResumesAfterAVerdictOnlyIfItHasInheritedThatOne() {
+        var last = new ConsumerRecord<>("alerts", 0, 0, "2".getBytes(UTF_8), new byte[0]);
+        last.headers().add("tercet.cluster", "origin".getBytes(UTF_8));
+        last.headers().add("tercet.event", "fraud".getBytes(UTF_8));
+        last.headers().add("tercet.position", "7".getBytes(UTF_8));
+        Identity restored = new Identity("restored", 1_000);
+
+        assertThat(AlertTopic.idOf(last, restored, Map.of(2L, List.of(new Mark(2, 7, Happening.FRAUD)))))
+                .isEqualTo(7);
+        assertThat(AlertTopic.idOf(last, restored, Map.of(2L, List.of(new Mark(2, 9_000, Happening.FRAUD)))))
+                .isEqualTo(AlertTopic.UNKNOWN);
+    }
+
+    private static Map<Long, List<Mark>> raised(Long... ids) {
+        return Stream.of(ids).map(id -> new Mark(id, id, Happening.RAISED)).collect(Collectors.groupingBy(Mark::id));
     }
 
     /** Each message is its author and its id. The restored cluster has inherited the alerts 1 to 3. */
@@ -67,6 +88,6 @@ class AlertTopicTest {
         };
         consumer.updateBeginningOffsets(Map.of(partition, 0L));
         consumer.updateEndOffsets(Map.of(partition, (long) messages.length));
-        return AlertTopic.lastId(consumer, List.of(partition), new Identity("restored", 1_000), Set.of(1L, 2L, 3L));
+        return AlertTopic.lastId(consumer, List.of(partition), new Identity("restored", 1_000), raised(1L, 2L, 3L));
     }
 }
