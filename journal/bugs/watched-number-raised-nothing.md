@@ -11,6 +11,6 @@ The scans remember the closing edges, so that the hour is longer than what the g
 
 On a busy network a watched number is not among the 10,000 that closed the most, so each scan then compares the counts of all watched numbers as well.
 
-**What remains.** A scan that is late skips that comparison, and departures in the same window can hide a closing from it. The memories are not stored, so a failover forgets the part of the hour that the graph cannot date.
+**What is still open.** A scan that is late skips that comparison, and departures in the same window can hide a closing from it. A scan also takes at most 200 watched numbers, which `DetectorTest.soDoHundredsInOneWindow` shows as a `@KnownBug`. Asking the tallies for the watched numbers' own surges, and carrying unread ones over to the next scan, has not been tried.
 
 **Tests.** `DetectorTest.tenTrianglesOfAWatchedNumberWithinAnHourRaiseAnAlertHoweverOldTheirOtherEdges` and `aWatchedNumberRaisesAnAlertAtItsOwnThresholdThoughThousandsHaveClosedMore`.

@@ -19,5 +19,10 @@
       <groupId>dev.tercet</groupId>
       <artifactId>tercet-query</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

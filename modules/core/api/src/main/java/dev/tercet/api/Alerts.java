@@ -174,6 +174,8 @@ public interface Alerts {
      * @param ifEdges the same, for the number of its edges, so that a verdict covers nothing that its author has not seen
      * @param editId any text that the client chooses anew for each edit, and sends again with its retries. Without it,
      *     each request counts as an edit of its own.
+     * @param ifMembers the edit fails with CONFLICT unless these are its members. That settles an {@code ifEdges} which an
+     *     erasure has made ambiguous.
      */
     record Edit(
             @Nullable State state,
@@ -182,13 +184,25 @@ public interface Alerts {
             @Nullable String ifOwner,
             @Nullable State ifState,
             @Nullable Integer ifEdges,
-            @Nullable String editId) {
+            @Nullable String editId,
+            @Nullable List<Long> ifMembers) {
+        public Edit(
+                @Nullable State state,
+                @Nullable String owner,
+                @Nullable String note,
+                @Nullable String ifOwner,
+                @Nullable State ifState,
+                @Nullable Integer ifEdges,
+                @Nullable String editId) {
+            this(state, owner, note, ifOwner, ifState, ifEdges, editId, null);
+        }
+
         public Edit(@Nullable State state, @Nullable String owner, @Nullable String note, @Nullable String ifOwner) {
             this(state, owner, note, ifOwner, null, null, null);
         }
 
         public Edit withId(String id) {
-            return new Edit(state, owner, note, ifOwner, ifState, ifEdges, id);
+            return new Edit(state, owner, note, ifOwner, ifState, ifEdges, id, ifMembers);
         }
     }
 

@@ -11,9 +11,6 @@ import java.util.Optional;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 @JsonPropertyOrder({"position", "what"})
 record Change(long position, Alerts.Happening what) {
-    /** Of an alert that is judged again and again, a receiver that is far behind gets the first and the latest. */
-    private static final int MAX_PER_ALERT = 20;
-
     static Optional<Alerts.Happening> between(Summary before, Summary after) {
         if (after.isClosed() && after.state() != before.state()) {
             return Optional.of(after.state() == Alerts.State.FRAUD ? Alerts.Happening.FRAUD : Alerts.Happening.BENIGN);
@@ -31,8 +28,6 @@ record Change(long position, Alerts.Happening what) {
         List<Change> all = new ArrayList<>(earlier);
         if (what == Alerts.Happening.GREW && all.getLast().what == what) {
             all.removeLast();
-        } else if (all.size() == MAX_PER_ALERT) {
-            all.remove(1);
         }
         all.add(this);
         return all;

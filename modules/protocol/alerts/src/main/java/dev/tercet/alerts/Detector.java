@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>It starts from {@link Clues}, and from {@link Suspects} among those who closed the most triangles.
  *   <li>Their contacts are read and searched for groups. A promising group's other members are then read too.
- *   <li>The {@link Judge} says which of them are rings.
+ *   <li>The {@link Judge} says which of them are rings, and watched numbers are held against their {@link Thresholds}.
  * </ol>
  */
 final class Detector {
@@ -93,7 +93,8 @@ final class Detector {
                 .toList();
         wasCutShort = clues.isFull();
         Neighbourhood neighbourhood = new Neighbourhood(leftOut);
-        Reading reading = new Reading(graph, tuning, offload, neighbourhood, stamp, since);
+        Function<Neighbourhood, Reading> readingOf = into -> new Reading(graph, tuning, offload, into, stamp, since);
+        Reading reading = readingOf.apply(neighbourhood);
         List<Answers.Subscriber> unread = Stream.concat(suspects.stream(), reading.counts(ends).stream())
                 .distinct()
                 .toList();
@@ -115,11 +116,14 @@ final class Detector {
                     : reading.counts(offload.run(() -> toRead(found, watched, neighbourhood)));
         }
         wasCutShort |= reading.wasCutShort();
-        List<Ring> rings = new Judge(offload, reading, neighbourhood, pace, windowStart, stamp)
-                .rings(groups, lists.thresholds(), clues);
+        List<Ring> rings =
+                new Judge(offload, reading, neighbourhood, pace, windowStart, stamp).rings(groups, watched, clues);
+        Thresholds thresholds = new Thresholds(tuning, offload, lists.thresholds(), windowStart, readingOf);
+        List<Ring> passed = thresholds.passed(neighbourhood, rings);
+        wasCutShort |= thresholds.wasCutShort();
         searched = seeds;
         searchedAt = stamp;
-        return rings;
+        return Stream.concat(rings.stream(), passed.stream()).toList();
     }
 
     /** Whether the last scan left out suspects or edges, because they cost too much. */

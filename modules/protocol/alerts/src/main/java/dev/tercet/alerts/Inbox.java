@@ -34,6 +34,9 @@ final class Inbox implements Alerts {
     /** Each edit copies the alert's whole page to every site. This keeps the text of a page under 1 MB. */
     private static final int MAX_NOTES_BYTES = 20_000;
 
+    /** Every event is kept for the readers that are behind. A ring's own growth makes at most two for each member. */
+    private static final int MAX_CHANGES = 1_000;
+
     private final Scheduler scheduler;
     private final long stampErrorMillis;
     private final Membership membership;
@@ -217,10 +220,7 @@ final class Inbox implements Alerts {
                     ErrorCode.CONFLICT,
                     "this alert has been marked as " + before.state().id() + " meanwhile");
         }
-        if (edit.ifEdges() != null && edit.ifEdges() != alert.links().size()) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT, "this alert's evidence has changed meanwhile; look at it again");
-        }
+        requireEvidenceAsSeen(alert, edit);
         long now = membership.clock().nowMillis();
         List<Note> notes = new ArrayList<>(alert.notes());
         String text = edit.note();
@@ -238,6 +238,10 @@ final class Inbox implements Alerts {
             history.add(new Note(author, now, owner.isEmpty() ? "Released" : "Assigned to " + owner));
         }
         if (state != before.state()) {
+            if (before.isClosed() && alert.changes().size() >= MAX_CHANGES) {
+                throw new TercetException(
+                        ErrorCode.CONFLICT, "this alert has had " + MAX_CHANGES + " events, so its verdict is final");
+            }
             history.add(new Note(author, now, StoredAlert.markedAs(state)));
         }
         List<Long> edits = Stream.concat(Stream.of(fingerprint), alert.edits().stream())
@@ -250,7 +254,24 @@ final class Inbox implements Alerts {
                 alert.historyWith(history),
                 edits,
                 alert.verdicts(),
-                alert.changes());
+                alert.changes(),
+                alert.earlierSizes());
+    }
+
+    private static void requireEvidenceAsSeen(StoredAlert alert, Edit edit) {
+        Integer edges = edit.ifEdges();
+        List<Long> members = edit.ifMembers();
+        if ((edges != null && edges != alert.links().size())
+                || (members != null
+                        && !Set.copyOf(members)
+                                .equals(Set.copyOf(alert.summary().members())))) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT, "this alert's evidence has changed meanwhile; look at it again");
+        } else if (edges != null && members == null && alert.earlierSizes().contains(edges)) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "this alert had as many edges before an erasure, and they were others; look at it again, and send if_members too");
+        }
     }
 
     /** It covers what the edit says, so that an id which is used again by mistake hides nothing. */

@@ -20,23 +20,20 @@ record Judge(
         long windowStart,
         long stamp) {
     /** Such a group has one chance in a thousand to appear anywhere by coincidence. */
-    private static final double MIN_SCORE = 3;
+    static final double MIN_SCORE = 3;
 
     /** About this many edges of a network make one group in which a coincidence could happen just now. */
     private static final int EDGES_PER_CHANCE = 10_000;
 
-    /**
-     * @param watched the threshold of each number on the watch-list
-     * @param clues learn which groups can rest
-     */
-    List<Ring> rings(List<Group> groups, Map<Long, Integer> watched, Clues clues) {
+    /** @param clues learn which groups can rest */
+    List<Ring> rings(List<Group> groups, Set<Long> watched, Clues clues) {
         List<Group> sudden =
                 offload.run(() -> groups.stream().filter(this::canBeJudged).toList());
         List<Group> stages = offload.run(() -> GroupSearch.stagesOf(sudden, neighbourhood, pace).stream()
                 .filter(stage -> canBeJudged(stage) && stage.isKnitEnough())
                 .toList());
         reading.sample(offload.run(() -> toSample(Stream.concat(sudden.stream(), stages.stream())
-                .filter(group -> group.isKnitEnough() || group.hasAnyOf(watched.keySet())))));
+                .filter(group -> group.isKnitEnough() || group.hasAnyOf(watched)))));
         List<Acquaintance> pasts = offload.run(() -> {
             sudden.forEach(group -> clues.rest(group, !group.isWhole(neighbourhood), windowStart, stamp));
             return Stream.concat(
@@ -52,23 +49,13 @@ record Judge(
                     .map(Acquaintance::group)
                     .collect(Collectors.toSet());
             List<Ring> rings = sudden.stream()
-                    .filter(group -> group.hasAnyOf(watched.keySet()) || ofStrangers.contains(group))
-                    .map(group -> ringOf(group, watched.keySet()))
+                    .filter(group -> group.hasAnyOf(watched) || ofStrangers.contains(group))
+                    .map(group -> ringOf(group, watched))
                     .collect(Collectors.toCollection(ArrayList::new));
             for (Group stage : stages) {
                 if (ofStrangers.contains(stage)
                         && rings.stream().noneMatch(ring -> ring.members().containsAll(stage.members()))) {
-                    rings.add(ringOf(stage, watched.keySet()));
-                }
-            }
-            for (long number : neighbourhood.read()) {
-                Integer threshold = watched.get(number);
-                if (threshold != null
-                        && rings.stream().noneMatch(ring -> ring.members().contains(number))) {
-                    WatchedTriangles closed = WatchedTriangles.of(number, neighbourhood, windowStart);
-                    if (closed.triangles().size() >= threshold) {
-                        rings.add(closed.ring(neighbourhood, MIN_SCORE));
-                    }
+                    rings.add(ringOf(stage, watched));
                 }
             }
             rings.sort(Comparator.comparingDouble(Ring::score).reversed());

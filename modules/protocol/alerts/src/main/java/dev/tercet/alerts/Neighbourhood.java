@@ -50,6 +50,11 @@ final class Neighbourhood {
         this.lastDate = lastDate;
     }
 
+    /** One that leaves out the same numbers, and of which nothing is read yet. */
+    Neighbourhood emptied() {
+        return new Neighbourhood(leftOut);
+    }
+
     /** A view for reading, in which later links are not recent, and are in no group. */
     Neighbourhood until(int date) {
         return new Neighbourhood(this, date);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -58,6 +59,44 @@ final class Reading {
             IntStream.range(0, rows.size()).forEach(i -> neighbourhood.add(numbers.get(i), rows.get(i)));
             return neighbourhood.toDate();
         }));
+    }
+
+    /** Reads all of these but the hubs, a piece at a time, and keeps only their links to one another. */
+    void readAmong(List<Answers.Subscriber> wanted) {
+        Set<Long> among = wanted.stream().map(Answers.Subscriber::subscriber).collect(Collectors.toSet());
+        List<List<Long>> pieces = new ArrayList<>();
+        long room = -1;
+        for (Answers.Subscriber one : wanted) {
+            if (one.contacts() > tuning.hubContacts) {
+                neighbourhood.leaveOut(one.subscriber());
+                continue;
+            } else if (one.contacts() > room) {
+                pieces.add(new ArrayList<>());
+                room = tuning.extraContacts;
+            }
+            pieces.getLast().add(one.subscriber());
+            room -= one.contacts();
+        }
+        long kept = 0;
+        for (List<Long> piece : pieces) {
+            if (kept > tuning.extraContacts) {
+                wasCutShort = true;
+                break;
+            }
+            List<List<Link>> rows = graph.contacts(stamp, since, piece, tuning.hubContacts);
+            kept += offload.run(() -> {
+                for (int i = 0; i < rows.size(); i++) {
+                    long number = piece.get(i);
+                    neighbourhood.add(
+                            number,
+                            rows.get(i).stream()
+                                    .filter(link -> among.contains(link.otherThan(number)))
+                                    .toList());
+                }
+                return piece.stream().mapToInt(neighbourhood::contactsOf).sum();
+            });
+        }
+        date(offload.run(neighbourhood::toDate));
     }
 
     /** Finds out about how many recent links these numbers have. */

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param links in the order in which they were added
  * @param edits the fingerprints of its latest edits, by which a retry is known
  * @param changes oldest first. One that was restored, or raised before format 9, was raised at the position of its id
+ * @param earlierSizes the numbers of links that it has had before. After an erasure it can have one again
  */
 record StoredAlert(
         Summary summary,
@@ -33,7 +34,10 @@ record StoredAlert(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Verdict> verdicts,
 
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Change> changes) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Change> changes,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> earlierSizes) {
     /** The author of what no analyst did. */
     private static final String CLUSTER = "Tercet";
 
@@ -58,6 +62,7 @@ record StoredAlert(
                         null,
                         null),
                 ring.links().stream().sorted(Link.OLDEST_FIRST).toList(),
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),
@@ -89,6 +94,7 @@ record StoredAlert(
                 details.history(),
                 List.of(),
                 details.verdicts().stream().map(Verdict::of).toList(),
+                List.of(),
                 List.of());
     }
 
@@ -154,7 +160,8 @@ record StoredAlert(
                 open.history,
                 edits,
                 open.verdicts,
-                changes);
+                changes,
+                earlierSizesAt(all.size()));
     }
 
     /** Adds the members and evidence of another alert about the same ring. */
@@ -178,7 +185,8 @@ record StoredAlert(
                 historyWith(List.of(new Alerts.Note(CLUSTER, stamp, line))),
                 edits,
                 verdicts,
-                changes);
+                changes,
+                earlierSizes);
     }
 
     private StoredAlert reopened(long stamp) {
@@ -195,7 +203,8 @@ record StoredAlert(
                 historyWith(List.of(new Alerts.Note(CLUSTER, stamp, line))),
                 edits,
                 Stream.concat(verdicts.stream(), Stream.of(verdict)).toList(),
-                changes);
+                changes,
+                earlierSizes);
     }
 
     /** Who gave the present verdict, and when. Many changes of owner can have pushed that out of the history. */
@@ -207,7 +216,7 @@ record StoredAlert(
     }
 
     StoredAlert with(List<Change> others) {
-        return new StoredAlert(summary, links, notes, history, edits, verdicts, others);
+        return new StoredAlert(summary, links, notes, history, edits, verdicts, others, earlierSizes);
     }
 
     /** Whether no analyst has worked on it. */
@@ -232,6 +241,15 @@ record StoredAlert(
                 erased.redact(history),
                 edits,
                 verdicts.stream().map(verdict -> verdict.without(erased, links)).toList(),
-                changes);
+                changes,
+                earlierSizesAt(kept.size()));
+    }
+
+    private List<Integer> earlierSizesAt(int size) {
+        return size == links.size()
+                ? earlierSizes
+                : Stream.concat(earlierSizes.stream(), Stream.of(links.size()))
+                        .distinct()
+                        .toList();
     }
 }

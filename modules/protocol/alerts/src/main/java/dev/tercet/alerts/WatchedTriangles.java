@@ -17,6 +17,7 @@ import java.util.TreeSet;
 record WatchedTriangles(long number, List<Triangle> triangles) {
     private static final long HOUR_MILLIS = 3_600_000;
 
+    /** @param arrived the stamp of its last edge, or {@link Link#OLD} if that was no live call, as in a backfill */
     record Triangle(long one, long other, Link closing, long arrived) {}
 
     /** The fullest hour that has an edge which arrived after the stamp. The number and its contacts must have been read.
@@ -31,11 +32,10 @@ record WatchedTriangles(long number, List<Triangle> triangles) {
                     List<Link> sides = neighbourhood.linksAmong(List.of(number, one, other));
                     Link closing = Collections.max(sides, Comparator.comparingInt(Link::date));
                     if (Dates.isLive(closing.date())) {
-                        triangles.add(new Triangle(
-                                one,
-                                other,
-                                closing,
-                                Collections.max(sides, Link.OLDEST_FIRST).stamp()));
+                        Link last = Collections.max(
+                                sides, Comparator.comparingLong(Link::stamp).thenComparingInt(Link::date));
+                        triangles.add(
+                                new Triangle(one, other, closing, Dates.isLive(last.date()) ? last.stamp() : Link.OLD));
                     }
                 }
             }
@@ -52,6 +52,15 @@ record WatchedTriangles(long number, List<Triangle> triangles) {
             fresh -= triangles.get(first).arrived > after ? 1 : 0;
         }
         return new WatchedTriangles(number, fullest);
+    }
+
+    long countOutside(List<Ring> rings) {
+        List<Ring> own =
+                rings.stream().filter(ring -> ring.members().contains(number)).toList();
+        return triangles.stream()
+                .filter(triangle -> own.stream()
+                        .noneMatch(ring -> ring.members().containsAll(List.of(triangle.one, triangle.other))))
+                .count();
     }
 
     /** The number and the corners of its latest triangles, as many as an alert holds. The reason names no number. */

@@ -3,6 +3,7 @@ package dev.tercet.alerts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DetectorTest {
@@ -182,6 +184,59 @@ class DetectorTest {
                 Lists.EMPTY.with(Alerts.ListName.WATCH, List.of(new Alerts.Listed(1, "nils", 0, "", threshold))));
         assertThat(raisedAt.apply(2)).map(Ring::members).containsExactly(List.of(1L, 100L, 101L, 200L, 201L));
         assertThat(raisedAt.apply(3)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 4000", "40, 150"})
+    void watchedNumbersPassTheirThresholdsAmongTheLastOfManyContacts(int watched, int contacts) {
+        Traffic traffic = new Traffic(5);
+        for (long number = 1; number <= watched; number++) {
+            long last = 10_000 * number + contacts;
+            for (long contact = last - contacts + 1; contact <= last; contact++) {
+                traffic.backfill(number, contact);
+            }
+            for (long one = last - 19; one < last; one += 2) {
+                traffic.call(one, one + 1, START + 1_000);
+            }
+        }
+        assertThat(scan(traffic, watching(watched)))
+                .map(ring -> ring.members().getFirst())
+                .containsExactlyInAnyOrderElementsOf(numbers(1, watched));
+    }
+
+    @Test
+    void aWatchedNumberPassesItsThresholdBesideARingOfItsOwn() {
+        Traffic traffic = tenTrianglesFor(1);
+        connect(traffic, List.of(1L, 2L, 3L), START + 1_000, 1);
+        assertThat(scan(traffic, watching(1))).anyMatch(ring -> ring.members().containsAll(numbers(1_000, 1_019)));
+    }
+
+    @Test
+    @KnownBug(page = "watched-number-raised-nothing", failsWith = "the watched numbers that raised an alert")
+    void soDoHundredsInOneWindow() {
+        assertThat(scan(tenTrianglesFor(300), watching(300)).size())
+                .as("the watched numbers that raised an alert")
+                .isEqualTo(300);
+    }
+
+    private static Traffic tenTrianglesFor(int watched) {
+        Traffic traffic = new Traffic(5);
+        for (long number = 1; number <= watched; number++) {
+            for (long one = 1_000 * number; one < 1_000 * number + 20; one += 2) {
+                traffic.backfill(number, one);
+                traffic.backfill(number, one + 1);
+                traffic.call(one, one + 1, START + 1_000);
+            }
+        }
+        return traffic;
+    }
+
+    private static Lists watching(int upTo) {
+        return Lists.EMPTY.with(
+                Alerts.ListName.WATCH,
+                numbers(1, upTo).stream()
+                        .map(number -> new Alerts.Listed(number, "nils", 0, ""))
+                        .toList());
     }
 
     @Test

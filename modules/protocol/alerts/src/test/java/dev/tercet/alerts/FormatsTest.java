@@ -20,7 +20,14 @@ class FormatsTest {
     @Test
     void aPageOfAlerts() {
         StoredAlert alert = new StoredAlert(
-                SUMMARY, List.of(new Link(2, 3, 4)), List.of(NOTE), List.of(NOTE), List.of(), List.of(), List.of());
+                SUMMARY,
+                List.of(new Link(2, 3, 4)),
+                List.of(NOTE),
+                List.of(NOTE),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
         String withoutChanges =
                 "bf66616c6572747381bf6773756d6d617279bf62696401676d656d6265727382020366666f726d656404677570"
                         + "6461746564056573636f7265fb401a00000000000066636c6f7365640766726561736f6e617265737461746564"

@@ -27,6 +27,7 @@ import dev.tercet.platform.tuning.Tuning;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -182,6 +183,62 @@ class AlertsTest {
         long part = list("a-1").getFirst().id().equals("1") ? 2 : 1;
         ask("b-1", alerts -> alerts.edit(part, new Alerts.Edit(null, null, "Written meanwhile", null), "kari"));
         assertThat(list("a-1")).hasSize(2);
+    }
+
+    @Test
+    void aVerdictCoversNoNewcomerWhoHasTakenAnErasedMembersPlace() {
+        start(29);
+        raise(0);
+        List<Long> seen = ring(0, 8);
+        List<Long> now = ring(0, 9).subList(1, 9);
+        world.machine("b-2").run(() -> engines.get("b-2").privacy().erase(List.of(seen.getFirst())));
+        world.runFor(SCANNED_MILLIS);
+        save(clique(now));
+        world.runFor(SCANNED_MILLIS);
+        assertThat(ask("a-1", alerts -> alerts.get(1)).edges()).hasSize(28);
+
+        for (List<Long> members : Arrays.asList(null, seen)) {
+            assertThatThrownBy(() -> judge(28, members)).hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+        }
+        assertThat(judge(28, now).alert().state()).isEqualTo(State.BENIGN);
+    }
+
+    private Alerts.Details judge(int edges, List<Long> members) {
+        return ask(
+                "b-1",
+                alerts -> alerts.edit(
+                        1, new Alerts.Edit(State.BENIGN, null, null, null, null, edges, null, members), "kari"));
+    }
+
+    @Test
+    void aReaderThatIsBehindGetsEveryVerdict() {
+        start(29);
+        raise(0);
+        for (int edit = 0; edit < 30; edit++) {
+            State state = edit % 2 == 0 ? State.FRAUD : State.OPEN;
+            ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(state, null, null, null), "kari"));
+        }
+        assertThat(ask("c-1", alerts -> alerts.events(0, 100)).events()).hasSize(31);
+    }
+
+    @Test
+    void aBackfillThatClosesAWatchedNumbersTrianglesRaisesNothing() {
+        start(29);
+        List<Long> numbers = ring(0, 13);
+        ask("c-1", alerts -> alerts.add(ListName.WATCH, numbers.getFirst(), "", "nils"));
+        Edges calls = new Edges(0);
+        Edges old = new Edges(0);
+        for (int i = 1; i < numbers.size(); i++) {
+            calls.add(numbers.getFirst(), numbers.get(i));
+            old.add(numbers.get(i), numbers.get(i % 12 + 1));
+        }
+        save(calls);
+        world.runFor(SCANNED_MILLIS);
+        world.await(send(new Ingest.Batch(null, 0, old)
+                .withCalledAt(world.nowMillis() - 30 * 86_400_000L)
+                .asBackfill()));
+        world.runFor(SCANNED_MILLIS);
+        assertThat(list("a-1")).isEmpty();
     }
 
     @Test

@@ -23,13 +23,13 @@ export const isColleagues = ({owner}) => Boolean(owner) && !isMe(owner);
  * Without a change, only the note is saved. Returns the {alert} if it has changed, and the {problem} in words if there was one.
  */
 export async function edit(seen, change) {
-  const {id, owner, state, edges} = seen;
+  const {id, owner, state, edges, members} = seen;
   const note = !change || isVerdict(change.state) || !isMe(change.owner) ? typedNote(id) : '';
   if (excessOf(note)) return {problem: `Alert ${id}, its note: ${excessOf(note)}`};
   let alert = null;
   try {
     if (change) {
-      const conditions = {if_owner: owner ?? '', if_state: state, ...(isVerdict(change.state) && {if_edges: edges.length})};
+      const conditions = {if_owner: owner ?? '', if_state: state, ...(isVerdict(change.state) && {if_edges: edges.length, if_members: members.join()})};
       alert = await send('PATCH', `/v1/alerts/${id}`, {...change, ...conditions, edit_id: newEditId()});
     }
     return {alert: note ? await saveNote(alert ?? seen, note) : alert};
@@ -40,13 +40,12 @@ export async function edit(seen, change) {
 
 /** Changes an alert that was chosen in the list, if it is still as it was then. Returns what went wrong, if anything. */
 export async function changeListed(listed, change) {
-  const {id, members, state, owner} = listed;
+  const {id, state, owner} = listed;
   if (isVerdict(state)) return `Alert ${id}: It is closed as ${state}. Open it and press Reopen to change that.`;
   if (!isVerdict(change.state)) return (await edit(listed, change)).problem;
   if (isColleagues(listed)) return `Alert ${id}: It belongs to ${owner}.`;
   try {
     const present = await get(`/v1/alerts/${id}`);
-    if (String(present.members) !== String(members)) return `Alert ${id}: Its members have changed.`;
     return (await edit({...listed, edges: present.edges}, change)).problem;
   } catch (problem) {
     return `Alert ${id}: ${explain(problem)}`;

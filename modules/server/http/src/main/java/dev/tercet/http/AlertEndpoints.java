@@ -131,10 +131,11 @@ final class AlertEndpoints {
     private Object edit(Exchange exchange, Parameters given) throws IOException {
         long id = id(given);
         Map<String, String> fields =
-                fields(exchange, "state", "owner", "note", "if_owner", "if_state", IF_EDGES, "edit_id");
+                fields(exchange, "state", "owner", "note", "if_owner", "if_state", IF_EDGES, "if_members", "edit_id");
         String state = fields.get("state");
         String ifState = fields.get("if_state");
         String ifEdges = fields.get(IF_EDGES);
+        String ifMembers = fields.get("if_members");
         Alerts.Edit edit = new Alerts.Edit(
                 state == null ? null : state(state),
                 fields.get("owner"),
@@ -142,7 +143,13 @@ final class AlertEndpoints {
                 fields.get("if_owner"),
                 ifState == null ? null : state(ifState),
                 ifEdges == null ? null : (int) Parameters.parse(IF_EDGES, ifEdges, 0, Integer.MAX_VALUE),
-                emptyAsNull(fields.get("edit_id")));
+                emptyAsNull(fields.get("edit_id")),
+                ifMembers == null
+                        ? null
+                        : Stream.of(ifMembers.split(","))
+                                .filter(member -> !member.isEmpty())
+                                .map(member -> Parameters.parse("if_members", member.strip(), 1, Long.MAX_VALUE))
+                                .toList());
         Edited edited = new Edited(Long.toString(id), edit.state(), edit.owner(), edit.note() != null);
         audit.recordWithinQuota(exchange.token(), exchange.client(), "edit alert", edited);
         return shown(exchange, alerts.edit(id, edit, exchange.token().name()));
@@ -185,20 +192,32 @@ final class AlertEndpoints {
     }
 
     private Alerts.Numbers shown(Exchange exchange, Alerts.Numbers list) {
-        audit.lookUp(
-                exchange.token(),
-                exchange.client(),
+        recordShown(
+                exchange,
                 "lists",
                 list.numbers().stream().map(Alerts.Listed::subscriber).toList());
         return list;
     }
 
     private void record(Exchange exchange, List<Alerts.Alert> shown) {
-        audit.lookUp(
-                exchange.token(),
-                exchange.client(),
+        recordShown(
+                exchange,
                 "alerts",
                 shown.stream().flatMap(alert -> alert.members().stream()).toList());
+    }
+
+    /** The reply to a change is recorded when that has been made, so it must not end as a refusal. */
+    private void recordShown(Exchange exchange, String action, List<Long> numbers) {
+        if (exchange.method().equals("GET")) {
+            audit.lookUp(exchange.token(), exchange.client(), action, numbers);
+            return;
+        }
+        try {
+            audit.lookUpWhateverTheQuota(exchange.token(), exchange.client(), action, numbers);
+        } catch (TercetException unrecorded) {
+            throw new TercetException(
+                    ErrorCode.IN_DOUBT, "the change is saved, but cannot be shown: " + unrecorded.getMessage());
+        }
     }
 
     /** Reads a JSON object of strings, in which null stands for the empty string. A misspelt name is refused. */

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +64,15 @@ final class AuditLog {
      * left out, because a console asks for the same ones every few seconds. Fails if the line cannot be written in time.
      */
     void lookUp(Token token, String client, String action, List<Long> numbers) {
+        lookUp(token, client, action, numbers, line -> writeWithinQuota(token, line));
+    }
+
+    /** For a request that has just had a line within the quota. */
+    void lookUpWhateverTheQuota(Token token, String client, String action, List<Long> numbers) {
+        lookUp(token, client, action, numbers, this::write);
+    }
+
+    private void lookUp(Token token, String client, String action, List<Long> numbers, Consumer<Line> write) {
         RecentLookUps.Asker asker = RecentLookUps.Asker.of(token.id(), client, action, clock.millis());
         if (notRecent(asker, numbers).isEmpty()) {
             return;
@@ -71,7 +81,7 @@ final class AuditLog {
             // Another request may have recorded them meanwhile.
             List<Long> fresh = notRecent(asker, numbers);
             if (!fresh.isEmpty()) {
-                writeWithinQuota(token, line(token, client, action, fresh));
+                write.accept(line(token, client, action, fresh));
                 synchronized (recent) {
                     fresh.forEach(number -> recent.add(asker, number));
                 }

@@ -102,6 +102,25 @@ class AuditTest extends Served {
     }
 
     @Test
+    void aChangeThatUsesUpTheQuotaIsNotRefusedOnceItIsMade() throws IOException {
+        restartWith(new Limits(200, 64 << 20, 16, 12, 8, 1, 60_000, 200));
+        String anna = issuer.issue("anna", Role.ANALYST).token();
+        assertThat(call("PATCH /v1/alerts/7", anna).status()).isEqualTo(200);
+        assertThat(entries("anna")).map(AuditTest::act).anyMatch(act -> act.startsWith("alerts["));
+        assertThat(call("PATCH /v1/alerts/7", anna).field("code")).isEqualTo("quota_exceeded");
+        assertThat(cluster.alerts.asked).hasSize(1);
+    }
+
+    @Test
+    void norIsOneAfterWhichTheLogFails() throws IOException {
+        cluster.alerts.whileEditing = () -> assertThat(folder.resolve("audit")
+                        .toFile()
+                        .renameTo(folder.resolve("away").toFile()))
+                .isTrue();
+        assertThat(call("PATCH /v1/alerts/7", operator).field("code")).isEqualTo("in_doubt");
+    }
+
+    @Test
     void recordsEveryChangeInItsOrder() throws IOException {
         String anna = issuer.issue("anna", Role.ANALYST).token();
         for (String change : List.of(

@@ -20,6 +20,7 @@ final class FakeAlerts implements Alerts {
 
     volatile boolean quorum = true;
     volatile Numbers numbers = new Numbers(List.of(new Listed(71, "nils", 3_000, "")));
+    volatile Runnable whileEditing = () -> {};
     volatile Runnable whileListing = () -> {};
 
     @Override
@@ -46,6 +47,7 @@ final class FakeAlerts implements Alerts {
     @Override
     public Details edit(long id, Edit edit, String author) {
         asked.add(edit);
+        whileEditing.run();
         return DETAILS;
     }
 

@@ -55,6 +55,9 @@ public final class AlertTuning extends DerivedSection {
     /** One read has room for this many more, which is enough for several rings whose members call widely. */
     public final int extraContacts = 100_000;
 
+    /** For watched numbers, a scan reads a hub's worth of further numbers this often. More would make all scans late. */
+    public final int watchedRounds = 4;
+
     /** An alert that has been quiet for this long takes nothing more in. */
     public final long quietMillis = DAY_MILLIS;
 
