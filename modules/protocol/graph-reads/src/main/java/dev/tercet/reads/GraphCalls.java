@@ -65,13 +65,25 @@ public final class GraphCalls {
     /** @param next the shard, counted within the part, the key and the neighbour to go on from; null at the end */
     public record ScannedEdges(long[] ends, long @Nullable [] next) {}
 
-    /** For the edges that a scan up to that place has listed, or would list now, and that changed after {@code since}. */
+    /**
+     * For the changes of those edges that a scan up to that place has listed, or would list now.
+     *
+     * @param most the list may pass the scan's limit to finish an epoch, but never this
+     */
+    public record ListChanges(ScanEdges upTo, EdgeChanges.Place after, int most, boolean withValues) {}
+
+    /** The same in a cluster of format 9, where a page cannot end within an epoch. */
     public record ScanChanges(ScanEdges upTo, long since, boolean withValues) {}
 
     /** @param through it has all changes up to this epoch; an edge is listed each time that it arrived or departed */
     public record ChangedEdges(long[] ends, long through) {}
 
-    public static final Rpc<ScanChanges, ChangedEdges> CHANGES =
+    /** From this format on, every node knows {@link #CHANGES}. */
+    public static final int CHANGES_FORMAT = 10;
+
+    public static final Rpc<ListChanges, EdgeChanges.Listed> CHANGES =
+            new Rpc<>("graph.list-changes", ListChanges.class, EdgeChanges.Listed.class);
+    public static final Rpc<ScanChanges, ChangedEdges> CHANGES_IN_WHOLE_EPOCHS =
             new Rpc<>("graph.changes", ScanChanges.class, ChangedEdges.class);
     public static final Rpc<ListTriangles, Triangles> TRIANGLES =
             new Rpc<>("duty.triangles", ListTriangles.class, Triangles.class);

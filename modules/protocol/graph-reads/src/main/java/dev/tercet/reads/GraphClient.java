@@ -56,7 +56,15 @@ public final class GraphClient {
         return hedge.call(nearest.graphs(ask.part(), ask.epoch()), GraphCalls.AGES, _ -> ask, withPart);
     }
 
-    public GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
+    public GraphCalls.ChangedEdges changesInWholeEpochs(GraphCalls.ScanChanges ask) {
+        return hedge.call(
+                nearest.graphs(ask.upTo().part(), ask.upTo().epoch()),
+                GraphCalls.CHANGES_IN_WHOLE_EPOCHS,
+                _ -> ask,
+                withPart);
+    }
+
+    public EdgeChanges.Listed changes(GraphCalls.ListChanges ask) {
         return hedge.call(
                 nearest.graphs(ask.upTo().part(), ask.upTo().epoch()), GraphCalls.CHANGES, _ -> ask, withPart);
     }

@@ -46,6 +46,9 @@ public final class GraphReads {
         network.serve(GraphCalls.SCAN, ask -> reader(ask.part()).edges(ask));
         network.serve(GraphCalls.AGES, ask -> reader(ask.part()).edgesWithAges(ask));
         network.serve(GraphCalls.CHANGES, ask -> reader(ask.upTo().part()).changes(ask));
+        network.serve(
+                GraphCalls.CHANGES_IN_WHOLE_EPOCHS,
+                ask -> reader(ask.upTo().part()).changesInWholeEpochs(ask));
         network.serve(GraphCalls.TRIANGLES, this::triangles);
         network.serve(GraphCalls.EDGES, this::edges);
         network.serve(GraphCalls.CONTACTS, this::contacts);

@@ -1,12 +1,10 @@
 package dev.tercet.reads;
 
-import dev.tercet.api.ExportTable;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.graph.Calendar;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Shard;
-import dev.tercet.graph.Value;
 import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
@@ -26,7 +24,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.LongStream;
 
 /**
  * Reads one replica of a part at an epoch. It takes {@link Excerpt}s while the shards are locked, and moves them to the
@@ -34,9 +31,7 @@ import java.util.stream.LongStream;
  * for no longer than one turn.
  */
 final class PartReader {
-    /** A range of changes is read in this many stretches, after any of which a reply may end. */
-    private static final int STRETCHES = 32;
-
+    private final Platform platform;
     private final Scheduler scheduler;
     private final QueryTuning tuning;
     private final long pollMillis;
@@ -51,6 +46,7 @@ final class PartReader {
     private int readers;
 
     PartReader(Platform platform, ReadBudget budget, ClusterState state, Part part, Function<Part, PartStore> stores) {
+        this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().query();
         this.pollMillis = platform.tuning().deadlines().pollMillis;
@@ -121,45 +117,18 @@ final class PartReader {
         });
     }
 
-    /** Ends with the stretch of epochs that takes it past the limit. */
-    GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
-        long epoch = ask.upTo().epoch();
-        requireSameCounters(ask.since(), epoch);
-        return admit(epoch, (store, read) -> {
-            EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask.upTo(), epoch);
-            LongStream.Builder rows = LongStream.builder();
-            int[] listed = {0};
-            Settings settings = state.record().settings();
-            Calendar calendar = new Calendar(state.pastRules(epoch).retention(), settings, store.grouping());
-            Dates shown = Dates.shownAt(settings.stampOf(epoch));
-            long stretch = Math.ceilDiv(epoch - ask.since(), STRETCHES);
-            long through = ask.since();
-            while (through < epoch && listed[0] < ask.upTo().limit()) {
-                long after = through;
-                through = Math.min(epoch, after + stretch);
-                store.scan(
-                        after,
-                        through,
-                        reads::hasReached,
-                        read,
-                        changes -> reads.forEachEarlier(changes, (key, neighbour, change) -> {
-                            boolean flips = Value.flips(change) && !changes.isOfAges();
-                            if (!flips && !ask.withValues()) {
-                                return;
-                            }
-                            listed[0]++;
-                            rows.add(store.sharding().number(key)).add(neighbour);
-                            if (ask.withValues()) {
-                                long seen = calendar.lastSeenAfter(
-                                        key, neighbour, change, changes.half().epoch(), epoch);
-                                rows.add(flips && changes.removes() ? ExportTable.NONE : settings.stampOf(seen))
-                                        .add(flips ? Dates.stampOf(shown.fade(Value.date(change))) : ExportTable.NONE);
-                            }
-                        }));
-            }
+    EdgeChanges.Listed changes(GraphCalls.ListChanges ask) {
+        return readChanges(
+                ask.after().epoch() - 1, ask.upTo(), log -> log.after(ask.after(), ask.most(), ask.withValues()));
+    }
 
-            return new GraphCalls.ChangedEdges(rows.build().toArray(), through);
-        });
+    GraphCalls.ChangedEdges changesInWholeEpochs(GraphCalls.ScanChanges ask) {
+        return readChanges(ask.since(), ask.upTo(), log -> log.inWholeEpochs(ask.since(), ask.withValues()));
+    }
+
+    private <T> T readChanges(long since, GraphCalls.ScanEdges upTo, Function<ChangeReads, T> work) {
+        requireSameCounters(since, upTo.epoch());
+        return admit(upTo.epoch(), (store, read) -> work.apply(new ChangeReads(platform, state, store, read, upTo)));
     }
 
     /** An edge that has gone to a part which an export has already passed is not among that part's changes. */

@@ -2,9 +2,13 @@ package dev.tercet.query;
 
 import dev.tercet.api.ExportTable;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.FanOut;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.reads.EdgeChanges;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
 import dev.tercet.tally.TallyCalls;
@@ -12,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exports one part after another: subscribers from its tally, and edges from its shards. Parts are fixed, and their
@@ -19,8 +25,11 @@ import java.util.function.BiFunction;
  *
  * <pre>
  * position = index among all parts | step to the share's next part | the part's own position | move?
- * move     = the epoch moved from | the part whose changes are being listed | the epoch that those have reached
+ * move     = the epoch moved from | the first part whose changes are being listed | the last epoch that is listed whole
+ *          | the edge after which the next epoch goes on (2)
  * </pre>
+ *
+ * A move that has begun in a cluster of format 9 has no such edge.
  */
 final class PartScan implements ExportSource {
     private static final int KEY_BITS = 50;
@@ -28,13 +37,20 @@ final class PartScan implements ExportSource {
     private static final int SUBSCRIBER_FIELDS = 2;
     private static final int EDGE_FIELDS = 3;
     private static final int MOVE_AT = HEAD + EDGE_FIELDS;
-    private static final int MOVE_FIELDS = 3;
+    private static final int MOVE_FIELDS = 5;
+    private static final int MOVE_FIELDS_OF_FORMAT_9 = 3;
 
+    private final Scheduler scheduler;
+    private final int mostChanges;
+    private final FanOut fanOut;
     private final ClusterState state;
     private final TallyClient tallies;
     private final GraphClient graphs;
 
-    PartScan(ClusterState state, TallyClient tallies, GraphClient graphs) {
+    PartScan(Platform platform, ClusterState state, TallyClient tallies, GraphClient graphs) {
+        this.scheduler = platform.scheduler();
+        this.mostChanges = platform.tuning().query().changesPerPage;
+        this.fanOut = new FanOut(platform);
         this.state = state;
         this.tallies = tallies;
         this.graphs = graphs;
@@ -51,7 +67,7 @@ final class PartScan implements ExportSource {
             return Optional.empty();
         }
         requireValid(position, MOVE_AT);
-        return Optional.of(withMove(position, fromEpoch, position[0] % position[1], fromEpoch));
+        return Optional.of(beginMove(position, fromEpoch, position[0] % position[1]));
     }
 
     @Override
@@ -62,7 +78,7 @@ final class PartScan implements ExportSource {
         }
         long[] end = startOf(share, shares, EDGE_FIELDS);
         end[HEAD] = state.record().settings().shardsPerPart();
-        return withMove(end, fromEpoch, share, fromEpoch);
+        return beginMove(end, fromEpoch, share);
     }
 
     @Override
@@ -104,29 +120,81 @@ final class PartScan implements ExportSource {
         });
     }
 
+    /**
+     * A hub's entries move between the parts of a duty. So the ages of those parts are listed together, in the order of
+     * time. Among the changes of the table of edges the order does not matter.
+     */
     private Page changes(long epoch, long[] position, int limit, boolean withValues) {
-        requireValid(position, MOVE_AT + MOVE_FIELDS);
-        long fromEpoch = position[MOVE_AT];
-        long index = position[MOVE_AT + 1];
+        boolean isOfFormat9 = position.length == MOVE_AT + MOVE_FIELDS_OF_FORMAT_9;
+        requireValid(position, isOfFormat9 ? position.length : MOVE_AT + MOVE_FIELDS);
+        List<Part> parts = parts();
+        long first = position[MOVE_AT + 1];
         long since = position[MOVE_AT + 2];
-        if (index > position[0] || position[0] >= parts().size() || since > epoch) {
+        if (first > position[0] || position[0] >= parts.size() || since > epoch) {
             throw Exporter.badCursor();
         }
-        Part part = parts().get((int) index);
-        boolean isAtEnd = position[HEAD] == state.record().settings().shardsPerPart();
-        GraphCalls.ScanEdges upTo = index == position[0] && !isAtEnd
+        List<Integer> together = IntStream.rangeClosed((int) first, (int) (withValues ? position[0] : first))
+                .filter(index -> (index - first) % position[1] == 0
+                        && parts.get(index).duty() == parts.get((int) first).duty())
+                .boxed()
+                .toList();
+        if (isOfFormat9) {
+            return changesInWholeEpochs(epoch, position, together, limit, withValues);
+        }
+        var after = new EdgeChanges.Place(since + 1, position[MOVE_AT + 3], position[MOVE_AT + 4]);
+        int each = Math.ceilDiv(limit, together.size());
+        int most = Math.ceilDiv(mostChanges, together.size());
+        List<EdgeChanges.Listed> lists = fanOut.each(
+                together,
+                index -> graphs.changes(
+                        new GraphCalls.ListChanges(upTo(position, index, epoch, each), after, most, withValues)));
+        record Merged(long[] rows, EdgeChanges.Place through) {}
+        Merged found = scheduler.offload(() -> {
+            EdgeChanges all = EdgeChanges.merge(lists);
+            return new Merged(withValues ? all.ages() : all.edges(), all.through());
+        });
+        EdgeChanges.Place through = found.through;
+        return new Page(
+                found.rows,
+                through.epoch() <= epoch
+                        ? withMove(position, first, through.epoch() - 1, through.smaller(), through.larger())
+                        : afterChangesOf(together.getLast(), position));
+    }
+
+    private Page changesInWholeEpochs(
+            long epoch, long[] position, List<Integer> together, int limit, boolean withValues) {
+        if (together.size() > 1) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "until the upgrade is finalized, an export of ages can be moved on only if each share is one of the "
+                            + parts().size() + " parts");
+        }
+        int index = together.getFirst();
+        GraphCalls.ChangedEdges found = graphs.changesInWholeEpochs(
+                new GraphCalls.ScanChanges(upTo(position, index, epoch, limit), position[MOVE_AT + 2], withValues));
+        return new Page(
+                found.ends(),
+                found.through() < epoch ? withMove(position, index, found.through()) : afterChangesOf(index, position));
+    }
+
+    /** How far the export has read a part. */
+    private GraphCalls.ScanEdges upTo(long[] position, int index, long epoch, int limit) {
+        Part part = parts().get(index);
+        return index == position[0] && !isAtEnd(position)
                 ? scanFrom(part, epoch, Arrays.copyOfRange(position, HEAD, MOVE_AT), limit)
                 : new GraphCalls.ScanEdges(
                         part, epoch, state.record().settings().shardsPerPart(), 0, 0, limit);
-        GraphCalls.ChangedEdges found = graphs.changes(new GraphCalls.ScanChanges(upTo, since, withValues));
-        if (found.through() < epoch) {
-            return new Page(found.ends(), withMove(position, fromEpoch, index, found.through()));
+    }
+
+    private long @Nullable [] afterChangesOf(int index, long[] position) {
+        if (index < position[0]) {
+            return withMove(position, index + position[1], position[MOVE_AT]);
         }
-        return new Page(
-                found.ends(),
-                index < position[0]
-                        ? withMove(position, fromEpoch, index + position[1], fromEpoch)
-                        : isAtEnd ? null : Arrays.copyOf(position, MOVE_AT));
+        return isAtEnd(position) ? null : Arrays.copyOf(position, MOVE_AT);
+    }
+
+    private boolean isAtEnd(long[] position) {
+        return position[HEAD] == state.record().settings().shardsPerPart();
     }
 
     private GraphCalls.ScanEdges scanFrom(Part part, long epoch, long[] from, int limit) {
@@ -166,9 +234,17 @@ final class PartScan implements ExportSource {
         }
     }
 
-    private static long[] withMove(long[] position, long... move) {
-        long[] moving = Arrays.copyOf(position, MOVE_AT + MOVE_FIELDS);
-        System.arraycopy(move, 0, moving, MOVE_AT, MOVE_FIELDS);
+    private long[] beginMove(long[] position, long fromEpoch, long firstPart) {
+        int fields = state.record().format() < GraphCalls.CHANGES_FORMAT ? MOVE_FIELDS_OF_FORMAT_9 : MOVE_FIELDS;
+        long[] moving = Arrays.copyOf(position, MOVE_AT + fields);
+        moving[MOVE_AT] = fromEpoch;
+        return withMove(moving, firstPart, fromEpoch);
+    }
+
+    /** @param progress the fields that follow the epoch moved from. The rest are 0. */
+    private static long[] withMove(long[] position, long... progress) {
+        long[] moving = Arrays.copyOf(Arrays.copyOf(position, MOVE_AT + 1), position.length);
+        System.arraycopy(progress, 0, moving, MOVE_AT + 1, progress.length);
         return moving;
     }
 

@@ -53,6 +53,9 @@ public final class QueryTuning extends DerivedSection {
     /** The same for the entries of long rows, which take a millisecond or two to unpack or look up. */
     public final int entriesPerTurn = shrink(32_768, 48);
 
+    /** A page of an export that is moved on has at most so many changed edges. They take 6 MB of the heap. */
+    public final int changesPerPage = entriesPerTurn;
+
     /** A change log is indexed in blocks of this many epochs, for readers who go back further than two of them. */
     public final long indexBlockEpochs = shrink(128L, 8L);
 
