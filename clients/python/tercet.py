@@ -547,7 +547,7 @@ class Client:
 
     def _ask(self, path, **query):
         query = {name: value for name, value in query.items() if value is not None}
-        if "at" not in query:
+        if "at" not in query and "cursor" not in query:
             query["min_watermark"] = self.watermark
         if self._local:
             query["consistency"] = "local"

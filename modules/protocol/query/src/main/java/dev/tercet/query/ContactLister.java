@@ -20,7 +20,7 @@ final class ContactLister {
     }
 
     Answers.ContactPage page(long number, int limit, @Nullable String cursor, Moment moment) {
-        Moment asked = moment;
+        Watermarks.Mark mark;
         long after = 0;
         if (cursor != null) {
             if (!cursor.matches("\\d{1,15}-\\d{1,15}-\\d{1,15}")) {
@@ -28,10 +28,11 @@ final class ContactLister {
             }
             String[] fields = cursor.split("-", -1);
             watermarks.requireOwnCursor(Long.parseLong(fields[2]));
-            asked = new Moment(moment.local(), 0, Long.parseLong(fields[0]), moment.timeoutMs());
+            mark = watermarks.resolvePage(Long.parseLong(fields[0]), moment);
             after = Long.parseLong(fields[1]);
+        } else {
+            mark = watermarks.resolve(moment);
         }
-        Watermarks.Mark mark = watermarks.resolve(asked);
         watermarks.requireHistory(mark.stamp());
         // One extra contact is fetched, to find out whether a full page is the last.
         Contacts.Contact[] found = contacts.of(new long[] {number}, mark.epoch(), mark.epoch(), after, limit + 1)

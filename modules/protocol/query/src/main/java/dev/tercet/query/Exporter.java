@@ -125,7 +125,8 @@ final class Exporter {
             }
         } else {
             Cursor cursor = movedTo(moment, Cursor.parse(table, Objects.requireNonNull(cursorText)));
-            mark = resolve(cursor, moment);
+            watermarks.requireOwnCursor(cursor.cluster);
+            mark = watermarks.resolvePage(cursor.stamp, moment);
             after = cursor.position;
         }
         ExportSource.Page page = reader.read(mark, after, share.matches());

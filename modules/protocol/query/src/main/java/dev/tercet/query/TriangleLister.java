@@ -56,8 +56,8 @@ final class TriangleLister {
         } else if (cursor != null) {
             watermarks.requireOwnCursor(cursor.cluster());
         }
-        Watermarks.Mark mark = watermarks.resolve(
-                cursor == null ? moment : new Moment(moment.local(), 0, cursor.stamp(), moment.timeoutMs()));
+        Watermarks.Mark mark =
+                cursor == null ? watermarks.resolve(moment) : watermarks.resolvePage(cursor.stamp(), moment);
         watermarks.requireHistory(mark.stamp());
         Corners place = cursor == null ? Corners.START : new Corners(cursor.low(), cursor.high());
         // One extra triangle is fetched, to find out whether a full page is the last.

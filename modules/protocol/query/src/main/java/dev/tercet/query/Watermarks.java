@@ -52,6 +52,17 @@ final class Watermarks {
                 : new Mark(settings.epochAt(moment.at()), moment.at());
     }
 
+    /** For a later page, which is at its cursor's stamp. Fails with BAD_REQUEST if the moment asks for another. */
+    Mark resolvePage(long stamp, Moment moment) {
+        if (moment.at() == null ? moment.minWatermark() > stamp : moment.at() != stamp) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "all pages of this cursor are at " + stamp + "; leave out "
+                            + (moment.at() == null ? "min_watermark" : "at") + ", or start again without the cursor");
+        }
+        return resolve(new Moment(moment.local(), 0, stamp, moment.timeoutMs()));
+    }
+
     /** Goes into every cursor, since a restored cluster has other rows at the same watermark. It does not give the seed away. */
     long clusterTag() {
         return Numbers.hash(2, state.record().seed()) >>> Integer.SIZE;

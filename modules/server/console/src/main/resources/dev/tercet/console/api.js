@@ -25,11 +25,11 @@ export const isLocal = () => local;
 
 export const status = () => get('/v1/status', {}, STATUS_TIMEOUT_MS);
 
-/** Never answers at a T below one that this tab has seen, unless `at` asks for it. */
+/** Never answers at a T below one that this tab has seen, unless `at` or a cursor asks for it. */
 export async function ask(path, parameters = {}) {
   const consistency = local ? 'local' : null;
   try {
-    const answer = await get(path, {...parameters, consistency, min_watermark: highestWatermark});
+    const answer = await get(path, {...parameters, consistency, min_watermark: parameters.cursor ? null : highestWatermark});
     highestWatermark = Math.max(highestWatermark, answer.watermark);
     sessionStorage.setItem('watermark', highestWatermark);
     return answer;

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * Nodes whose site is not given are taken to be of one site.
  */
 public final class TercetClient extends Requests {
+    /** Such a page stays at the T of the first. A cursor with an encoded slash only names a share. */
+    private static final Pattern LATER_PAGE = Pattern.compile("&cursor=(?!\\d+%2F)");
+
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
     private final Rotation nodes;
@@ -286,7 +290,7 @@ public final class TercetClient extends Requests {
 
     @Override
     <T> T ask(String target, Moment moment, Class<T> type, ToLongFunction<T> watermark) {
-        long least = Math.max(moment.minWatermark(), highest.get());
+        long least = Math.max(moment.minWatermark(), LATER_PAGE.matcher(target).find() ? 0 : highest.get());
         Moment asked = new Moment(moment.local(), least, moment.at(), moment.timeoutMs());
         Moment local = new Moment(true, least, moment.at(), moment.timeoutMs());
         T answer = failingOver(

@@ -1,0 +1,13 @@
+# A later page ignored `min_watermark` and `at`
+
+**Found by** a tester, on real processes. The second page of contacts, of triangles or of an export was asked for with a newer batch's stamp as `min_watermark`, and came at the first page's T.
+
+**Cause.** Each listing built a new moment from its cursor, and dropped what the caller had asked for.
+
+**Fix.** All pages must have one T, so `Watermarks.resolvePage` refuses a `min_watermark` beyond it, and any other `at` that does not move an export on. Our clients and the console no longer add their newest T to a later page.
+
+**Cost.** An older library that asks something else between two pages now gets a 400 for the second.
+
+**What was left as it is.** `at` comes before `min_watermark`, which then only waits. The released Java client sends its newest T with every `at`, so a refusal would have stopped its backups and exports in the middle of an upgrade. A caller who names a stamp gets just that stamp.
+
+**Test.** `MovedExportTest.aLaterPageIsRefusedRatherThanGivenAtAnotherMomentThanWasAskedFor`.
