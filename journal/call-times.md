@@ -4,6 +4,8 @@
 
 ## Order
 
+Since format 10, [an earlier call lowers the date](first-calls.md), and the scratch file and the rounds below are gone.
+
 | Option | Cost | Outcome |
 |---|---|---|
 | Begin a new batch whenever the minute changes | A batch for each row of a shuffled file, and a repeat may come before its first call | Only the Java `Producer` does this, for callers who add in order |

@@ -20,6 +20,11 @@ public interface Arrivals {
 
     int latestDate();
 
+    /** Whether the records may change the dates of edges that are there already. */
+    default boolean changesDates() {
+        return true;
+    }
+
     Edges records(int pass);
 
     void forEach(int pass, Visitor visitor);

@@ -125,6 +125,11 @@ final class Entries {
         return index + 1 == size() || key(index + 1) != key(index) ? index + 1 : rowStart(index + 2, key(index) + 1);
     }
 
+    boolean contains(long key, long neighbour) {
+        int from = LongList.lowerBound(keys.values, 0, size(), key);
+        return Arrays.binarySearch(neighbours.values, from, rowStart(from, key + 1), neighbour) >= 0;
+    }
+
     /** The key's neighbours. */
     long[] row(long key) {
         int from = LongList.lowerBound(keys.values, 0, size(), key);

@@ -69,13 +69,36 @@ final class Erasures {
         }
         Edges admitted = new Edges(records.size());
         for (int i = 0; i < records.size(); i++) {
-            if (!anyOf(records.first(i), records.second(i), (pending, _) -> pending.epoch() == epoch)) {
+            if (!drops(records.first(i), records.second(i))) {
                 admitted.add(records.first(i), records.second(i));
                 spare(group, records.first(i), records.second(i));
                 spare(group, records.second(i), records.first(i));
             }
         }
         return admitted;
+    }
+
+    boolean drops(long a, long b) {
+        return anyOf(a, b, (pending, _) -> pending.epoch() == epoch);
+    }
+
+    /** Whether any record of this epoch could spare an edge. */
+    boolean maySpare() {
+        return all.stream().anyMatch(pending -> pending.epoch() < epoch && epoch < pending.lastEpoch(stepEpochs));
+    }
+
+    /** Prepares for {@link #wouldSpare}, once the records of the earlier passes have been admitted. */
+    void sortSpared() {
+        spared.sort();
+    }
+
+    /** Whether a record of this edge is the first since an erasure that has yet to remove the edge. */
+    boolean wouldSpare(ShardGroup group, long a, long b) {
+        return anyOf(
+                a,
+                b,
+                (pending, contact) -> awaits(group, pending, contact)
+                        && !spared.contains(group.sharding.key(pending.sparedRow()), contact));
     }
 
     /** The numbers whose last step is in this epoch, and of which the tallies are told. */
@@ -101,10 +124,15 @@ final class Erasures {
 
     private void spare(ShardGroup group, long number, long contact) {
         for (Pending pending : of(number)) {
-            if (pending.epochOf(contact, stepEpochs) > epoch && !isSpared(group, pending, contact)) {
+            if (awaits(group, pending, contact)) {
                 spared.add(group.sharding.key(pending.sparedRow()), contact);
             }
         }
+    }
+
+    /** As of the start of this epoch. */
+    private boolean awaits(ShardGroup group, Pending pending, long contact) {
+        return pending.epochOf(contact, stepEpochs) > epoch && !isSpared(group, pending, contact);
     }
 
     private boolean isSpared(ShardGroup group, Pending pending, long contact) {

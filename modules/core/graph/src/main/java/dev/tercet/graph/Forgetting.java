@@ -4,6 +4,7 @@ import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
@@ -13,7 +14,7 @@ import java.util.function.IntFunction;
  *
  * <pre>
  * {@link #depart}   finds the edges that are due, and takes them through passes of departures
- * {@link #arrive}   sifts the epoch's records, renews the ages of old edges, and takes the rest through passes of arrivals
+ * {@link #arrive}   sifts the epoch's records, renews the ages and dates of old edges, and takes the rest through passes of arrivals
  * {@link #finish}   applies their changes, and brings the agenda up to date
  * </pre>
  *
@@ -32,6 +33,10 @@ public final class Forgetting {
         Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges);
 
         void apply(List<Changes> changes);
+    }
+
+    interface Sender {
+        void send(long smaller, long larger, long value);
     }
 
     private static final int EXPIRED = 0;
@@ -75,10 +80,19 @@ public final class Forgetting {
 
     /** Returns the credits, and the changes that have not been applied yet, which are for {@link #finish}. */
     public Pass.Outcome arrive(Arrivals arrivals) {
-        return inPasses(
-                arrivals.passes(),
-                pass -> team.pass(
-                        HalfEpoch.arrivalsOf(epoch), valuation(arrivals, pass), admit(_ -> arrivals.records(pass))));
+        Redating redating = new Redating(calendar, epoch, erasures);
+        return inPasses(arrivals.passes(), pass -> {
+            if (arrivals.changesDates() && redating.isNeededFor(arrivals)) {
+                redate(redating, arrivals, pass);
+            }
+            return team.pass(
+                    HalfEpoch.arrivalsOf(epoch), valuation(arrivals, pass), admit(_ -> arrivals.records(pass)));
+        });
+    }
+
+    private void redate(Redating redating, Arrivals arrivals, int pass) {
+        Parcel records = atHolders((group, sender) -> redating.list(group, arrivals, pass, sender));
+        team.apply(team.compute(group -> redating.changes(group, records)));
     }
 
     private Pass.Outcome inPasses(int passes, IntFunction<Pass.Outcome> run) {
@@ -94,33 +108,40 @@ public final class Forgetting {
         return new Pass.Outcome(team.compute(_ -> total.toCredits()), List.of());
     }
 
-    /**
-     * Most epochs have one date. In the others, the records with earlier ones than the latest are listed, at the groups
-     * that would hold their values. That takes a round if there are hubs.
-     */
+    /** Most epochs have one date. In the others, the records with earlier ones than the latest are listed. */
     private Valuation valuation(Arrivals arrivals, int pass) {
         int latest = arrivals.latestDate();
-        if (arrivals.earliestDate() == latest) {
-            return new Valuation(calendar, epoch, latest, new Parcel());
-        }
+        Parcel earlier = arrivals.earliestDate() == latest
+                ? new Parcel()
+                : atHolders((_, sender) -> arrivals.forEach(pass, (smaller, larger, date) -> {
+                    if (date < latest) {
+                        sender.send(smaller, larger, Value.of(Ages.NONE, date));
+                    }
+                }));
+        return new Valuation(calendar, epoch, latest, earlier);
+    }
+
+    /**
+     * Brings some records to the groups that would hold their edges' values, and sorts them there. That takes a round if
+     * there are hubs.
+     */
+    private Parcel atHolders(BiConsumer<ShardGroup, Sender> records) {
         record Listed(List<Parcel> byHolder, int own, boolean hasHubs) {}
         Listed listed = team.compute(group -> {
             HubList hubs = new HubList(group);
             List<Parcel> byHolder = Parcel.forEachOf(group.grouping);
-            arrivals.forEach(pass, (smaller, larger, date) -> {
-                if (date < latest) {
-                    byHolder.get(hubs.holder(smaller, larger))
-                            .add(group.sharding.key(smaller), larger, Value.of(Ages.NONE, date));
-                }
-            });
+            records.accept(
+                    group,
+                    (smaller, larger, value) ->
+                            byHolder.get(hubs.holder(smaller, larger)).add(group.sharding.key(smaller), larger, value));
             return new Listed(byHolder, group.index, !hubs.isEmpty());
         });
         List<byte[]> received =
                 listed.hasHubs ? team.swap(team.compute(_ -> Parcel.encode(listed.byHolder))) : List.of();
         return team.compute(_ -> {
-            Parcel earlier = listed.hasHubs ? Parcel.decode(received) : listed.byHolder.get(listed.own);
-            earlier.sort();
-            return new Valuation(calendar, epoch, latest, earlier);
+            Parcel own = listed.hasHubs ? Parcel.decode(received) : listed.byHolder.get(listed.own);
+            own.sort();
+            return own;
         });
     }
 

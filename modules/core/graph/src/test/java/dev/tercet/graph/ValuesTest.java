@@ -45,7 +45,7 @@ class ValuesTest {
     }
 
     @Property(tries = 40, seed = "1")
-    void everyEdgeHasTheEarliestDateOfItsFirstEpochWheneverItsFileWasRewritten(@ForAll long seed) {
+    void everyEdgeHasTheDateOfItsFirstCallWheneverItsFileWasRewritten(@ForAll long seed) {
         Random random = new Random(seed);
         Grouping grouping = new Grouping(new Sharding(seed, 4), 1 << random.nextInt(3), 6, 16, 2_000);
         boolean expires = random.nextBoolean();
@@ -75,17 +75,19 @@ class ValuesTest {
                     .filter(call -> erasures.stream()
                             .noneMatch(erasure ->
                                     erasure.number() == call.edge.smaller || erasure.number() == call.edge.larger))
-                    .forEach(call -> truth.putIfAbsent(call.edge, call.date));
+                    .forEach(call -> truth.merge(
+                            call.edge, call.date, (old, date) -> date == Dates.NONE ? old : Math.min(old, date)));
             Dates kept = Dates.keptAt(SETTINGS.stampOf(epoch));
             if (random.nextBoolean()) {
                 eager.replica.rewriteAll(epoch, kept);
             }
             List<byte[]> undone = lazy.replica.rewind(previous);
-            assertThat(dates(lazy, grouping, kept)).isEqualTo(faded(before, kept));
+            Dates shown = Dates.shownAt(SETTINGS.stampOf(epoch));
+            assertThat(dates(lazy, grouping, shown)).isEqualTo(faded(before, shown));
             undone.forEach(bytes -> lazy.members.getFirst().apply(List.of(Changes.decode(bytes))));
 
-            assertThat(dates(eager, grouping, kept)).isEqualTo(faded(truth, kept));
-            assertThat(dates(lazy, grouping, kept)).isEqualTo(faded(truth, kept));
+            assertThat(dates(eager, grouping, shown)).isEqualTo(faded(truth, shown));
+            assertThat(dates(lazy, grouping, shown)).isEqualTo(faded(truth, shown));
             assertThat(eager.replica.log.stream().skip(logged)).containsExactlyInAnyOrderElementsOf(undone);
         }
 
@@ -97,6 +99,41 @@ class ValuesTest {
                 .anyMatch(bytes -> Changes.decode(bytes).flipped(grouping.sharding(), Hubs.LIST).length > 0);
         eager.replica.close();
         lazy.replica.close();
+    }
+
+    @Property(tries = 10, seed = "1")
+    void anEdgeThatAnErasureSparesHasTheDateOfItsFirstCallSince(@ForAll long seed) {
+        Random random = new Random(seed);
+        Grouping grouping = new Grouping(new Sharding(seed, 4), 1 << random.nextInt(3), 6, 16, 2_000);
+        Calendar calendar = new Calendar(RetentionPolicy.first(random.nextInt(2) * 1_000, 0), SETTINGS, grouping);
+        Together team = team(grouping);
+        long epoch = 1_800_000_000L;
+        int now = Dates.of(SETTINGS.stampOf(epoch));
+        long hub = 101 + NUMBERS / 2;
+        List<Edge> edges = IntStream.range(101, 101 + NUMBERS)
+                .filter(contact -> contact != hub)
+                .mapToObj(contact -> new Edge(Math.min(hub, contact), Math.max(hub, contact)))
+                .toList();
+        for (int turn = 0; turn < 3; turn++) {
+            close(team, calendar, ++epoch, callsOf(edges, now - 100), List.of(), 1);
+        }
+        close(team, calendar, ++epoch, List.of(new Call(new Edge(1, 2), now)), List.of(new Erasure(hub, 6)), 1);
+        close(team, calendar, ++epoch, callsOf(edges, now - 40, now - 20, now), List.of(), 1 + random.nextInt(3));
+        for (int step = 2; step < 6; step++) {
+            close(team, calendar, ++epoch, callsOf(edges, now - 10), List.of(), 1);
+        }
+
+        assertThat(dates(team, grouping, Dates.UNFADED).values())
+                .hasSameSizeAs(edges)
+                .containsOnly(now - 40);
+        team.replica.close();
+    }
+
+    private static List<Call> callsOf(List<Edge> edges, int... dates) {
+        return IntStream.of(dates)
+                .boxed()
+                .flatMap(date -> edges.stream().map(edge -> new Call(edge, date)))
+                .toList();
     }
 
     private static Together team(Grouping grouping) {
@@ -154,17 +191,16 @@ class ValuesTest {
             for (int i = 0; i < states.length; i++) {
                 if (Value.isPresent(states[i])) {
                     dates.put(
-                            new Edge(grouping.sharding().number(all.key(i)), all.neighbour(i)),
-                            kept.fade(Value.date(states[i])));
+                            new Edge(grouping.sharding().number(all.key(i)), all.neighbour(i)), Value.date(states[i]));
                 }
             }
         }
-        return dates;
+        return faded(dates, kept);
     }
 
     private static Map<Edge, Integer> faded(Map<Edge, Integer> dates, Dates kept) {
         Map<Edge, Integer> faded = new HashMap<>(dates);
-        faded.replaceAll((_, date) -> kept.fade(date));
+        faded.replaceAll((_, date) -> Dates.of(Dates.stampOf(kept.fade(date))));
         return faded;
     }
 

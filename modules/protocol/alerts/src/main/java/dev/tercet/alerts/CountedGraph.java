@@ -127,7 +127,7 @@ final class CountedGraph implements Graph {
     public List<Link> dated(long stamp, List<Link> links) {
         Edges edges = new Edges(links.size());
         links.forEach(link -> edges.add(link.low(), link.high()));
-        // A date stays as it is, and the later the moment, the less of the logs has to be read to get there.
+        // The later the moment, the more first calls are known, and the less of the logs has to be read to get there.
         long at = isLongAgo(stamp) ? stamp : Math.max(stamp, state.watermarkMillis());
         int[] dates =
                 answerer.contacts().datesOf(edges, state.record().settings().epochAt(at));

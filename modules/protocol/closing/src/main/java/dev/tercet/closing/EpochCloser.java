@@ -76,8 +76,8 @@ final class EpochCloser implements Forgetting.Team {
      * @param shares this part's records, as the {@link Dealer} of each lane packed them. There are none in
      *     an epoch that only has a step of departures or of a transfer.
      */
-    Closed close(List<byte[]> shares, Agenda agenda, Calendar calendar, Transfers transfers) {
-        Shares dealt = new Shares(shares, store.grouping(), calendar.stampOf(epoch));
+    Closed close(List<byte[]> shares, Agenda agenda, Calendar calendar, Transfers transfers, int format) {
+        Shares dealt = new Shares(shares, store.grouping(), calendar.stampOf(epoch), format);
         clues.earn(dealt.count());
         Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, dealt.erasures());
         Credits departures = forgetting.depart();

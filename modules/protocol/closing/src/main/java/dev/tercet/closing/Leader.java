@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leader {
     /** What stays the same for as long as one team computes under one set of rules. */
-    private record Stint(Exchange exchange, Calendar calendar, Transfers transfers) {}
+    private record Stint(Exchange exchange, Calendar calendar, Transfers transfers, int format) {}
 
     private final Surroundings node;
     private final Platform platform;
@@ -219,7 +219,7 @@ final class Leader {
                 Transfers transfers = new Transfers(node, scope, part, opened, assignment, store.position())) {
             // The lanes read ahead again while a step is computed, so it should hold little more than one epoch.
             long stepBytes = platform.tuning().feed().chunkBytes;
-            Stint stint = new Stint(opened, calendar, transfers);
+            Stint stint = new Stint(opened, calendar, transfers, rules.format());
             while (opened.isOpen()) {
                 Optional<RulesInForce> next = awaitNextRules();
                 if (next.isPresent() && next.get().rules().number() != rules.number()) {
@@ -280,7 +280,7 @@ final class Leader {
                         clues,
                         part.index(),
                         epoch)
-                .close(next.payloads(), agenda, stint.calendar, stint.transfers);
+                .close(next.payloads(), agenda, stint.calendar, stint.transfers, stint.format);
         copyCost.addRecords(closed.records(), closed.entries());
         records += closed.records();
         agenda = closed.agenda();

@@ -15,13 +15,21 @@ final class Shares implements Arrivals {
     /** Records of one date and lane. */
     private record Run(int date, long count, PackedReader bytes) {}
 
+    /** Before this format, an edge kept the date with which it arrived. */
+    private static final int FIRST_CALLS_FORMAT = 10;
+
     private final List<Erasure> erasures = new ArrayList<>();
     private final List<Run> runs = new ArrayList<>();
+    private final int format;
     private final int passes;
     private final long count;
 
-    /** @param stamp the epoch's. No call is later. */
-    Shares(List<byte[]> shares, Grouping grouping, long stamp) {
+    /**
+     * @param stamp the epoch's. No call is later.
+     * @param format of the epoch's rules
+     */
+    Shares(List<byte[]> shares, Grouping grouping, long stamp, int format) {
+        this.format = format;
         long load = 0;
         for (byte[] share : shares) {
             PackedReader in = new PackedReader(share);
@@ -59,6 +67,11 @@ final class Shares implements Arrivals {
     @Override
     public int latestDate() {
         return runs.isEmpty() ? Dates.NONE : runs.getLast().date;
+    }
+
+    @Override
+    public boolean changesDates() {
+        return format >= FIRST_CALLS_FORMAT;
     }
 
     @Override

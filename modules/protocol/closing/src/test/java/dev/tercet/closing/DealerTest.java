@@ -10,6 +10,7 @@ import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Share;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
+import dev.tercet.model.Build;
 import dev.tercet.model.Dates;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
@@ -72,7 +73,7 @@ class DealerTest {
             List<byte[]> shares = List.of(
                     deal(0, 5, fromSmallHeap(lanes.get(0)), WITHIN_A, part).getFirst(),
                     deal(1, 5, fromSmallHeap(lanes.get(1)), WITHIN_A, part).getFirst());
-            Shares dealt = new Shares(shares, cramped, 0);
+            Shares dealt = new Shares(shares, cramped, 0, Build.FORMAT);
             int passes = dealt.passes();
             assertThat(passes).isEqualTo(Math.ceilDiv(500, cramped.passRecords()));
             for (int pass = 0; pass < passes; pass++) {
@@ -81,7 +82,7 @@ class DealerTest {
                 taken.addAll(records);
             }
         }
-        assertThat(new Shares(deal(0, 6, codec.encode(lanes.get(1)), WITHIN_A, 0), cramped, 0).passes())
+        assertThat(new Shares(deal(0, 6, codec.encode(lanes.get(1)), WITHIN_A, 0), cramped, 0, Build.FORMAT).passes())
                 .as("with large heaps")
                 .isEqualTo(Math.ceilDiv(370, 4 * cramped.passRecords()));
         assertThat(pairs(taken))
@@ -126,7 +127,7 @@ class DealerTest {
             List<byte[]> shares =
                     new ArrayList<>(deal(0, 5, Sections.select(batches.subList(0, 3), Sections.ALL), WITHIN_A, some));
             shares.addAll(deal(1, 5, Sections.select(batches.subList(3, 6), Sections.ALL), WITHIN_A, some));
-            Shares dealt = new Shares(shares, grouping, Dates.stampOf(now) + 59_999);
+            Shares dealt = new Shares(shares, grouping, Dates.stampOf(now) + 59_999, Build.FORMAT);
             List<List<Long>> taken = new ArrayList<>();
             dealt.forEach(0, (_, larger, date) -> taken.add(List.of(larger - 1_000_002, (long) date)));
 
@@ -146,7 +147,7 @@ class DealerTest {
     }
 
     private Shares read(List<byte[]> shares) {
-        return new Shares(shares, grouping, 0);
+        return new Shares(shares, grouping, 0, Build.FORMAT);
     }
 
     private byte[] fromSmallHeap(Edges records) {

@@ -52,7 +52,7 @@ final class OldData implements AutoCloseable {
     private static final Topology TOPOLOGY =
             Topologies.of(3, 2, Settings.DEFAULT.withParts(2, 2).withForgetting(RETENTION_S, 86_400));
 
-    private static final Tuning TUNING = withCrampedStores();
+    private static final Tuning TUNING = withCramped("store");
 
     final World world;
     private final Map<String, Engine> engines = new TreeMap<>();
@@ -160,8 +160,8 @@ final class OldData implements AutoCloseable {
         return rows.stream().sorted().toList();
     }
 
-    /** Short rows then become hubs, and small files are rewritten. Each release has its own list of tunings. */
-    private static Tuning withCrampedStores() {
+    /** In a cramped store, short rows become hubs, and small files are rewritten. Each release has its own list of tunings. */
+    static Tuning withCramped(String... sections) {
         Tuning cramped = Tuning.from(new Draw() {
             @Override
             public long within(long shipped, long least, long most) {
@@ -176,7 +176,8 @@ final class OldData implements AutoCloseable {
         try {
             List<Object> parts = new ArrayList<>();
             for (RecordComponent part : Tuning.class.getRecordComponents()) {
-                parts.add(part.getAccessor().invoke(part.getName().equals("store") ? cramped : Tuning.SHIPPED));
+                parts.add(part.getAccessor()
+                        .invoke(List.of(sections).contains(part.getName()) ? cramped : Tuning.SHIPPED));
             }
             return (Tuning) Tuning.class.getConstructors()[0].newInstance(parts.toArray());
         } catch (ReflectiveOperationException e) {

@@ -6,12 +6,16 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
+import dev.tercet.model.Build;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -65,6 +69,42 @@ class OldDataTest {
             cluster.world.runFor(30_000);
             assertWhole(cluster);
         }
+    }
+
+    @Test
+    void anEarlierCallLowersADateOfFormat9OnceTheUpgradeIsFinalized() throws IOException {
+        try (OldData cluster = new OldData(4)) {
+            read(9).stopped().putInto(cluster.world);
+            cluster.startAll();
+            long earlier = (cluster.world.nowMillis() / 60_000 - 30) * 60_000;
+            Edges calls = new Edges(0);
+            contactsOfTheHub(cluster, Moment.LATEST).forEach(contact -> calls.add(OldData.HUB, contact.subscriber()));
+            Ingest.Batch batch = new Ingest.Batch(null, 0, calls);
+            cluster.call(engine -> engine.ingest().save(batch));
+            cluster.world.runFor(1_000);
+            Supplier<List<Answers.Contact>> afterEarlierCalls = () -> contactsOfTheHub(
+                    cluster,
+                    Moment.atLeast(cluster.call(engine -> engine.ingest().save(batch.withCalledAt(earlier)))
+                            .stamp()));
+
+            assertThat(afterEarlierCalls.get())
+                    .hasSizeGreaterThan(25)
+                    .allMatch(contact -> contact.firstSeen() > earlier);
+            cluster.call(engine -> {
+                engine.operations().raiseFormat(Build.FORMAT);
+                return true;
+            });
+            cluster.world.runFor(15_000);
+            assertThat(afterEarlierCalls.get())
+                    .hasSizeGreaterThan(25)
+                    .allMatch(contact -> contact.firstSeen() == earlier);
+            assertWhole(cluster);
+        }
+    }
+
+    private static List<Answers.Contact> contactsOfTheHub(OldData cluster, Moment moment) {
+        return cluster.call(engine -> engine.answers().contacts(OldData.HUB, 1_000, null, moment))
+                .contacts();
     }
 
     private static void assertWhole(OldData cluster) {

@@ -180,10 +180,12 @@ final class IngestCommand implements Callable<Void> {
             if (time == null) {
                 files.read(producer::add, rejects, () -> SiteCountries.of(client));
             } else {
-                try (CallsByMinute calls = new CallsByMinute(CallsByMinute.HELD_RECORDS, System.currentTimeMillis())) {
-                    files.read(calls, time, rejects, () -> SiteCountries.of(client));
-                    calls.sendTo(minute -> (first, second) -> producer.add(first, second, minute), producer::flush);
-                }
+                CallsByMinute calls = new CallsByMinute(
+                        CallsByMinute.HELD_RECORDS,
+                        System.currentTimeMillis(),
+                        minute -> (first, second) -> producer.add(first, second, minute));
+                files.read(calls, time, rejects, () -> SiteCountries.of(client));
+                calls.send();
             }
             if (wait) {
                 // The producer stays open meanwhile, so that it can send again what an outage loses.

@@ -3,15 +3,12 @@ package dev.tercet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,31 +142,24 @@ class CallTimesTest {
                 .isEqualTo(Instant.parse("2026-03-24T00:00:00Z").toEpochMilli());
     }
 
-    /** Each round's batches are saved in the reverse of their order. */
     @Test
-    void eachEdgeIsFirstSavedWithItsEarliestCallHoweverBatchesOvertakeEachOther() throws IOException {
-        record Call(long callee, long at) {}
+    void shuffledCallsAreAllSentWithTheirMinutesAndAVeryOldOneStillHasADate() {
         Random random = new Random(1);
-        Map<Long, Long> earliest = new HashMap<>();
-        List<Call> inFlight = new ArrayList<>();
-        List<Call> saved = new ArrayList<>();
-        Runnable save = () -> {
-            saved.addAll(inFlight.reversed());
-            inFlight.clear();
-        };
-        try (CallsByMinute calls = new CallsByMinute(800, MINUTE * 60_000)) {
-            for (int call = 0; call < 3_000; call++) {
-                long callee = random.nextLong(2, 300);
-                long minute = (MINUTE - random.nextInt(200)) * 60_000;
-                earliest.merge(callee, minute, Math::min);
-                calls.at(minute + random.nextInt(60_000)).add(1, callee);
-            }
-            calls.sendTo(minute -> (_, callee) -> inFlight.add(new Call(callee, minute)), save);
+        Map<Long, Long> made = new HashMap<>();
+        Map<Long, Long> sent = new HashMap<>();
+        CallsByMinute calls = new CallsByMinute(
+                800,
+                MINUTE * 60_000,
+                minute -> (_, callee) -> assertThat(sent.put(callee, minute)).isNull());
+        for (long callee = 3; callee < 3_000; callee++) {
+            long minute = (MINUTE - random.nextInt(200)) * 60_000;
+            made.put(callee, minute);
+            calls.at(minute + random.nextInt(60_000)).add(1, callee);
         }
-        save.run();
+        calls.at((MINUTE - 400 * 1_440) * 60_000).add(1, 2);
+        calls.send();
 
-        assertThat(saved).hasSize(3_000);
-        assertThat(saved.stream().collect(Collectors.toMap(Call::callee, Call::at, (first, _) -> first)))
-                .isEqualTo(earliest);
+        assertThat(sent.remove(2L)).isBetween(60_000L, (MINUTE - 91 * 1_440) * 60_000);
+        assertThat(sent).isEqualTo(made);
     }
 }

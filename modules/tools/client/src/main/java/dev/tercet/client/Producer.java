@@ -103,8 +103,8 @@ public final class Producer implements AutoCloseable {
     }
 
     /**
-     * Adds a call that was made at this time, in milliseconds since 1970. A batch holds the calls of one minute, so add
-     * them in order. An edge keeps the time with which it is first saved, and batches in flight may overtake each other.
+     * Adds a call that was made at this time, in milliseconds since 1970. A batch holds the calls of one minute, so calls
+     * that are added in order are sent faster. Any order gives the same dates.
      */
     public synchronized void add(long first, long second, long calledAt) {
         if (failure() != null) {

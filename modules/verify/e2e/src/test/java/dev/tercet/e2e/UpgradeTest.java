@@ -6,7 +6,9 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.client.ClusterFile;
+import dev.tercet.client.Producer;
 import dev.tercet.client.TercetClient;
+import dev.tercet.model.Build;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Json;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -56,6 +59,7 @@ class UpgradeTest {
             old("cluster", "up", cluster, "--topology", topology, "--nodes-per-site", 2)
                     .exitsWith(0);
             upgrade(cluster, version);
+            finish(cluster);
         } finally {
             old("cluster", "down", cluster).exitsWith(0);
         }
@@ -94,6 +98,40 @@ class UpgradeTest {
                     .extracting(Answers.Subscriber::triangles)
                     .containsOnly(new Clique(members).trianglesOfMember());
         }
+    }
+
+    /** Once the newest format's rules hold, earlier calls lower the dates that the old build has stored. */
+    private void finish(Path cluster) throws Exception {
+        next("upgrade", "finalize", "-c", cluster).exitsWith(0);
+        TercetClient client = TercetClient.of(cluster).withPatience(PATIENCE);
+        assertThat(client.releases().format()).isEqualTo(Build.FORMAT);
+
+        TercetClient producer =
+                client.atSite(ClusterFile.read(cluster).nodes().getFirst().site());
+        long earlier = Instant.now()
+                .minus(Duration.ofHours(1))
+                .truncatedTo(ChronoUnit.MINUTES)
+                .toEpochMilli();
+        Instant deadline = Instant.now().plus(PATIENCE);
+        List<Answers.Contact> contacts;
+        do {
+            assertThat(Instant.now()).as("the rules of the newest format hold").isBefore(deadline);
+            try (Producer calls = new Producer(producer, Producer.Options.DEFAULT, _ -> {})) {
+                IntStream.range(1, CLIQUE.size())
+                        .forEach(other -> calls.add(CLIQUE.member(0), CLIQUE.member(other), earlier));
+                contacts = client.contacts(
+                                CLIQUE.member(0),
+                                CLIQUE.size(),
+                                null,
+                                Moment.atLeast(calls.flush().stamp()))
+                        .contacts();
+            }
+        } while (contacts.getFirst().firstSeen() != earlier);
+
+        assertThat(contacts).hasSize(CLIQUE.size() - 1).allMatch(contact -> contact.firstSeen() == earlier);
+        assertThat(client.count(Moment.LATEST).triangles()).isEqualTo(CLIQUE.triangles());
+        next("status", "-c", cluster, "--wait", "--timeout", PATIENCE.toSeconds())
+                .exitsWith(0);
     }
 
     /** The member calls itself and all before it. Later answers of the client include that. */

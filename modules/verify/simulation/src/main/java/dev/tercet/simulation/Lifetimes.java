@@ -55,7 +55,7 @@ final class Lifetimes {
         List<Life> lives = new ArrayList<>();
         for (long stamp : stamps) {
             long epoch = stamp / epochMs;
-            if (!isErasedAt(low, epoch) && !isErasedAt(high, epoch)) {
+            if (!drops(low, high, stamp)) {
                 long end = Math.min(
                         expiry(low, high, epoch), Math.min(erasure(low, high, epoch), erasure(high, low, epoch)));
                 long from = !lives.isEmpty() && lives.getLast().covers(stamp) ? lives.removeLast().from : stamp;
@@ -72,6 +72,20 @@ final class Lifetimes {
                 .filter(done -> done <= stamp)
                 .max()
                 .orElse(0);
+    }
+
+    /** The stamp of the number's latest erasure before this stamp, or 0. */
+    long erasureBefore(long number, long stamp) {
+        return erasures.getOrDefault(number, List.of()).stream()
+                .mapToLong(order -> epochMs * order.epoch)
+                .filter(begun -> begun < stamp)
+                .max()
+                .orElse(0);
+    }
+
+    /** Whether a record shares its epoch with an erasure of either end. */
+    boolean drops(long low, long high, long stamp) {
+        return isErasedAt(low, stamp / epochMs) || isErasedAt(high, stamp / epochMs);
     }
 
     private boolean isErasedAt(long number, long epoch) {

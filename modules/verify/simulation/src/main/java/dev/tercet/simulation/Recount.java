@@ -4,6 +4,7 @@ import dev.tercet.simulation.Lifetimes.Life;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,9 @@ final class Recount {
     /** A triangle's members in ascending order, and one stretch of time in which it exists. */
     private record Triangle(List<Long> members, Life life) {}
 
+    /** @param made 0 if that is not known */
+    private record Call(long stamp, long made) {}
+
     private final Map<Long, List<Life>> edges = new HashMap<>();
 
     /** The lives of each edge, by its smaller and then its larger end. */
@@ -29,8 +33,8 @@ final class Recount {
     private final List<Triangle> triangles = new ArrayList<>();
     private final Lifetimes lifetimes;
 
-    /** The earliest call among the records of an edge with one stamp, by the edge's two ends and that stamp. */
-    private final Map<List<Long>, Long> firstCalls = new HashMap<>();
+    /** By the edge's two ends. */
+    private final Map<List<Long>, List<Call>> calls = new HashMap<>();
 
     /**
      * An acknowledged batch counts from the stamp that its producer was told; one in doubt, from whenever it turned up.
@@ -47,7 +51,8 @@ final class Recount {
                 long low = Math.min(batch.ends[i], batch.ends[i + 1]);
                 long high = Math.max(batch.ends[i], batch.ends[i + 1]);
                 if (low != high) {
-                    firstCalls.merge(List.of(low, high, stamp), Math.min(stamp, batch.calledAt()), Math::min);
+                    calls.computeIfAbsent(List.of(low, high), _ -> new ArrayList<>())
+                            .add(new Call(stamp, Math.min(stamp, batch.calledAt())));
                     stamps.computeIfAbsent(low, _ -> new TreeMap<>())
                             .computeIfAbsent(high, _ -> new TreeSet<>())
                             .add(stamp);
@@ -96,12 +101,27 @@ final class Recount {
                 .filter(some -> some.covers(at))
                 .findFirst()
                 .orElseThrow();
-        Instant call = Instant.ofEpochMilli(firstCalls.getOrDefault(List.of(low, high, life.from()), 0L));
+        Instant call = Instant.ofEpochMilli(firstCall(low, high, life.from(), at));
         long days = ChronoUnit.DAYS.between(call.truncatedTo(ChronoUnit.DAYS), Instant.ofEpochMilli(at));
         return days > 90
                 ? 0
                 : call.truncatedTo(days > 1 ? ChronoUnit.DAYS : ChronoUnit.MINUTES)
                         .toEpochMilli();
+    }
+
+    /** An edge that an erasure has yet to remove keeps its date until it has a later record. */
+    private long firstCall(long low, long high, long arrived, long at) {
+        List<Call> ofLife = calls.getOrDefault(List.of(low, high), List.of()).stream()
+                .filter(call -> arrived <= call.stamp && call.stamp <= at && !lifetimes.drops(low, high, call.stamp))
+                .sorted(Comparator.comparingLong(Call::stamp).thenComparingLong(Call::made))
+                .toList();
+        long last = ofLife.getLast().stamp;
+        long erased = Math.max(lifetimes.erasureBefore(low, last), lifetimes.erasureBefore(high, last));
+        List<Call> counted = ofLife.stream().filter(call -> call.stamp > erased).toList();
+        return counted.stream()
+                .mapToLong(Call::made)
+                .filter(made -> made != 0)
+                .reduce(counted.getFirst().made, Math::min);
     }
 
     long closedAt(List<Long> members, long at) {

@@ -1,0 +1,32 @@
+# An edge's date is that of its first call
+
+**Problem.** An edge kept the date with which it arrived, so every tool had to send calls in order, and [none could](bugs/first-call-was-a-later-call.md).
+
+**The rule.** An edge's date is the earliest among its records since it last left, or since either end was erased. A record without a date changes none, and an edge that arrived without one stays so.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Make each tool wait for its earlier batches | It would mend the Java producer and one Kafka partition. It cannot order two sites or two partitions |
+| A new kind of change, as ages have | It would log one entry where we log two. But the log, its index, the salvage and the reads of the past would all have to learn it |
+| Look at the date in the pass's own look-up | That look-up often uses half pages, which have no dates. And nothing that differs between replicas may steer the pass |
+| **A step before each pass, in which the entry moves out and in** | It was chosen. A transfer already logs a new value in that way |
+
+`Redating` is that step. It looks only at records that are dated before their epoch's minute, since no edge has a later date. So traffic without `called_at` skips it.
+While there are hubs, it takes one more round, which brings each record to the part that holds its edge's value.
+
+## Details that matter
+
+- **It begins at an agreed epoch**, with the rules of format 10. Otherwise an old epoch would replay differently.
+- **Dates are compared as an answer would show them.** How much more of a date a replica stores depends on when it has rewritten its files.
+- **The same minute lowers nothing.** A backfill's date sorts just before a live one of the same minute. If that counted, loading today's file again would make today's edges look like old ones, and hide a slow ring.
+- **A call from over 90 days ago makes the date null**, since the first call is then too old to be known. The file loader used to send such calls without a date, and now gives them one.
+- **The record that spares an edge from an erasure replaces its date.** A large epoch takes several passes, in the order of the dates. Only the first pass that has the edge may replace the date, so the step also consults the edges that earlier passes have spared.
+
+## What it costs
+
+A record that is dated before its epoch's minute takes a second look-up, in whole pages. On a graph that does not fit in memory, that can be a read of the disk where a half page would have done.
+Each lowered date logs two entries, as a new edge does. Neither cost has been measured on a large graph.
+
+The file loader no longer needs its scratch file of 16 bytes a record, its table of first calls or its waits. It still collects calls by minute, 2 million at a time, because a batch has one date. The Kafka source and the Python client do so for the same reason.
