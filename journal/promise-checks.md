@@ -12,10 +12,10 @@ Its program is not in this repository. `bin/checker` does the same for the main 
 | `789b7753` | 17, at 15,000 to 40,000 records/s. They had kills, pauses, cuts, splits, losses of power, wrong clocks and overloads; empty, old, damaged, full and hanging disks; TLS, a graph beyond memory, retirements, changes of plan, retention, erasures and a restore | No batch was lost, no answer was wrong, and T never went back. Freshness and service were broken, as marked below |
 | `5ca52b65` | One, of 9 million records. A lane's leader died beside a restart; a site was retired, and a voter died beside another's restart; then came random faults, two at a time | No batch was lost, and 21,686 answers were exact. T was at most 9.6 s old without an excuse. Promises 32 and 41 were broken, first in the random part, while two of the four remaining voters were out. The later breaches of those two were [looked for again](bugs/gaps-with-a-site-retired.md) on the simulated runtime, without cuts of links, and not found there |
 | `01a97901` | Six, at 25,000 records/s, with random faults, TLS, hanging and damaged disks, losses of power, and a change of triples beyond memory. One also had both clients, the command, Kafka, a webhook and tokens | No batch was lost, 118,000 answers were exact, and T never went back. Promise 41 was broken in two ways, both fixed since. Promises 29 and 42 were broken on saturated cores: see [rings](bugs/rings-arrived-stale.md), [replies](bugs/busy-node-replied-late.md) and [a T that is stale again](bugs/fresh-and-stale-again-after-a-stop.md). Overloads, retention, wrong clocks and restores were not tried |
-| `004d7faf` to `d2753e8d` | Ten. Seven were at the first commit, with a death at a shadow site, a death beside a restart, lost voters, an overload, wrong clocks, a restore, retention, erasures, random faults and a node that paused again and again. The others had bad disks, stops of all nodes and retention | No batch was lost, over 100,000 answers were exact, and T never went back. The pausing node broke promises 29, 32 and 41, which is [fixed](bugs/stuttering-leader.md). Promise 29 was broken in three more runs, and 41 and 42 in one of them, on busy cores. See [the known issues](../docs/known-issues.md) |
+| `004d7faf` to `d2753e8d` | Ten. Seven were at the first commit, with a death at a shadow site, a death beside a restart, lost voters, an overload, wrong clocks, a restore, retention, erasures, random faults and a node that paused again and again. The others had bad disks, stops of all nodes and retention | No batch was lost, over 100,000 answers were exact, and T never went back. The pausing node broke promises 29, 32 and 41, which is [fixed](bugs/stuttering-leader.md). Promise 29 was broken in three more runs, and 41 and 42 in one of them, on busy cores. See [the known issues](../README.md#known-issues) |
 | `c041d34e` to `794260c9` | Seven, at 25,000 records/s, with 93 million records. They had kills, pauses, cuts, lost voters, a retirement, resends, large batches, a change of triples, bad disks, stops of all nodes, an overload and random faults | No batch was lost, 125,837 answers were exact, and T never went back. Only promise 29 was broken, once: T was [15.4 s old after a stop of all nodes](bugs/fresh-and-stale-again-after-a-stop.md), on saturated cores. Retention, wrong clocks and restores were not tried |
 | `8910f340` | Four, at 25,000 records/s, with 20 million records. They had resends, a retirement, retention, erasures, wrong clocks, a restore, a death beside a restart and lost voters | No promise was broken. 49,801 answers were exact, and T was at most 7.8 s old without an excuse. Overloads, bad disks, stops of all nodes, changes of triples and random faults were not tried |
-| `b31f5d3f` | Six, at 25,000 records/s, among them an overload, a change of triples up to its switch, a graph beyond memory and random faults. Their records were not kept | No batch was lost, and 120,915 answers were exact. Promise 29 was broken in three runs, 41 in one and 45 in one. The breach of 41 is [fixed](bugs/receipts-left-at-a-stand-in.md). For the others, see [the known issues](../docs/known-issues.md) |
+| `b31f5d3f` | Six, at 25,000 records/s, among them an overload, a change of triples up to its switch, a graph beyond memory and random faults. Their records were not kept | No batch was lost, and 120,915 answers were exact. Promise 29 was broken in three runs, 41 in one and 45 in one. The breach of 41 is [fixed](bugs/receipts-left-at-a-stand-in.md). For the others, see [the known issues](../README.md#known-issues) |
 | `1aa3bf9a` | Six, at 25,000 records/s, with 58 million records. They had random faults, lost voters, a death at a shadow site, a death beside a restart, an overload, a retirement, retention, erasures, bad disks, wrong clocks and stops of all nodes | No batch was lost, 101,265 answers were exact, and T never went back. It was at most 14.2 s old without an excuse. Only promise 41 was broken, once: a lane [acknowledged nothing for 15.01 s](bugs/slow-neighbours-fenced-each-other.md) after a stop of all nodes, on saturated cores |
 | `1125c34c` | One, of the random faults that had broken promise 41 at `b31f5d3f` | No promise was broken |
 | `f7a6685a` | Four, at 25,000 records/s, with 70 million records, on busy cores. They had large batches, a death beside a restart, lost voters, random faults, retention, erasures, a restore, a death at a shadow site and an overload | No promise was broken. 71,003 answers were exact, and T was at most 12.9 s old without an excuse. Stops of all nodes, bad disks, wrong clocks and changes of triples were not tried |

@@ -33,7 +33,7 @@ final class ExpectedFailure implements InvocationInterceptor {
             throw failure;
         }
         throw new AssertionError("This test was expected to fail. If the bug is fixed, remove @KnownBug, and update"
-                + " journal/bugs/" + page + ".md and docs/known-issues.md");
+                + " journal/bugs/" + page + ".md and README.md");
     }
 
     private static boolean mentions(Throwable failure, String words) {

@@ -50,7 +50,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     volatile int hubs;
 
     private long watermark = START;
-    private long reservedRecords;
+    long reservedRecords;
 
     @Override
     public Answers until(BooleanSupplier hasClientGone) {

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Role;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
@@ -38,6 +39,17 @@ class IngestQuotaTest extends Served {
             assertThat(send(feed, 1, 600).field("code")).isEqualTo(code.id());
         }
         assertThat(send(feed, 1, 600).field("code")).isEqualTo("quota_exceeded");
+    }
+
+    @Test
+    @KnownBug(page = "refused-batch-keeps-the-quota", failsWith = "nothing is reserved")
+    void aRefusedBatchCanBeSentToAnotherNode() {
+        var token = issuer.issue("feed", Role.INGEST, null, 1_000L).claims();
+        IngestQuota first = new IngestQuota(cluster, Runnable::run);
+        first.take(token, 600);
+        first.giveBack(token, 600);
+        new IngestQuota(cluster, Runnable::run).take(token, 600);
+        assertThat(cluster.reservedRecords).isBetween(600L, 620L);
     }
 
     @Test
