@@ -14,11 +14,12 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.stream.Stream;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Option;
 final class ChangesCommand implements Callable<Void> {
     private static final Duration FOR_EVER = Duration.ofDays(365_000);
     private static final int MAX_SHARES = 256;
+    private static final int MOST_SPOILT_ROUNDS = 3;
 
     private record Row(long subscriber, long triangles, long contacts) {}
 
@@ -104,31 +106,46 @@ final class ChangesCommand implements Callable<Void> {
         Operations.Identity cluster = target.client().identity();
         ChangeFeed feed = new ChangeFeed(target.clients(shares, FOR_EVER));
         if (topic == null) {
-            follow(cluster, after, (since, watermark) -> print(feed, since, watermark), _ -> {});
+            follow(cluster, after, (since, watermark) -> print(feed, since, watermark), _ -> true);
             return;
         }
         try (ChangeTopic sink = new ChangeTopic(kafka.settings(), topic, cluster)) {
             // Going on from a later stamp than the topic's own would leave a gap in it.
-            Long since = Stream.concat(sink.watermark().stream().boxed(), Stream.ofNullable(after))
-                    .min(Long::compare)
-                    .orElse(null);
+            OptionalLong own = sink.watermark();
+            Long since =
+                    own.isEmpty() ? null : Math.min(own.getAsLong(), Objects.requireNonNullElse(after, Long.MAX_VALUE));
             follow(cluster, since, (from, watermark) -> publish(feed, sink, from, watermark), sink::endRound);
         }
     }
 
-    private void follow(Operations.Identity cluster, @Nullable Long first, Round round, LongConsumer end)
+    /** @param end says whether the reader has got the whole round, and nothing else */
+    private void follow(Operations.Identity cluster, @Nullable Long first, Round round, LongPredicate end)
             throws InterruptedException {
         TercetClient client = target.client(FOR_EVER);
         if (first != null || topic != null) {
             client.advanceTo(confirmedWatermark(client, first == null ? 0 : first));
         }
+        WatermarkFile seen = target.seen();
+        client.advanceTo(seen.read());
+        int spoiltRounds = 0;
         for (Long since = first; ; ) {
             long startNanos = System.nanoTime();
             long watermark = ChangeFeed.nextWatermark(client);
             requireSame(cluster, client);
             round.run(since, watermark);
             requireSame(cluster, client);
-            end.accept(watermark);
+            seen.raiseTo(watermark);
+            if (!end.test(watermark)) {
+                String why = "the topic " + topic + " has lost messages, or something else has written to it";
+                if (++spoiltRounds == MOST_SPOILT_ROUNDS) {
+                    throw new TercetException(
+                            ErrorCode.CONFLICT, why + ", again and again; run one command for each topic");
+                }
+                output.note("Starting from a new snapshot, because " + why + ".");
+                since = null;
+                continue;
+            }
+            spoiltRounds = 0;
             completed.set(watermark);
             output.print(new Mark(watermark), () -> "Complete at " + Words.watermark(watermark));
             if (once) {

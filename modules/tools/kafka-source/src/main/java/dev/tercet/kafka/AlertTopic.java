@@ -167,7 +167,7 @@ public final class AlertTopic implements AutoCloseable {
                 .orElse(UNKNOWN);
     }
 
-    private static Optional<String> header(ConsumerRecord<byte[], byte[]> message, String name) {
+    static Optional<String> header(ConsumerRecord<byte[], byte[]> message, String name) {
         return Optional.ofNullable(message.headers().lastHeader(name))
                 .map(header -> new String(header.value(), StandardCharsets.UTF_8));
     }

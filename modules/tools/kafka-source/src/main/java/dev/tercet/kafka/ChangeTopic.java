@@ -2,7 +2,9 @@ package dev.tercet.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Operations;
+import dev.tercet.kafka.CompactedTopic.Extent;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -11,14 +13,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -27,23 +29,26 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A compacted Kafka topic of subscribers' counts, each as JSON with its number as the key. After a round, every partition
  * gets the watermark. So the topic itself says where to resume after a crash, and no other state is needed.
  *
- * <p>A watermark's header names its cluster, since another cluster's changes do not follow from it.
+ * <p>A watermark vouches for the rows before it, so it is given only if every offset since the last one holds a message
+ * of this writer. Its headers name its cluster and the place for which it was written, and whoever resumes checks both.
+ * It is withdrawn before the next row, so that a compaction which removes some of its rows removes it too.
  */
 public final class ChangeTopic implements AutoCloseable {
     private static final byte[] WATERMARK_KEY = "watermark".getBytes(UTF_8);
     private static final String CLUSTER = "tercet.cluster";
+    private static final String PLACE = "tercet.place";
     private static final Pattern NUMBER = Pattern.compile("[1-9]\\d{0,14}");
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration SILENCE = Duration.ofMinutes(2);
@@ -53,15 +58,29 @@ public final class ChangeTopic implements AutoCloseable {
 
     private record Mark(long watermark) {}
 
+    /** @param changingAfter the watermark that the rows before it had reached, or 0 if a snapshot follows */
+    private record Withdrawal(long changingAfter) {}
+
     private final Map<String, Object> settings =
             new HashMap<>(Map.of(ProducerConfig.BATCH_SIZE_CONFIG, "262144", ProducerConfig.LINGER_MS_CONFIG, "20"));
     private final String topic;
     private final Operations.Identity cluster;
     private final Producer<byte[], byte[]> producer;
     private final AtomicReference<@Nullable Exception> lost = new AtomicReference<>();
+    private final CompactedTopic brokers;
+
+    /** The partitions as they were when this writer last read them. */
+    private List<Extent> found = List.of();
+
+    /** How many messages the brokers have acknowledged in each since then. */
+    private AtomicLongArray written = new AtomicLongArray(0);
+
+    private volatile boolean isDisturbed;
+    private long lastWatermark;
+    private boolean isWithdrawn;
 
     /**
-     * Creates the topic if there is none.
+     * Ask for its {@link #watermark} before anything is sent.
      *
      * @param kafka client settings, which must name {@code bootstrap.servers}
      */
@@ -73,34 +92,37 @@ public final class ChangeTopic implements AutoCloseable {
         settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "true");
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-        this.producer = inKafka(() -> {
-            try (Admin admin = Admin.create(settings)) {
-                if (!admin.listTopics().names().get().contains(topic)) {
-                    NewTopic compacted = new NewTopic(topic, Optional.empty(), Optional.empty())
-                            .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT));
-                    admin.createTopics(List.of(compacted)).all().get();
-                }
-            }
-            return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-        });
+        producer = inKafka(() -> new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
+        brokers = inKafka(() -> new CompactedTopic(Admin.create(settings), topic));
     }
 
-    /** The last of this cluster's watermarks that every partition has. Fails with CONFLICT if the topic is somebody else's. */
+    /**
+     * Creates the topic if there is none, and finds the watermark to go on from. It is empty if the topic needs a
+     * snapshot. Fails with CONFLICT if the topic is somebody else's, or cannot be put right.
+     */
     public OptionalLong watermark() {
         return inKafka(() -> {
+            brokers.createIfMissing();
+            found = brokers.extents();
+            written = new AtomicLongArray(found.size());
+            isDisturbed = false;
+            isWithdrawn = false;
             try (KafkaConsumer<byte[], byte[]> consumer = consumer()) {
-                List<OptionalLong> each = partitions().stream()
-                        .map(one -> lastWatermark(consumer, one))
-                        .toList();
-                return each.contains(OptionalLong.empty())
-                        ? OptionalLong.empty()
-                        : each.stream().flatMapToLong(OptionalLong::stream).min();
+                lastWatermark = partitions().stream()
+                        .mapToLong(one -> lastWatermark(consumer, one))
+                        .min()
+                        .orElse(0);
             }
+            brokers.requireOnlyCompaction();
+            return lastWatermark == 0 ? OptionalLong.empty() : OptionalLong.of(lastWatermark);
         });
     }
 
     /** Sends rows of subscriber, triangles and contacts, with a tombstone for zeros. Several threads may do so at once. */
     public void send(long[][] rows) {
+        if (rows.length > 0) {
+            withdraw(lastWatermark);
+        }
         for (long[] row : rows) {
             send(row[0], row[2] == 0 ? null : Json.write(new Row(row[0], row[1], row[2])));
         }
@@ -112,6 +134,10 @@ public final class ChangeTopic implements AutoCloseable {
      * @param snapshot passes all its rows to the sink that it is given
      */
     public void overwrite(Consumer<Consumer<long[][]>> snapshot) {
+        if (isDisturbed) {
+            var _ = watermark();
+        }
+        withdraw(0);
         inKafka(() -> {
             try (Leavers leavers = new Leavers();
                     KafkaConsumer<byte[], byte[]> consumer = consumer()) {
@@ -132,30 +158,87 @@ public final class ChangeTopic implements AutoCloseable {
         });
     }
 
-    /** Sends the watermark once the brokers have every row before it, and returns once they have it too. */
-    public void endRound(long watermark) {
+    /**
+     * Sends the watermark once the brokers have every row before it, and returns once they have it too.
+     *
+     * @return false if the topic has lost messages or got somebody else's, and so needs a snapshot
+     */
+    public boolean endRound(long watermark) {
         flush();
-        for (TopicPartition partition : inKafka(this::partitions)) {
-            var message =
-                    new ProducerRecord<>(topic, partition.partition(), WATERMARK_KEY, Json.write(new Mark(watermark)));
-            message.headers().add(CLUSTER, cluster.name().getBytes(UTF_8));
-            send(message);
+        List<Extent> expected = IntStream.range(0, found.size())
+                .mapToObj(partition -> new Extent(found.get(partition).start(), nextOffset(partition)))
+                .toList();
+        List<Extent> actual = inKafka(() -> {
+            brokers.requireOnlyCompaction();
+            return brokers.extents();
+        });
+        if (isDisturbed || !expected.equals(actual)) {
+            isDisturbed = true;
+            return false;
         }
-        flush();
+        sendToAll(new Mark(watermark));
+        lastWatermark = watermark;
+        isWithdrawn = false;
+        return !isDisturbed;
     }
 
     @Override
     public void close() {
         producer.close(CLOSE_TIMEOUT);
+        brokers.admin().close(CLOSE_TIMEOUT);
+    }
+
+    private synchronized void withdraw(long after) {
+        if (!isWithdrawn || after != lastWatermark) {
+            flush();
+            sendToAll(new Withdrawal(after));
+            lastWatermark = after;
+            isWithdrawn = true;
+        }
+    }
+
+    private void sendToAll(Object mark) {
+        for (int partition = 0; partition < found.size(); partition++) {
+            var message = new ProducerRecord<>(topic, partition, WATERMARK_KEY, Json.write(mark));
+            message.headers().add(CLUSTER, cluster.name().getBytes(UTF_8));
+            message.headers().add(PLACE, place(partition, nextOffset(partition)).getBytes(UTF_8));
+            send(message);
+        }
+        flush();
+    }
+
+    private String place(int partition, long offset) {
+        return found.size() + ":" + found.get(partition).start() + ":" + offset;
+    }
+
+    private long nextOffset(int partition) {
+        return found.get(partition).end() + written.get(partition);
     }
 
     private void send(long number, byte @Nullable [] value) {
-        send(new ProducerRecord<>(topic, Long.toString(number).getBytes(UTF_8), value));
+        byte[] key = Long.toString(number).getBytes(UTF_8);
+        send(new ProducerRecord<>(topic, partitionOf(key), key, value));
+    }
+
+    /** As Kafka's producer chooses, but no key moves if the topic is given more partitions during a round. */
+    private int partitionOf(byte[] key) {
+        return Utils.toPositive(Utils.murmur2(key)) % found.size();
     }
 
     private void send(ProducerRecord<byte[], byte[]> message) {
         requireNothingLost();
-        var _ = inKafka(() -> producer.send(message, (_, failure) -> lost.compareAndSet(null, failure)));
+        var _ = inKafka(() -> producer.send(message, this::acknowledged));
+    }
+
+    /** The producer calls this in the order of each partition's messages. */
+    private void acknowledged(RecordMetadata message, @Nullable Exception failure) {
+        if (failure != null) {
+            lost.compareAndSet(null, failure);
+            return;
+        } else if (message.hasOffset() && message.offset() != nextOffset(message.partition())) {
+            isDisturbed = true;
+        }
+        written.incrementAndGet(message.partition());
     }
 
     private void flush() {
@@ -170,8 +253,8 @@ public final class ChangeTopic implements AutoCloseable {
         }
     }
 
-    /** It is the last message unless a round was cut short, so ever more of the partition's end is read. */
-    private OptionalLong lastWatermark(KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition) {
+    /** It is the last message unless a round was cut short, so ever more of the partition's end is read. It is 0 if there is none to trust. */
+    private long lastWatermark(KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition) {
         AtomicReference<@Nullable ConsumerRecord<byte[], byte[]>> last = new AtomicReference<>();
         boolean hasMore = true;
         for (long messages = 1; hasMore && last.get() == null; messages *= 64) {
@@ -184,18 +267,36 @@ public final class ChangeTopic implements AutoCloseable {
             });
         }
         ConsumerRecord<byte[], byte[]> mark = last.get();
-        return mark == null ? OptionalLong.empty() : OptionalLong.of(ownWatermark(mark));
+        return mark == null ? 0 : ownWatermark(mark);
     }
 
     /** Any other cluster is refused. Even a restored one may be only a drill, which must not overwrite a live topic. */
     private long ownWatermark(ConsumerRecord<byte[], byte[]> mark) {
-        Header author = mark.headers().lastHeader(CLUSTER);
-        if (author == null || !cluster.name().equals(new String(author.value(), UTF_8))) {
+        if (!cluster.name().equals(AlertTopic.header(mark, CLUSTER).orElse(""))) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "the topic " + topic + " has another cluster's counts; give this cluster a topic of its own");
         }
-        return Json.read(mark.value(), Mark.class).watermark;
+        String place = AlertTopic.header(mark, PLACE).orElse("");
+        if (!place.isEmpty() && !place.startsWith(found.size() + ":")) {
+            throw repartitioned();
+        } else if (!place.equals(place(mark.partition(), mark.offset()))) {
+            return 0;
+        }
+        // No writer puts rows straight after its own watermark.
+        boolean isLast = mark.offset() + 1 == found.get(mark.partition()).end();
+        JsonNode value = Json.read(mark.value(), JsonNode.class);
+        return value.path(isLast && value.has("watermark") ? "watermark" : "changing_after")
+                .asLong();
+    }
+
+    /** Kafka orders nothing between partitions, so a tombstone in a number's old one could overtake its new row. */
+    private TercetException repartitioned() {
+        return new TercetException(
+                ErrorCode.CONFLICT,
+                "the number of partitions of " + topic
+                        + " has changed, so its old rows can no longer be replaced; delete"
+                        + " the topic, create it with all its partitions, and let its readers start again");
     }
 
     private long numberOf(ConsumerRecord<byte[], byte[]> message) {
@@ -206,6 +307,8 @@ public final class ChangeTopic implements AutoCloseable {
                                 .startsWith("{\"subscriber\":" + key + ",\"triangles\":"))) {
             throw new TercetException(
                     ErrorCode.CONFLICT, "the topic " + topic + " holds something other than subscribers' counts");
+        } else if (partitionOf(message.key()) != message.partition()) {
+            throw repartitioned();
         }
         return Long.parseLong(key);
     }
@@ -234,8 +337,8 @@ public final class ChangeTopic implements AutoCloseable {
     }
 
     private List<TopicPartition> partitions() {
-        return producer.partitionsFor(topic).stream()
-                .map(partition -> new TopicPartition(topic, partition.partition()))
+        return IntStream.range(0, found.size())
+                .mapToObj(partition -> new TopicPartition(topic, partition))
                 .toList();
     }
 
@@ -243,7 +346,7 @@ public final class ChangeTopic implements AutoCloseable {
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
-    private interface Call<T> {
+    interface Call<T> {
         T get() throws ExecutionException, InterruptedException;
     }
 

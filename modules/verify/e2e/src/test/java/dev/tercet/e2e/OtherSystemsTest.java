@@ -70,6 +70,7 @@ class OtherSystemsTest {
             grow(10);
             jsonResumesAndSaysWhenItCannot();
             aTopicResumesByItself(broker);
+            ChangeTopicChecks.runAll(broker);
             lookUpsGoOnWhenTheirNodeDies();
         }
     }
@@ -109,12 +110,12 @@ class OtherSystemsTest {
         }
         erase(1);
         try (var producer = new KafkaProducer<>(broker.settings(), new StringSerializer(), new StringSerializer())) {
-            // As a round that was cut short would leave it.
-            String number = Long.toString(CLIQUE.member(2));
-            producer.send(new ProducerRecord<>(
-                            "counts", number, "{\"subscriber\":" + number + ",\"triangles\":1,\"contacts\":2}"))
-                    .get();
             producer.send(new ProducerRecord<>("calls", "47", "47,48")).get();
+        }
+        try (var cutShort =
+                new ChangeTopic(Map.of("bootstrap.servers", broker.address()), "counts", operator.identity())) {
+            assertThat(cutShort.watermark()).isPresent();
+            cutShort.send(new long[][] {{CLIQUE.member(2), 1, 2}});
         }
         assertThat(changes(topic, server, "--once").exitsWith(0).err()).doesNotContain("snapshot");
 
@@ -158,7 +159,7 @@ class OtherSystemsTest {
                         if (message.value() == null) {
                             tombstones.add(Long.valueOf(message.key()));
                             store.remove(Long.valueOf(message.key()));
-                        } else {
+                        } else if (!message.value().startsWith("{\"changing_after\":")) {
                             apply(message.value(), store)
                                     .ifPresent(watermark -> byWatermark
                                             .computeIfAbsent(watermark, _ -> new HashMap<>())

@@ -1,0 +1,29 @@
+# A watermark in Kafka vouched for rows that were not there
+
+| What happened to the topic | What a reader got | Now |
+|---|---|---|
+| A compaction ended in the middle of a round | 14,575 of 30,001 subscribers at the watermark before it | The watermark is withdrawn under its own key before the next row, so the same compaction removes it |
+| It got more partitions | 10 of 12 erased numbers, for good | Refused |
+| It was created again, or was new beside `--after` | Watermarks, and 10 of 1,010 subscribers | A snapshot |
+| The broker created it, with `cleanup.policy=delete` | Watermarks, and no rows once they had expired | Refused |
+| A crashed writer's row arrived late | An erased number, for good | A snapshot |
+
+**Found by** two testers, on real processes with a real broker.
+
+**Cause.** A watermark was a bare number, which did not say whose rows it vouched for.
+
+**Fix.** A watermark is given only if every offset since the last one holds a message of this writer. Its header has the number of partitions, the log's start, and the offset for which it was written, and whoever resumes checks those. That also covers a broker that loses its tail, and a mirror. A topic of an earlier release has no such header, so it gets one snapshot, which mends it.
+
+| Option that was not taken | Why |
+|---|---|
+| Only `min.compaction.lag.ms` | It moves the place where a compaction ends, but that is still in the middle of a round |
+| One timestamp for a round, so that segments end between rounds | A large round still fills a segment, or the cleaner's buffer |
+| A tombstone as the withdrawal | It expires, and takes the position and the cluster's name with it |
+| A transactional id, as a fence | It needs further rights, and a lone broker with Kafka's defaults has no transactions |
+| Tombstones in a moved key's old partition | Kafka orders nothing between partitions, so a reader could apply one after the new row |
+
+**What remains.** The cleaner swaps segments one by one, so a reader can meet a cleaned one before one that still has its watermarks. The lag of an hour rules that out for newer watermarks. And a crashed writer's late message is noticed, but not kept out. If it is a watermark, or comes in the moment before one, that watermark is wrong until the snapshot that follows.
+
+**Test.** `ChangeTopicChecks`, which `OtherSystemsTest` runs against a real broker that compacts.
+
+**Cost.** Readers must skip a new kind of message under the key `watermark`. The command needs to describe the topic's configuration, and each round makes four more requests to the brokers.

@@ -1,0 +1,104 @@
+package dev.tercet.kafka;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** What the brokers say about a topic that must keep the last message of every key. */
+record CompactedTopic(Admin admin, String name) {
+    /** A broker may hear of a new topic a moment after it was created. */
+    private static final int LOOKS = 50;
+
+    private static final long BETWEEN_LOOKS_MILLIS = 200;
+
+    /** The offsets of a partition's first message, and of its next. */
+    record Extent(long start, long end) {}
+
+    void createIfMissing() throws ExecutionException, InterruptedException {
+        if (!admin.listTopics().names().get().contains(name)) {
+            // The lag keeps the cleaner from overtaking a reader that is less than an hour behind.
+            NewTopic compacted = new NewTopic(name, Optional.empty(), Optional.empty())
+                    .configs(Map.of(
+                            TopicConfig.CLEANUP_POLICY_CONFIG,
+                            TopicConfig.CLEANUP_POLICY_COMPACT,
+                            TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
+                            Long.toString(TimeUnit.HOURS.toMillis(1))));
+            admin.createTopics(List.of(compacted)).all().get();
+        }
+    }
+
+    /** One for each partition. */
+    List<Extent> extents() throws ExecutionException, InterruptedException {
+        return onceKnown(this::askForExtents);
+    }
+
+    private static <T> T onceKnown(ChangeTopic.Call<T> question) throws ExecutionException, InterruptedException {
+        for (int look = 1; ; look++) {
+            try {
+                return question.get();
+            } catch (ExecutionException e) {
+                if (look == LOOKS || !(e.getCause() instanceof UnknownTopicOrPartitionException)) {
+                    throw e;
+                }
+                Thread.sleep(BETWEEN_LOOKS_MILLIS);
+            }
+        }
+    }
+
+    private List<Extent> askForExtents() throws ExecutionException, InterruptedException {
+        List<TopicPartition> partitions = Objects.requireNonNull(admin.describeTopics(List.of(name))
+                        .allTopicNames()
+                        .get()
+                        .get(name))
+                .partitions()
+                .stream()
+                .map(partition -> new TopicPartition(name, partition.partition()))
+                .toList();
+        var starts =
+                admin.listOffsets(each(partitions, OffsetSpec.earliest())).all().get();
+        var ends =
+                admin.listOffsets(each(partitions, OffsetSpec.latest())).all().get();
+        return partitions.stream()
+                .map(partition -> new Extent(
+                        Objects.requireNonNull(starts.get(partition)).offset(),
+                        Objects.requireNonNull(ends.get(partition)).offset()))
+                .toList();
+    }
+
+    private static Map<TopicPartition, OffsetSpec> each(List<TopicPartition> partitions, OffsetSpec which) {
+        return partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> which));
+    }
+
+    /** Fails with CONFLICT if the topic's messages can expire, or it is never compacted. */
+    void requireOnlyCompaction() throws ExecutionException, InterruptedException {
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+        Config config = Objects.requireNonNull(
+                onceKnown(() -> admin.describeConfigs(List.of(topic)).all().get())
+                        .get(topic));
+        String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
+        boolean expires = policy.contains(TopicConfig.CLEANUP_POLICY_DELETE)
+                && Stream.of(TopicConfig.RETENTION_MS_CONFIG, TopicConfig.RETENTION_BYTES_CONFIG)
+                        .anyMatch(limit -> Long.parseLong(config.get(limit).value()) >= 0);
+        if (expires || !policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the topic " + name + " has cleanup.policy=" + policy + ", so it would lose rows or keep erased"
+                            + " numbers; give it cleanup.policy=compact with kafka-configs.sh");
+        }
+    }
+}

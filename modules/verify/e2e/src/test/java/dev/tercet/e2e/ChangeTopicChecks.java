@@ -1,0 +1,145 @@
+package dev.tercet.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Operations.Identity;
+import dev.tercet.kafka.ChangeTopic;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** What a real broker and its operators do to a topic of changed counts. These need no cluster. */
+record ChangeTopicChecks(Broker broker, Admin admin) {
+    private static final Map<String, String> COMPACT = Map.of("cleanup.policy", "compact");
+
+    static void runAll(Broker broker) throws Exception {
+        try (Admin admin = Admin.create(broker.settings())) {
+            ChangeTopicChecks checks = new ChangeTopicChecks(broker, admin);
+            checks.aStrayRowIsNeverVouchedFor();
+            checks.aTopicThatIsCreatedAgainGetsNoWatermarkBeforeASnapshot();
+            checks.morePartitionsAndRowsThatExpireAreRefused();
+            checks.aCompactionInTheMiddleOfARoundLeavesNoWatermarkWithoutItsRows();
+        }
+    }
+
+    private void aStrayRowIsNeverVouchedFor() throws Exception {
+        try (ChangeTopic topic = withSnapshot("stray", COMPACT, 3);
+                ChangeTopic successor = open("stray");
+                var other = new KafkaProducer<>(broker.settings(), new StringSerializer(), new StringSerializer())) {
+            assertThat(successor.watermark()).hasValue(100);
+            other.send(new ProducerRecord<>("stray", "9", "{\"subscriber\":9,\"triangles\":1,\"contacts\":2}"))
+                    .get();
+            assertThat(successor.watermark()).isEmpty();
+            assertThat(topic.endRound(200)).isFalse();
+            topic.overwrite(sink -> sink.accept(rows(3)));
+            assertThat(topic.endRound(300)).isTrue();
+        }
+        assertThat(read("stray")).endsWith("9 null", mark(300)).doesNotContain(mark(200));
+    }
+
+    private void aTopicThatIsCreatedAgainGetsNoWatermarkBeforeASnapshot() throws Exception {
+        try (ChangeTopic topic = withSnapshot("again", COMPACT, 3)) {
+            admin.deleteTopics(List.of("again")).all().get();
+            create("again", COMPACT);
+            assertThat(topic.endRound(200)).isFalse();
+        }
+        assertThat(read("again")).isEmpty();
+    }
+
+    private void morePartitionsAndRowsThatExpireAreRefused() throws Exception {
+        try (ChangeTopic topic = withSnapshot("grown", COMPACT, 3)) {
+            admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
+            // The broker hears of changes in their order.
+            create("expiring", Map.of());
+            assertThat(topic.endRound(200)).isFalse();
+            assertThatThrownBy(topic::watermark).hasMessageContaining("number of partitions");
+        }
+        try (ChangeTopic topic = open("expiring")) {
+            assertThatThrownBy(topic::watermark).hasMessageContaining("cleanup.policy=delete");
+        }
+    }
+
+    private void aCompactionInTheMiddleOfARoundLeavesNoWatermarkWithoutItsRows() throws Exception {
+        var smallSegments =
+                Map.of("cleanup.policy", "compact", "segment.bytes", "1048576", "min.cleanable.dirty.ratio", "0");
+        try (ChangeTopic topic = withSnapshot("compacted", smallSegments, 10_000)) {
+            topic.send(rows(10_000));
+            assertThat(topic.endRound(200)).isTrue();
+        }
+        await(() -> read("compacted").size() < 20_000);
+        assertThat(read("compacted"))
+                .filteredOn(message -> message.contains("\"watermark\""))
+                .containsExactly(mark(200));
+    }
+
+    private ChangeTopic withSnapshot(String name, Map<String, String> settings, int subscribers) throws Exception {
+        create(name, settings);
+        ChangeTopic topic = open(name);
+        assertThat(topic.watermark()).isEmpty();
+        topic.overwrite(sink -> sink.accept(rows(subscribers)));
+        assertThat(topic.endRound(100)).isTrue();
+        return topic;
+    }
+
+    private ChangeTopic open(String name) {
+        return new ChangeTopic(Map.of("bootstrap.servers", broker.address()), name, new Identity("production", 0));
+    }
+
+    private void create(String name, Map<String, String> settings) throws Exception {
+        Uuid id = admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(settings)))
+                .topicId(name)
+                .get();
+        await(() -> admin.listTopics().listings().get().stream()
+                .anyMatch(topic -> topic.topicId().equals(id)));
+    }
+
+    private List<String> read(String name) {
+        List<String> messages = new ArrayList<>();
+        try (var consumer =
+                new KafkaConsumer<>(broker.settings(), new StringDeserializer(), new StringDeserializer())) {
+            TopicPartition only = new TopicPartition(name, 0);
+            consumer.assign(List.of(only));
+            consumer.seek(only, 0);
+            for (long end = consumer.endOffsets(List.of(only)).get(only); consumer.position(only) < end; ) {
+                consumer.poll(Duration.ofMillis(100))
+                        .forEach(message -> messages.add(message.key() + " " + message.value()));
+            }
+        }
+        return messages;
+    }
+
+    private static String mark(long watermark) {
+        return "watermark {\"watermark\":" + watermark + "}";
+    }
+
+    private static long[][] rows(int subscribers) {
+        return LongStream.rangeClosed(1, subscribers)
+                .mapToObj(number -> new long[] {number, 0, 1})
+                .toArray(long[][]::new);
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
+        while (!condition.call()) {
+            assertThat(Instant.now()).isBefore(deadline);
+            Thread.sleep(200);
+        }
+    }
+}
