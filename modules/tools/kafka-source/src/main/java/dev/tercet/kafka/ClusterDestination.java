@@ -1,5 +1,6 @@
 package dev.tercet.kafka;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.api.Ingest.Receipt;
 import dev.tercet.api.Status;
 import dev.tercet.client.HeldBatches;
@@ -8,11 +9,14 @@ import dev.tercet.client.TercetClient.Splitting;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionStage;
@@ -22,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /**
@@ -83,25 +88,44 @@ final class ClusterDestination implements Destination {
 
     @Override
     public Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry) {
+        Saved saved = Saved.all(byMinute(shares).entrySet().stream()
+                .gather(Gatherers.mapConcurrent(
+                        SLICES_AT_ONCE, minute -> saveMinute(minute.getKey(), minute.getValue(), isWhole, onRetry)))
+                .toList());
+        held.awaitRoom();
+        return saved;
+    }
+
+    private static Map<Long, List<Share>> byMinute(List<Share> shares) {
+        Map<Long, List<Share>> byMinute = new TreeMap<>();
+        for (Share share : shares) {
+            share.batches().stream()
+                    .collect(Collectors.groupingBy(Batch::calledAt))
+                    .forEach((minute, batches) -> byMinute.computeIfAbsent(minute, _ -> new ArrayList<>())
+                            .add(new Share(share.slice(), batches)));
+        }
+        return byMinute;
+    }
+
+    /** A batch has one date, so each minute's calls are a bundle of their own, with the minute in its name. */
+    private Saved saveMinute(long calledAt, List<Share> shares, boolean isWhole, Consumer<String> onRetry) {
         Slice any = shares.getFirst().slice();
-        Name name = new Name(
-                any.producer(),
-                any.bundle(),
-                shares.getFirst().batches().getFirst().calledAt());
+        boolean isDated = calledAt != Ingest.ANY_TIME;
+        if (isDated && shares.stream().anyMatch(share -> share.slice().isReadDifferently())) {
+            // These calls may have been of another minute, which was never saved.
+            return saveEach(shares, onRetry);
+        }
+        Name name = new Name(any.producer() + (isDated ? "-at-" + calledAt : ""), any.bundle(), calledAt);
         if (isForgotten(name, shares.stream().map(Share::slice).toList())) {
             return Saved.nothing();
         }
-        Saved saved;
         if (isWhole) {
-            saved = saveWhole(name, shares, onRetry);
-        } else {
-            HeldBatches holder = new HeldBatches(client, report);
-            Saved part = savePart(name, shares, holder, onRetry);
-            heldParts.add(holder);
-            saved = new Saved(part.stamp(), part.confirmed().whenComplete((_, _) -> heldParts.remove(holder)));
+            return saveWhole(name, shares, onRetry);
         }
-        held.awaitRoom();
-        return saved;
+        HeldBatches holder = new HeldBatches(client, report);
+        Saved part = savePart(name, shares, holder, onRetry);
+        heldParts.add(holder);
+        return new Saved(part.stamp(), part.confirmed().whenComplete((_, _) -> heldParts.remove(holder)));
     }
 
     @Override

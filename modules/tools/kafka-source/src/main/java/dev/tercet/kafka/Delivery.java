@@ -68,6 +68,11 @@ final class Delivery {
         long records = 0;
         for (Partition.Cut cut : cuts) {
             boolean isNew = !cut.slice().wasAcknowledged();
+            if (!isNew && cut.slice().isReadDifferently()) {
+                // Each message is saved or a dead letter. The site would not recognise these batches, and would stamp
+                // them anew.
+                continue;
+            }
             SortedMap<Long, Edges> byMinute = new TreeMap<>();
             for (Message message : cut.messages()) {
                 if (message instanceof Message.Good(var _, var parsed, long calledAt)) {
@@ -90,7 +95,7 @@ final class Delivery {
         } else {
             // Whoever finds the bundle saved will send no more of its messages, even if other options make them good.
             awaitAll(rejected);
-            saved = destination.saveBundle(shares, isWhole && areOfOneMinute(shares), why -> retryReason = why);
+            saved = destination.saveBundle(shares, isWhole, why -> retryReason = why);
             retryReason = null;
         }
         awaitAll(rejected);
@@ -117,15 +122,6 @@ final class Delivery {
             before += records.size();
         }
         return batches;
-    }
-
-    private static boolean areOfOneMinute(List<Destination.Share> shares) {
-        return shares.stream()
-                        .flatMap(share -> share.batches().stream())
-                        .map(Destination.Batch::calledAt)
-                        .distinct()
-                        .count()
-                == 1;
     }
 
     private Destination.Saved saveInBatches(Destination.Share share) {

@@ -50,7 +50,7 @@ interface Destination {
     /**
      * The same, for the slices of one bundle.
      *
-     * @param isWhole false if the bundle may have other slices, may have been read differently, or has calls of several minutes
+     * @param isWhole false if the bundle may have other slices, or may have been read differently
      */
     Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry);
 

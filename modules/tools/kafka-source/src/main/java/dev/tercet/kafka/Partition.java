@@ -130,7 +130,18 @@ final class Partition {
             same.add(slice.holding(content));
             found = found.plus(content);
         }
-        if (expected == null || expected.equals(found)) {
+        if (expected == null || expected.hasMessagesOf(found)) {
+            if (expected != null && !expected.equals(found)) {
+                same.replaceAll(slice ->
+                        slice.holding(Objects.requireNonNull(slice.content()).withoutReading()));
+                if (!last.wasAcknowledged()) {
+                    LOG.warn(
+                            "Messages of {} that were in flight now give other records, and may be saved twice. If numbers"
+                                    + " have been erased since {}, erase them again",
+                            name,
+                            Instant.ofEpochMilli(same.getFirst().cutMillis()));
+                }
+            }
             slices.removeIf(slice -> slice.end() <= last.end());
             replays.addAll(same);
             shortSinceNanos = null;

@@ -44,6 +44,11 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
      */
     private static final Duration BETWEEN_TURNS = Duration.ofMillis(20);
 
+    private static final Duration LONGEST_TURN = Duration.ofSeconds(2);
+
+    /** This bounds the memory of bundles that have calls of many minutes. */
+    private static final int MOST_GROWTH = 8;
+
     /** With 4 kB for each, this stays within the 1 MB that Kafka allows. */
     private static final int PARTITIONS_IN_A_COMMIT = 250;
 
@@ -68,6 +73,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private long nextSequence;
     private long changes;
     private long nextTurnNanos = System.nanoTime();
+
+    /** How many minutes the calls of the last cut were made in. Each costs a batch, so the next cut is larger and later. */
+    private int minutes = 1;
+
     private boolean isFinishing;
     private long acknowledgedRecords;
     private boolean paused;
@@ -254,21 +263,28 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     }
 
     private void cutNewSlices(List<Partition> candidates) {
-        boolean isTurn = System.nanoTime() - nextTurnNanos >= 0;
+        long largeBytes = (long) Partition.LARGE_BYTES * growth();
+        boolean isTurn = System.nanoTime() - nextTurnNanos >= 0
+                || (minutes > 1
+                        && candidates.stream()
+                                        .mapToLong(Partition::waitingBytes)
+                                        .sum()
+                                >= largeBytes);
         List<Partition> bundle = new ArrayList<>();
         long bundleBytes = 0;
         int small = 0;
         for (Partition partition : candidates) {
-            if (!hasRoom() || !(isTurn || partition.isLarge()) || !partition.hasNewSlice()) {
+            boolean isLarge = partition.waitingBytes() >= largeBytes;
+            if (!hasRoom() || !(isTurn || isLarge) || !partition.hasNewSlice()) {
                 continue;
-            } else if (partition.isLarge()) {
+            } else if (isLarge) {
                 cutTogether(List.of(partition));
                 continue;
             }
             small++;
             bundle.add(partition);
             bundleBytes += partition.waitingBytes();
-            if (bundleBytes >= Partition.LARGE_BYTES) {
+            if (bundleBytes >= largeBytes) {
                 cutTogether(bundle);
                 bundle.clear();
                 bundleBytes = 0;
@@ -278,20 +294,32 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             cutTogether(bundle);
         }
         if (small > 0) {
-            nextTurnNanos = System.nanoTime() + (long) (BETWEEN_TURNS.toNanos() * Math.sqrt(small));
+            long forMinutes = Math.min(BETWEEN_TURNS.toNanos() * minutes, LONGEST_TURN.toNanos());
+            nextTurnNanos =
+                    System.nanoTime() + Math.max(forMinutes, (long) (BETWEEN_TURNS.toNanos() * Math.sqrt(small)));
         }
+    }
+
+    private int growth() {
+        return Math.clamp(minutes, 1, MOST_GROWTH);
     }
 
     private void cutTogether(List<Partition> together) {
         long now = System.currentTimeMillis();
         List<Partition.Cut> cuts = new ArrayList<>();
         for (Partition partition : together) {
-            int place = together.size() == 1 ? 0 : cuts.size() + 1;
+            int place = together.size() == 1 && minutes <= 1 ? 0 : cuts.size() + 1;
             cuts.add(partition.cutNew(end -> new Slice(producer, nextSequence + place, end, now, place, 0)));
             partitions.remove(partition.name);
             partitions.put(partition.name, partition);
         }
         nextSequence = cuts.getLast().slice().sequence() + 1;
+        minutes = (int) cuts.stream()
+                .flatMap(cut -> cut.messages().stream())
+                .filter(Message.Good.class::isInstance)
+                .mapToLong(message -> ((Message.Good) message).calledAt())
+                .distinct()
+                .count();
         deliver(cuts, true);
     }
 
@@ -301,7 +329,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     }
 
     private boolean hasRoom() {
-        return deliveries.size() < DELIVERIES_IN_FLIGHT;
+        return deliveries.size() < DELIVERIES_IN_FLIGHT / growth();
     }
 
     /** Also starts the deliveries, once their slices are committed. */

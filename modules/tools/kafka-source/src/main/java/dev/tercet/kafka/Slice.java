@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * entry = producer:sequence:end:cutMillis[:place]
  *       | sequence:end[:place]    the first two as steps from the slice before, which also gives the rest
  *       | =savedBy                for all slices before it
- *       | #messages:checksum      the {@link Content} of the slices since the last such entry
+ *       | #content                the {@link Content} of the slices since the last such entry
  * </pre>
  *
  * @param end the offset after its last message
@@ -60,6 +60,11 @@ record Slice(
 
     boolean goesWith(Slice other) {
         return producer.equals(other.producer) && bundle() == other.bundle();
+    }
+
+    /** Whether its messages may have given other records when it was first sent. */
+    boolean isReadDifferently() {
+        return content != null && content.messages() > 0 && content.reading() == 0;
     }
 
     boolean wasAcknowledged() {
@@ -133,12 +138,14 @@ record Slice(
     static List<Slice> decode(String text) {
         List<Slice> slices = new ArrayList<>();
         for (String entry : text.split(",", -1)) {
+            if (entry.startsWith("#")) {
+                slices.add(slices.removeLast().holding(Content.decode(entry.substring(1))));
+                continue;
+            }
             String[] fields = entry.split(":", -1);
             int place = fields.length == 3 || fields.length == 5 ? Integer.parseInt(fields[fields.length - 1]) : 0;
             if (entry.startsWith("=")) {
                 slices.replaceAll(slice -> slice.acknowledged(Long.parseLong(entry.substring(1))));
-            } else if (entry.startsWith("#")) {
-                slices.add(slices.removeLast().holding(Content.decode(entry.substring(1))));
             } else if (fields.length < 4) {
                 Slice previous = slices.getLast();
                 slices.add(new Slice(

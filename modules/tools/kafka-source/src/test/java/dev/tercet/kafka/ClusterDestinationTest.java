@@ -144,6 +144,24 @@ class ClusterDestinationTest {
     }
 
     @Test
+    void aDatedBundleIsOneBatchForEachMinuteHoweverManySlicesItHas() {
+        mostRecords = 3;
+        List<Destination.Share> dated = shares(1, 2, 3).stream()
+                .map(share -> new Destination.Share(
+                        share.slice(),
+                        List.of(
+                                new Destination.Batch(0, share.records(), 60_000),
+                                new Destination.Batch(1, Edges.wrap(8, 9), 120_000))))
+                .toList();
+        long stamp = newSource().saveBundle(dated, true, _ -> {}).stamp();
+        assertThat(newSource().saveBundle(dated.subList(1, 2), false, _ -> {}).stamp())
+                .isEqualTo(stamp);
+        assertThat(receipts.values())
+                .map(body -> body.remaining() / (2 * Long.BYTES))
+                .containsExactly(3, 3);
+    }
+
+    @Test
     void aBundleThatAReplayHasOvertakenGoesSliceBySliceAndEachOnce() {
         mostRecords = 3;
         newSource().saveBundle(shares(2), false, _ -> {});
@@ -204,7 +222,7 @@ class ClusterDestinationTest {
     private void serve(HttpExchange exchange) throws IOException {
         ByteBuffer body =
                 ByteBuffer.wrap(exchange.getRequestBody().readAllBytes()).order(ByteOrder.LITTLE_ENDIAN);
-        String name = String.valueOf(exchange.getRequestURI().getQuery()).replaceFirst("&not_after=\\d+", "");
+        String name = String.valueOf(exchange.getRequestURI().getQuery()).replaceFirst("&(called_at|not_after)=.*", "");
         String[] path = exchange.getRequestURI().getPath().split("/", -1);
         if (path[2].equals("batches")) {
             Long stamp = stamps.get("producer=" + path[4] + "&sequence=" + path[5]);

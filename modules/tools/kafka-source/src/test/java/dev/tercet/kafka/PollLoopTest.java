@@ -465,9 +465,19 @@ class PollLoopTest {
     }
 
     @Test
+    void acknowledgedMessagesAreNotSentAgainIfTheyNowGiveOtherRecords() throws InterruptedException {
+        crashAfterSending("1,2", "3,4");
+        format = (message, sink) -> TEXT.read(message, sink.at(61_000));
+        loop = loop("production");
+        poll("1,2", "3,4", "5,6");
+        stepUntil(_ -> committed() == 3);
+        assertThat(datedBatches).map(batch -> batch.records().first(0)).containsExactly(1L, 3L, 5L);
+    }
+
+    @Test
     void theSlicesOfTenSecondsFitBesideAnOffsetWithTheirChecksums() {
         List<Slice> slices = IntStream.range(0, 520)
-                .mapToObj(i -> new Slice("kafka-a", i, 300L * i, 5).holding(new Content(300, 1L << 40)))
+                .mapToObj(i -> new Slice("kafka-a", i, 300L * i, 5).holding(new Content(300, 1L << 40, 1L << 35)))
                 .toList();
         assertThat(Slice.encode(slices)).hasSizeLessThan(3_700);
     }
@@ -729,7 +739,7 @@ class PollLoopTest {
         poll("7,8", "7,9");
         stepUntil(progress -> progress.records() == 4);
 
-        assertThat(bundles).containsExactly("2 in part");
+        assertThat(bundles).containsExactly("2 whole");
         assertThat(datedBatches)
                 .map(batch -> batch.first() + "+" + batch.records().size() + " at " + batch.calledAt())
                 .containsExactlyInAnyOrder("0+1 at 60000", "1+2 at 120000", "0+1 at 120000");
