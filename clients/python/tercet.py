@@ -140,6 +140,7 @@ class Client:
         self.resent_rows = 0
         self.patience_s = patience_s
         self.watermark = 0
+        self._latest_t = 0
 
     @classmethod
     def from_cluster(cls, folder, site=None, **options):
@@ -258,7 +259,11 @@ class Client:
 
     def surges(self, window_s=60, limit=20, max_contacts: int | None = None, at: int | None = None):
         answer = self._ask("/v1/surges", window_s=window_s, limit=limit, max_contacts=max_contacts, at=at)
-        return _frame(answer["subscribers"], ["subscriber", "closed"], answer["watermark"])
+        frame = _frame(answer["subscribers"], ["subscriber", "closed"], answer["watermark"])
+        frame.attrs["cut_short"] = answer.get("cut_short", False)
+        if frame.attrs["cut_short"]:
+            warnings.warn("the search for surges was cut short, so more subscribers may be within max_contacts; try a shorter window")
+        return frame
 
     def rings(self, window_s=60, limit=20, at: int | None = None):
         answer = self._ask("/v1/rings", window_s=window_s, limit=limit, at=at)
@@ -318,7 +323,7 @@ class Client:
                     if "since" not in event:
                         break
                     after = event["watermark"]
-                    self.watermark = max(self.watermark, event["watermark"])
+                    self._see(event["watermark"])
                     yield event
             self._urls.append(self._urls.pop(0))
             time.sleep(_FIRST_PAUSE_S)
@@ -360,7 +365,9 @@ class Client:
         return receipt
 
     def status(self) -> Json:
-        return self.call("GET", "/v1/status")
+        status = self.call("GET", "/v1/status")
+        # A node that is cut off may not have heard of the latest T.
+        return {**status, "watermark": self._see(status["watermark"])}
 
     def call(self, method: str, path: str, body: Json | None = None, **query: typing.Any) -> Json:
         """Any call of /openapi.json that replies in JSON, as in `call("PUT", "/v1/retention", retention_s=86400, confirm=True)`.
@@ -395,6 +402,12 @@ class Client:
             if not doubts:
                 raise
         raise TercetError("in_doubt", f"the change may have been made, or may still be: {doubts[-1].detail}", may_be_saved=True)
+
+    def _see(self, watermark: int) -> int:
+        """Returns the highest T that this client has shown. `self.watermark` may be a stamp that T has not reached."""
+        self._latest_t = max(self._latest_t, watermark)
+        self.watermark = max(self.watermark, watermark)
+        return self._latest_t
 
     def _reader(self) -> Client:
         """A copy for another thread's questions. It has its own order of the nodes, and holds no batches."""
@@ -572,7 +585,7 @@ class Client:
             return self._request(url + path, {**query, "consistency": "local"})
 
         answer = self._retry(ask)
-        self.watermark = max(self.watermark, answer["watermark"])
+        self._see(answer["watermark"])
         # A new answer must include what had been lost. One about the past, or a further page, stays as it is.
         if self._review() and "at" not in query and "cursor" not in query:
             return self._ask(path, **query)

@@ -210,6 +210,15 @@ class StandInTest(unittest.TestCase):
         client.ingest([(1, 2), (3, 4)], called_at=pd.Series([1772636760000, 1772636820000], index=[1, 0]))
         self.assertEqual({held.body[0]: held.about["called_at"] for held in client._held.values()}, {1: 1772636760000, 3: 1772636820000})
 
+    def test_a_ranking_that_was_cut_short_says_so(self):
+        client = tercet.Client(self.serve(lambda _: (200, {"watermark": 500, "subscribers": [], "cut_short": True})))
+        with self.assertWarnsRegex(UserWarning, "cut short"):
+            self.assertTrue(client.surges(max_contacts=2).attrs["cut_short"])
+
+    def test_the_status_never_shows_an_earlier_watermark(self):
+        client = tercet.Client(self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"watermark": 600})))
+        self.assertEqual([client.status()["watermark"], client.watermark, client.count()["watermark"], client.status()["watermark"]], [500, 500, 600, 600])
+
     def test_a_client_whose_clock_is_behind_goes_by_the_time_of_the_cluster(self):
         def reply(path):
             is_late = int(path.rpartition("not_after=")[2]) < FAR_AHEAD

@@ -1,7 +1,9 @@
 package dev.tercet.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tercet.api.Status;
 import dev.tercet.client.TercetClient;
+import dev.tercet.model.Json;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -62,7 +64,7 @@ final class StatusCommand implements Callable<Integer> {
                 deadline = Instant.now().plus(WAIT);
             }
         }
-        Status last = status;
+        Status last = notBefore(target.seen().raiseTo(status.watermark()), status);
         output.print(
                 last,
                 () -> summary(last) + "\n" + moves(last) + sites(last)
@@ -71,6 +73,15 @@ final class StatusCommand implements Callable<Integer> {
                                         + "\n" + scrubs(last)
                                 : ""));
         return ((check || wait) && !isHealthy(last) ? Exit.FAILED : Exit.DONE).code();
+    }
+
+    /** A node that is cut off may not have heard of a T that this user has already been shown. */
+    private static Status notBefore(long seen, Status status) {
+        if (seen == status.watermark() || status.watermark() == 0) {
+            return status;
+        }
+        ObjectNode fields = Json.MAPPER.valueToTree(status);
+        return Json.MAPPER.convertValue(fields.put("watermark", seen), Status.class);
     }
 
     private static boolean isHealthy(Status status) {

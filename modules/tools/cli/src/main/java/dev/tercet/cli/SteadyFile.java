@@ -42,7 +42,7 @@ final class SteadyFile extends InputStream {
         if (hasEnded) {
             return -1;
         }
-        int read = channel.read(ByteBuffer.wrap(into, offset, length), position);
+        int read = channel.read(ByteBuffer.wrap(into, offset, length));
         long sizeBefore = size;
         size = channel.size();
         if (size < sizeBefore

@@ -1,6 +1,9 @@
 package dev.tercet.client;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -11,6 +14,7 @@ final class Backoff {
 
     private final long startNanos = System.nanoTime();
     private final Duration timeout;
+    private final Set<NodeClient> tried = new HashSet<>();
     private long nextMs = FIRST_MS;
 
     Backoff(Duration timeout) {
@@ -35,6 +39,19 @@ final class Backoff {
         } catch (InterruptedException e) {
             throw interrupted();
         }
+    }
+
+    /** The same, but however late it is, there is time for a node that has not been tried. */
+    boolean pauseAfter(NodeClient failed, Rotation nodes, Duration least) {
+        tried.add(failed);
+        if (pause(least)) {
+            return true;
+        }
+        Optional<NodeClient> untried = nodes.fromCurrent().stream()
+                .filter(node -> !tried.contains(node))
+                .findFirst();
+        untried.ifPresent(nodes::moveTo);
+        return untried.isPresent();
     }
 
     static CancellationException interrupted() {

@@ -8,13 +8,17 @@ import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +69,9 @@ public final class Producer implements AutoCloseable {
     private final AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, 0, 0, 0, null));
     private volatile @Nullable TercetException refusal;
     private volatile @Nullable TercetException doubt;
+    /** Each batch that may have been saved must be named, so that it can be settled. */
+    private final Queue<String> doubts = new ConcurrentLinkedQueue<>();
+
     private Edges pending = new Edges(0);
     private long pendingCalledAt = Ingest.ANY_TIME;
     private long sequence;
@@ -139,7 +146,11 @@ public final class Producer implements AutoCloseable {
         TercetException failure = failure();
         if (failure != null) {
             // A copy, because try-with-resources cannot add an exception to itself as suppressed.
-            throw new TercetException(failure.code(), failure.getMessage());
+            throw new TercetException(
+                    failure.code(),
+                    Stream.concat(doubts.stream(), Stream.of(failure.getMessage()))
+                            .distinct()
+                            .collect(Collectors.joining("; and ")));
         }
         return progress();
     }
@@ -201,6 +212,9 @@ public final class Producer implements AutoCloseable {
             failure = null;
         } catch (TercetException e) {
             failure = e;
+            if (e.code() == ErrorCode.IN_DOUBT) {
+                doubts.add(e.getMessage());
+            }
         } catch (RuntimeException e) {
             failure = new TercetException(ErrorCode.IN_DOUBT, "the batch may have been saved: " + e);
         } finally {

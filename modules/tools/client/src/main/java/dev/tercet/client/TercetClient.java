@@ -212,7 +212,7 @@ public final class TercetClient extends Requests {
                 learnTimeFrom(node);
             }
             if (attempt instanceof Attempt.Unknown(String detail)) {
-                if (!backoff.pause(Duration.ZERO)) {
+                if (!backoff.pauseAfter(node, homeNodes, Duration.ZERO)) {
                     throw inDoubt(producer, sequence, detail);
                 }
             } else if (attempt instanceof Attempt.Refused refused
@@ -221,7 +221,7 @@ public final class TercetClient extends Requests {
                     && (splitting == Splitting.ALWAYS || (splitting == Splitting.IF_UNSAVED && !inDoubt))) {
                 throw new TercetException(ErrorCode.TOO_LARGE, refused.detail());
             } else if (attempt instanceof Attempt.Refused refused
-                    && !(refused.isTemporary() && backoff.pause(refused.retryAfter()))) {
+                    && !(refused.isTemporary() && backoff.pauseAfter(node, homeNodes, refused.retryAfter()))) {
                 // A conflict shows that another batch holds the sequence, so no attempt of this one was saved.
                 throw inDoubt && refused.code() != ErrorCode.CONFLICT
                         ? inDoubt(producer, sequence, refused.detail())
@@ -384,14 +384,14 @@ public final class TercetClient extends Requests {
     private <T> T failingOver(Function<NodeClient, T> call, @Nullable Function<NodeClient, T> fallback) {
         Backoff backoff = new Backoff(timeout);
         TercetException failure = null;
-        Set<Object> asked = new HashSet<>();
+        Set<NodeClient> asked = new HashSet<>();
         do {
             List<NodeClient> cutOff = new ArrayList<>();
             List<NodeClient> untried = nodes.fromCurrent();
             while (!untried.isEmpty()) {
                 NodeClient node = untried.removeFirst();
-                // However late it is, each site is asked once. A node that has no site may be at any.
-                if (!asked.add(Objects.requireNonNullElse(node.site(), node)) && !backoff.hasTimeFor(Duration.ZERO)) {
+                // However late it is, each node is asked once.
+                if (!asked.add(node) && !backoff.hasTimeFor(Duration.ZERO)) {
                     continue;
                 }
                 try {

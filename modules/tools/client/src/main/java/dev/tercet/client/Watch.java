@@ -83,7 +83,7 @@ public final class Watch implements AutoCloseable {
             }
             close();
             nodes.moveOnFrom(node);
-            if (!TercetClient.isTemporary(failure) || !backoff.pause(Duration.ZERO)) {
+            if (!TercetClient.isTemporary(failure) || !backoff.pauseAfter(node, nodes, Duration.ZERO)) {
                 throw failure;
             }
         }

@@ -72,6 +72,35 @@ class SettlingTest {
     }
 
     @Test
+    void aProducerNamesEveryBatchThatItLeavesInDoubt() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(problem(ErrorCode.IN_DOUBT, "unknown"))) {
+            CompletableFuture<Void> added = new CompletableFuture<>();
+            node.onRequest = added::join;
+            TercetClient client = new TercetClient(List.of(node.at("oslo"))).withPatience(Duration.ZERO);
+            Producer producer = new Producer(client, new Producer.Options(1, 2, Duration.ZERO));
+            producer.add(1, 2);
+            producer.add(3, 4);
+            added.complete(null);
+            assertThatThrownBy(producer::close).hasMessageContainingAll("sequence 0", "sequence 1");
+        }
+    }
+
+    @Test
+    void howeverShortThePatienceEachNodeOfASiteIsTried() throws IOException {
+        try (ScriptedNode failing = new ScriptedNode(problem(ErrorCode.IN_DOUBT, "unknown"));
+                ScriptedNode healthy =
+                        new ScriptedNode(SAVED, OSLO, ok("event: advance\ndata: {\"watermark\": 5}\n\n"))) {
+            TercetClient both = new TercetClient(List.of(failing.at("oslo"), healthy.at("oslo")));
+            assertThat(both.withPatience(Duration.ZERO).save("p", 1, BATCH).stamp())
+                    .isEqualTo(700);
+            assertThat(both.withPatience(Duration.ZERO).status().site()).isEqualTo("oslo");
+            try (Watch watch = both.withPatience(Duration.ZERO).watch(List.of(), 0)) {
+                assertThat(watch.next().watermark()).isEqualTo(5);
+            }
+        }
+    }
+
+    @Test
     void itIsOnceItHasReachedNotAfter() throws IOException {
         try (ScriptedNode node = new ScriptedNode(denied(599), denied(600), SAVED)) {
             assertThat(new TercetClient(List.of(node.at("oslo"))).settle("oslo", "p", 1, 600))
