@@ -56,10 +56,10 @@ _MAY_HAVE_LANDED = {"in_doubt", "no_reply", "no_quorum", "internal", "corrupt", 
 # As in files, an earlier time is a placeholder, and a later one is a mistake.
 _EARLIEST_CALL_MS = 631_152_000_000
 _MOST_AHEAD_MS = 86_400_000
-# A country code and a 0, except in the countries whose subscribers' numbers can begin with one.
+# A country code, a 0 and a whole national number, except where subscribers' numbers can begin with 0.
 _TRUNK_ZERO = re.compile(
     r"\+(?!39|378|22[579]|24[12]|250|268|501|67[69])"
-    r"([17]|2[07]|3[0-46]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|(2[1-69]|3[578]|42|5[09]|6[7-9]|8[58]|9[679])[0-9])0"
+    r"([17]|2[07]|3[0-46]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|(2[1-69]|3[578]|42|5[09]|6[7-9]|8[58]|9[679])[0-9])0[1-9][0-9]{8}"
 )
 
 Json = typing.Dict[str, typing.Any]
@@ -171,6 +171,9 @@ class Client:
         if frame.shape[1] != 2:
             raise ValueError("name the two columns that hold the numbers, as in columns=('caller', 'callee')")
         pairs = np.column_stack([_numbers(frame.iloc[:, side]) for side in (0, 1)]).astype("<i8")
+        for column in (frame.iloc[:, side] for side in (0, 1)):
+            if not pd.api.types.is_integer_dtype(column) and (found := next(filter(_TRUNK_ZERO.match, map(str, column)), None)):
+                raise ValueError(f"{found} has a 0 after its country code, and would become a second subscriber; take the 0 out")
         if not international and not _are_plain_pairs(records):
             if not all(str(number).startswith("+") for side in (0, 1) for number in frame.iloc[:, side]):
                 raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
@@ -750,11 +753,10 @@ def _numbers(column):
         valid = column.between(1, MAX_NUMBER).fillna(False)
     else:
         column = column.astype(object).map(str)
-        valid = column.map(re.compile(r"\+?[1-9][0-9]{0,14}").fullmatch).notna() & column.map(_TRUNK_ZERO.match).isna()
+        valid = column.map(re.compile(r"\+?[1-9][0-9]{0,14}").fullmatch).notna()
     if not valid.all():
         row = int(np.argmin(valid.to_numpy(dtype=bool)))
-        wanted = "an international number, as an integer or digits, with no 0 before or just after its country code"
-        raise ValueError(f"row {column.index[row]}: {column.iloc[row]} is not {wanted}")
+        raise ValueError(f"row {column.index[row]}: {column.iloc[row]} is not an international number, as an integer or digits")
     return column.astype("int64").to_numpy()
 
 

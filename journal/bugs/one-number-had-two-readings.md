@@ -6,7 +6,7 @@
 
 **Cause.** Only numbers with punctuation went to libphonenumber, which drops a national prefix. In Singapore, it takes any of 000 to 039 for the international prefix, and nothing compared that reading with the one after 00.
 
-**Fix.** `TrunkPrefixes` gives plain digits to the library whenever the national prefix, a 0 or the country code follows that code. A number after 00 is taken if that is its only valid reading, and rejected if it has another. The Kafka source shares the reader. Python has no such library, so it refuses a 0 after a `+` and a country code, except where numbers begin with one.
+**Fix.** `TrunkPrefixes` gives plain digits to the library whenever the national prefix, a 0 or the country code follows that code. A number after 00 is taken if that is its only valid reading, and rejected if it has another. The Kafka source shares the reader. Python has no such library, so its `ingest` refuses a 0 between a country code and nine or more digits, except where numbers begin with one. Our first rule refused any such 0, also in questions. That shut out ids which are padded with zeros, and kept a false number from being erased.
 
 **Test.** `SubscriberReaderTest.spacesDoNotDecideWhoseNumberItIs`, and the two after it.
 
