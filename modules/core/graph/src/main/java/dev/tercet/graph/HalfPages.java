@@ -96,11 +96,13 @@ final class HalfPages implements AutoCloseable {
             return;
         }
         int bytes = halve(whole);
-        if (bytes > Page.BYTES) {
-            return;
-        }
         if (place >>> slabBits == slabs.size) {
             slabs.add(memory.allocate(1L << slabBits));
+        }
+        if (bytes > Page.BYTES) {
+            // A full page without ages leaves out their ends. Unless it is kept as it is, every read halves it again.
+            bytes = Page.BYTES;
+            Raw.read(whole, copy, bytes);
         }
         Raw.write(copy, address(place), bytes);
         places[page] = place;

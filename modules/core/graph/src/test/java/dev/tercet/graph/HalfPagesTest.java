@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,7 @@ class HalfPagesTest {
     private final MemoryDisk disk = new MemoryDisk();
     private final Map<Long, long[]> rows = Samples.carrierRows(random, 2_000, 200);
     private final PageCache cache = new PageCache(disk, 16 * Page.BYTES);
-    private final Shard shard = new Shard(writeFile(), cache);
+    private final Shard shard = new Shard(writeFile(Samples.entries(rows)), cache);
     private final ShardGroup group = new ShardGroup(
             Grouping.ofParts(Samples.ONE_SHARD, 1),
             0,
@@ -74,10 +75,31 @@ class HalfPagesTest {
         assertThat(shard.resizeHalfPages(fileBytes)).isZero();
     }
 
-    private ShardFile writeFile() {
+    /** Otherwise such a page would be halved again for each of its rows, at every sweep. */
+    @Test
+    void pagesThatCannotShrinkAreCopiedOnlyOnce() {
+        Map<Long, long[]> leaves = new TreeMap<>();
+        LongStream.range(2, 20_000).forEach(leaf -> leaves.put(leaf, new long[] {1}));
+        Entries all = Samples.entries(leaves);
+        try (Shard ofLeaves = new Shard(writeFile(all), cache)) {
+            ofLeaves.lookups = 1L << 40;
+            ofLeaves.resizeHalfPages(16 << 20);
+            Ages.appendKeys(ofLeaves, 0, Sharding.KEY_MASK, new LongList());
+            long reads = cache.reads();
+
+            for (int i = 0; i < all.size(); i++) {
+                LongList row = new LongList();
+                ofLeaves.storedLarger().row(all.key(i)).appendTo(row, new RunReader());
+                assertThat(Arrays.copyOf(row.values, row.size)).containsExactly(1);
+            }
+
+            assertThat(cache.reads()).isEqualTo(reads);
+        }
+    }
+
+    private ShardFile writeFile(Entries all) {
         List<byte[]> pages = new ArrayList<>();
         ShardWriter writer = new ShardWriter(Samples.IDENTITY, pages::add);
-        Entries all = Samples.entries(rows);
         for (int i = 0; i < all.size(); i++) {
             writer.add(all.key(i), all.neighbour(i), Value.of(ageOf(all, i), dateOf(all, i)));
         }
