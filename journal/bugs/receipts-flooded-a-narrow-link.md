@@ -10,11 +10,15 @@ The copy timed out, was discarded, and began again.
 
 **Fix.** A repair of receipts keeps only about 128 KB on its way in each direction. In the same case T stayed fresh once the new leader had read the receipts, and `redundant` returned after 73 s, with the links still narrow.
 
-**What is left.** A new leader's own read of the receipts is not paced, as before. In this case it held T up once, for about 30 s, in which T was up to 13 s old and the site acknowledged nothing.
-On the simulated runtime the same case is worse: T had not moved again when the run ended, four minutes later. By the code, a read that times out is asked for anew, with all that is read ahead, while the earlier replies still fill the link.
+**A second cause.** A new leader's own read of the receipts was not paced. In this case it held T up once, for about 30 s, in which T was up to 13 s old and the site acknowledged nothing.
+On the simulated runtime the same case was worse: T had not moved again when the run ended, four minutes later. By the code, a read that times out is asked for anew, with all that is read ahead, while the earlier replies still fill the link.
 
-As a trial, every reader of a log was limited to 128 KB ahead. In the simulated case T then stayed fresh, but the site still acknowledged nothing for nearly 30 s. The trial was not kept, since it slows every other read of a log too. A limit for receipts alone has not been tried.
+As a trial, every reader of a log was limited to 128 KB ahead. In the simulated case T then stayed fresh, but the site still acknowledged nothing for nearly 30 s. The trial was not kept, since it slows every other read of a log too.
 
-**Test.** `GentleRepairTest` tests the fix. `ReceiptsOverNarrowLinksTest.soAreFourMegabytesOfThem` shows what is left, and is expected to fail. It passed with that trial.
+**The second fix.** A reader of receipts begins with 128 KB on its way. It asks for more at once while replies take under 500 ms, and for less when they take longer. A fixed limit would have cost a wide link 8 s for these 4 MB, at a round trip of 250 ms.
+
+**What is left.** A lane takes no named batch until it has its receipts, or it could not recognise a resend. Over 2 Mbit/s, 4 MB take at least 16 s. Those refusals are explicit.
+
+**Test.** `GentleRepairTest` and `ReceiptsOverNarrowLinksTest.soAreFourMegabytesOfThem`.
 
 **Cost.** Receipts are copied at roughly 128 KB for each round trip, so `redundant` returns later for a lane that has many.

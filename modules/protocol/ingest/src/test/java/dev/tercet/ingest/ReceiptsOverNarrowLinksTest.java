@@ -2,7 +2,6 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Settings;
@@ -16,7 +15,6 @@ class ReceiptsOverNarrowLinksTest {
     }
 
     @Test
-    @KnownBug(page = "receipts-flooded-a-narrow-link", failsWith = "the age of T while the receipts are read")
     void soAreFourMegabytesOfThem() {
         assertThat(worstLagMillisAfterAReturnWith(100_000))
                 .as("the age of T while the receipts are read")

@@ -27,7 +27,13 @@ record FoundSoFar(Platform platform, Bookies bookies, Catalog catalog, Segment l
 
     @Override
     public LogReader read(long fromMark) {
-        return new LogReader(platform, bookies, catalog, () -> last, fromMark);
+        return new LogReader(
+                platform,
+                bookies,
+                catalog,
+                () -> last,
+                fromMark,
+                platform.tuning().log().readAheadBytes);
     }
 
     @Override

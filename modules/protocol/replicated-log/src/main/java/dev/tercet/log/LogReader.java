@@ -6,6 +6,8 @@ import dev.tercet.platform.Platform;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +18,32 @@ public final class LogReader {
     private final Catalog catalog;
     private final Supplier<Segment> open;
     private final long fromMark;
+    private final long firstAheadBytes;
+    /** The short segments that come next, by their numbers. All their entries have been asked for. */
+    private final NavigableMap<Long, SegmentReader> prefetched = new TreeMap<>();
+
     private final List<Entry> parts = new ArrayList<>();
     private @Nullable SegmentReader reader;
     private long number;
     private long entryId;
 
-    /** @param open the last segment, as far as it may be read */
-    LogReader(Platform platform, Bookies bookies, Catalog catalog, Supplier<Segment> open, long fromMark) {
+    /**
+     * @param open the last segment, as far as it may be read
+     * @param firstAheadBytes how much of a segment it asks for before any reply has come
+     */
+    LogReader(
+            Platform platform,
+            Bookies bookies,
+            Catalog catalog,
+            Supplier<Segment> open,
+            long fromMark,
+            long firstAheadBytes) {
         this.platform = platform;
         this.bookies = bookies;
         this.catalog = catalog;
         this.open = open;
         this.fromMark = fromMark;
+        this.firstAheadBytes = firstAheadBytes;
         number = catalog.closed().values().stream()
                 .filter(segment -> segment.mark() >= fromMark)
                 .findFirst()
@@ -46,7 +62,9 @@ public final class LogReader {
                         && !segment.nodes().stream().allMatch(bookies::isGone)) {
                     throw new TercetException(ErrorCode.NOT_READY, segment.nodes() + " hold the records, and are down");
                 }
-                reader = new SegmentReader(platform, bookies, catalog, segment);
+                SegmentReader ready = prefetched.remove(segment.number());
+                reader = ready != null && ready.ledger() == segment.ledger() ? ready : readerOf(segment);
+                prefetchAfter(segment);
             }
             Entry entry;
             try {
@@ -107,6 +125,25 @@ public final class LogReader {
         return current().nodes().stream()
                 .filter(node -> bookies.isDown(node) && !bookies.isGone(node))
                 .toList();
+    }
+
+    private SegmentReader readerOf(Segment segment) {
+        return new SegmentReader(platform, bookies, catalog, segment, firstAheadBytes, Long.MAX_VALUE);
+    }
+
+    /** A log that has moved often has many short segments, each of which would otherwise cost a round trip. */
+    private void prefetchAfter(Segment present) {
+        prefetched.headMap(present.number()).clear();
+        long bytes = 0;
+        long entries = 0;
+        for (Segment later : catalog.closed().tailMap(present.number(), false).values()) {
+            bytes += catalog.bytesOf(later);
+            entries += later.last();
+            if (bytes > platform.tuning().log().gentleCopyBytes || entries > SegmentReader.MAX_READ_AHEAD) {
+                return;
+            }
+            prefetched.computeIfAbsent(later.number(), _ -> readerOf(later)).prefetch(later.last());
+        }
     }
 
     private Segment current() {

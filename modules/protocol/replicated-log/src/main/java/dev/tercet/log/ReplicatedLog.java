@@ -156,7 +156,11 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
 
     @Override
     public LogReader read(long fromMark) {
-        return new LogReader(platform, bookies, catalog, appender::confirmed, fromMark);
+        // A small log is read whole. On a link that is narrower than configured, a burst would stall the lane.
+        LogTuning tuning = platform.tuning().log();
+        long firstAheadBytes =
+                rolling.placement() == Placement.TWO_SITES ? tuning.readAheadBytes : tuning.gentleCopyBytes;
+        return new LogReader(platform, bookies, catalog, appender::confirmed, fromMark, firstAheadBytes);
     }
 
     /** Fails with FENCED if another node has taken the log over. Waits for as long as the registry is unavailable. */

@@ -18,29 +18,38 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads a segment's entries, ahead of the caller, from the nearest copy, and from another when that one fails. */
 final class SegmentReader {
-    private static final int MAX_READ_AHEAD = 1_024;
+    static final int MAX_READ_AHEAD = 1_024;
+
     private static final int SCAN_ENTRIES = 48;
     private static final int PROBES = 16;
     private static final int ATTEMPTS_PER_COPY = 2;
+
+    private record Read(CompletableFuture<Entry> reply, long askedMillis) {}
 
     private final Platform platform;
     private final Bookies bookies;
     private final long ledger;
     private final List<String> nodes;
-    private final int readAhead;
-    private final TreeMap<Long, CompletableFuture<Entry>> reads = new TreeMap<>();
+    private final int leastAhead;
+    private final int mostAhead;
+    private final TreeMap<Long, Read> reads = new TreeMap<>();
+    private int readAhead;
 
-    SegmentReader(Platform platform, Bookies bookies, Catalog catalog, Segment segment) {
-        this(platform, bookies, catalog, segment, Long.MAX_VALUE);
+    SegmentReader(Platform platform, Bookies bookies, Catalog catalog, Segment segment, long aheadBytes) {
+        this(platform, bookies, catalog, segment, aheadBytes, aheadBytes);
     }
 
-    SegmentReader(Platform platform, Bookies bookies, Catalog catalog, Segment segment, long mostAheadBytes) {
+    /** It begins with the least on its way, and goes towards the most while replies are prompt. */
+    SegmentReader(
+            Platform platform, Bookies bookies, Catalog catalog, Segment segment, long leastBytes, long mostBytes) {
         this.platform = platform;
         this.bookies = bookies;
         this.ledger = segment.ledger();
         long entryBytes = Math.max(1, catalog.bytesOf(segment) / Math.max(1, segment.last()));
-        long aheadBytes = Math.min(mostAheadBytes, platform.tuning().log().readAheadBytes);
-        readAhead = (int) Math.min(aheadBytes / entryBytes, MAX_READ_AHEAD);
+        long aheadBytes = Math.min(mostBytes, platform.tuning().log().readAheadBytes);
+        mostAhead = (int) Math.min(aheadBytes / entryBytes, MAX_READ_AHEAD);
+        leastAhead = (int) Math.min(leastBytes / entryBytes, mostAhead);
+        readAhead = leastAhead;
         this.nodes = new ArrayList<>(bookies.nearestFirst(segment.nodes()));
     }
 
@@ -63,6 +72,11 @@ final class SegmentReader {
         return readFirstOf(entryId, 1, Math.min(last, entryId + readAhead));
     }
 
+    /** Asks for the entries from the first through this one, without waiting for them. */
+    void prefetch(long last) {
+        ask(1, 1, last);
+    }
+
     /**
      * An entry shortly before the first that has at least the given mark. Many are probed at once to save round trips.
      */
@@ -80,23 +94,32 @@ final class SegmentReader {
         return low;
     }
 
+    private void ask(long first, long step, long last) {
+        for (long id = reads.isEmpty() ? first : reads.lastKey() + step; id <= last; id += step) {
+            CompletableFuture<Entry> reply = read(platform.ledgers(), nodes.getFirst(), ledger, id);
+            reads.put(id, new Read(reply, platform.scheduler().monotonicMillis()));
+        }
+    }
+
     /** Fails with NOT_FOUND only if every bookie has said that it lacks the entry, or is gone for good and has not given it. */
     private Entry readFirstOf(long entryId, long step, long last) {
         Set<String> lacking = new HashSet<>();
         LogTuning tuning = platform.tuning().log();
         Backoff timeout = new Backoff(platform.scheduler(), tuning.slowMillis, tuning.maxSlowMillis);
         while (true) {
-            for (long id = reads.isEmpty() ? entryId : reads.lastKey() + step; id <= last; id += step) {
-                reads.put(id, read(platform.ledgers(), nodes.getFirst(), ledger, id));
-            }
+            ask(entryId, step, last);
             try {
-                Entry entry = platform.scheduler().await(Objects.requireNonNull(reads.get(entryId)), timeout.millis());
+                Read read = Objects.requireNonNull(reads.get(entryId));
+                Entry entry = platform.scheduler().await(read.reply, timeout.millis());
                 reads.remove(entryId);
+                boolean isPrompt = platform.scheduler().monotonicMillis() - read.askedMillis < tuning.promptReadMillis;
+                readAhead = Math.clamp(readAhead + (isPrompt ? 1L : -1L), leastAhead, mostAhead);
                 return entry;
             } catch (TercetException failed) {
                 timeout.fail();
                 platform.counters().increment(Counter.LEDGER_READ_RETRIES);
                 reads.clear();
+                readAhead = leastAhead;
                 boolean lacks = failed.code() == ErrorCode.NOT_FOUND;
                 if ((lacks || bookies.isLostForGood(nodes.getFirst()))
                         && lacking.add(nodes.getFirst())

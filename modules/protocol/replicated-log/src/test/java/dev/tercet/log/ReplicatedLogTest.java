@@ -97,6 +97,21 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void manyShortSegmentsAreReadFromTheFarCopyInAFewRoundTrips() {
+        try (Writers writers = new Writers(8, farApart())) {
+            for (long mark = 0; mark < 300; mark += 5) {
+                writers.write(writers.takeOver("a-1"), mark, mark + 5);
+            }
+            Writers.Writer successor = writers.takeOver("c-1");
+            long startMillis = writers.world.nowMillis();
+            assertThat(writers.marks(successor, 0)).isEqualTo(Writers.range(0, 300));
+            assertThat(writers.world.nowMillis() - startMillis)
+                    .as("virtual milliseconds")
+                    .isLessThan(2_000);
+        }
+    }
+
+    @Test
     void oneEntryThatBothBookiesHaveLostDoesNotStopATakeover() {
         for (long entry = 15; entry < 20; entry++) {
             try (Writers writers = new Writers(3, Topologies.of(3, 2))) {

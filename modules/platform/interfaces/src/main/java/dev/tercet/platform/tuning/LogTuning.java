@@ -47,8 +47,11 @@ public final class LogTuning extends DerivedSection {
     /** What a reader has in flight, which fills 250 Mbit/s at a round trip of 250 ms. */
     public final long readAheadBytes = shrink(8 << 20, 2_000);
 
-    /** How much of a small log's repair is on its way at once, in each direction. */
+    /** How much of a small log's repair is on its way at once, in each direction. Its readers begin with as much. */
     public final long gentleCopyBytes = 128 << 10;
+
+    /** They ask for more at once while replies take less than this, which is twice the longest round trip. */
+    public final long promptReadMillis = slowMillis / 3;
 
     LogTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
