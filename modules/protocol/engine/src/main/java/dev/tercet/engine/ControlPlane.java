@@ -73,7 +73,11 @@ final class ControlPlane implements Operations {
         page = new StatusPage(lateMillis, configured, membership, redundancy, moves, leaps, lanes::shortages);
         changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
         previews = new Previews(state, changes, lanes, reports);
-        tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
+        tokens = new TokenRegistry(
+                platform.scheduler(),
+                platform.registry(),
+                clock::nowMillis,
+                () -> state.record().format());
         revocations = new Revocations(state, clock, editor);
         finalizer = new Finalizer(platform, membership, editor);
         seenVersion = ANY_VERSION;

@@ -6,15 +6,29 @@ import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Signal;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/** The registry's two documents about tokens: which ones exist, and how much of its ingest quota each has reserved. */
+/**
+ * The registry's documents about tokens: which ones exist, and how much of its ingest quota each has reserved.
+ *
+ * <p>Of the nodes that want to replace one document, that nearest to the registry's leader wins nearly every time.
+ * Batches wait for reservations, so those are spread over many documents, and tokens seldom compete.
+ */
 final class TokenRegistry {
     private static final String LIST_KEY = "tokens";
+    /** Before format 10, this one document had the reservations of all tokens. */
     private static final String QUOTA_KEY = "ingest-quota";
+
+    private static final int SPREAD_FROM_FORMAT = 10;
+    private static final int QUOTA_DOCUMENTS = 1_024;
     private static final long DAY_MILLIS = 86_400_000;
     private static final long LISTED_AFTER_EXPIRY_MILLIS = 30 * DAY_MILLIS;
     /** An entry takes 220 bytes at most, so the list stays under 1 MB. */
@@ -30,51 +44,70 @@ final class TokenRegistry {
     private final Scheduler scheduler;
     private final Registry registry;
     private final LongSupplier agreedMillis;
+    private final IntSupplier format;
+    private final Set<Token> unlisted = new LinkedHashSet<>();
+    private final Signal listingEnded;
+    private boolean isListing;
 
-    TokenRegistry(Scheduler scheduler, Registry registry, LongSupplier agreedMillis) {
+    TokenRegistry(Scheduler scheduler, Registry registry, LongSupplier agreedMillis, IntSupplier format) {
         this.scheduler = scheduler;
         this.registry = registry;
         this.agreedMillis = agreedMillis;
+        this.format = format;
+        listingEnded = new Signal(scheduler);
     }
 
     List<Token> tokens() {
         return tokensIn(scheduler.await(registry.read(LIST_KEY)));
     }
 
+    /** A node lists all its waiting tokens in one write, so that they do not compete with each other. */
     void register(Token token) {
-        while (true) {
-            Registry.Document document = scheduler.await(registry.read(LIST_KEY));
-            long expiredBefore = agreedMillis.getAsLong() - LISTED_AFTER_EXPIRY_MILLIS;
-            List<Token> kept = tokensIn(document).stream()
-                    .filter(listed -> listed.expires() == null || listed.expires() > expiredBefore)
-                    .toList();
-            if (kept.contains(token)) {
-                return;
+        unlisted.add(token);
+        listingEnded.await(() -> !isListing);
+        isListing = true;
+        try {
+            while (unlisted.contains(token)) {
+                tryToList(token);
             }
-            if (kept.size() >= MAX_TOKENS) {
-                throw new TercetException(ErrorCode.CONFLICT, "a cluster lists at most " + MAX_TOKENS + " tokens");
-            }
-            List<Token> all = Stream.concat(kept.stream(), Stream.of(token)).toList();
-            if (replace(LIST_KEY, document, new Listed(all))) {
-                return;
-            }
+        } finally {
+            isListing = false;
+            listingEnded.fire();
+        }
+    }
+
+    private void tryToList(Token own) {
+        Registry.Document document = scheduler.await(registry.read(LIST_KEY));
+        long expiredBefore = agreedMillis.getAsLong() - LISTED_AFTER_EXPIRY_MILLIS;
+        List<Token> kept = tokensIn(document).stream()
+                .filter(listed -> listed.expires() == null || listed.expires() > expiredBefore)
+                .toList();
+        List<Token> all = Stream.concat(kept.stream(), Stream.concat(Stream.of(own), unlisted.stream()))
+                .distinct()
+                .limit(MAX_TOKENS)
+                .toList();
+        if (!all.contains(own)) {
+            throw new TercetException(ErrorCode.CONFLICT, "a cluster lists at most " + MAX_TOKENS + " tokens");
+        }
+        if (all.size() == kept.size() || replace(LIST_KEY, document, new Listed(all))) {
+            all.forEach(unlisted::remove);
         }
     }
 
     /** See {@link dev.tercet.api.Operations#reserveRecords}. */
     long reserveRecords(Token token, long wanted) {
         while (true) {
-            Registry.Document document = scheduler.await(registry.read(QUOTA_KEY));
-            List<Reserved> all = document.version() == Registry.ABSENT
-                    ? List.of()
-                    : Json.read(document.bytes(), Reservations.class).reserved;
+            // On the day of an upgrade, the token has reservations in both documents.
+            boolean isSpread = format.getAsInt() >= SPREAD_FROM_FORMAT;
+            String key = isSpread ? quotaKeyOf(token.id()) : QUOTA_KEY;
+            CompletableFuture<Registry.Document> other = registry.read(isSpread ? QUOTA_KEY : quotaKeyOf(token.id()));
+            Registry.Document document = scheduler.await(registry.read(key));
+            List<Reserved> all = reservedIn(document);
+            List<Reserved> elsewhere = reservedIn(scheduler.await(other));
             long today = agreedMillis.getAsLong() / DAY_MILLIS;
-            Reserved before = all.stream()
-                    .filter(entry -> entry.tokenId.equals(token.id()) && entry.day == today)
-                    .findFirst()
-                    .orElse(new Reserved(token.id(), today, 0));
-            long granted = Math.min(
-                    wanted, Objects.requireNonNullElse(token.recordsPerDay(), Long.MAX_VALUE) - before.records);
+            Reserved before = entryOf(token, today, all);
+            long used = before.records + entryOf(token, today, elsewhere).records;
+            long granted = Math.min(wanted, Objects.requireNonNullElse(token.recordsPerDay(), Long.MAX_VALUE) - used);
             if (granted <= 0) {
                 throw new TercetException(
                         ErrorCode.QUOTA_EXCEEDED,
@@ -86,10 +119,27 @@ final class TokenRegistry {
                             all.stream().filter(entry -> entry.day >= today - 1 && !entry.equals(before)),
                             Stream.of(new Reserved(token.id(), today, before.records + granted)))
                     .toList();
-            if (replace(QUOTA_KEY, document, new Reservations(next))) {
+            if (replace(key, document, new Reservations(next))) {
                 return granted;
             }
         }
+    }
+
+    static String quotaKeyOf(String tokenId) {
+        return QUOTA_KEY + "-" + Math.floorMod(tokenId.hashCode(), QUOTA_DOCUMENTS);
+    }
+
+    private static Reserved entryOf(Token token, long day, List<Reserved> all) {
+        return all.stream()
+                .filter(entry -> entry.tokenId.equals(token.id()) && entry.day == day)
+                .findFirst()
+                .orElse(new Reserved(token.id(), day, 0));
+    }
+
+    private static List<Reserved> reservedIn(Registry.Document document) {
+        return document.version() == Registry.ABSENT
+                ? List.of()
+                : Json.read(document.bytes(), Reservations.class).reserved;
     }
 
     private boolean replace(String key, Registry.Document read, Object next) {

@@ -12,6 +12,7 @@ import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -212,7 +213,8 @@ class TokensTest {
         List<CompletableFuture<Long>> grants = cluster.world.machines().stream()
                 .map(machine -> {
                     var platform = machine.platform();
-                    var registry = new TokenRegistry(platform.scheduler(), platform.registry(), () -> DAY_MILLIS - 1);
+                    var registry = new TokenRegistry(
+                            platform.scheduler(), platform.registry(), () -> DAY_MILLIS - 1, () -> 10);
                     return machine.start(() -> reserveOrZero(registry, feed, 300));
                 })
                 .toList();
@@ -221,9 +223,41 @@ class TokensTest {
         var machine = cluster.world.machine("b-2");
         for (long now : List.of(DAY_MILLIS, DAY_MILLIS - 1)) {
             var registry = new TokenRegistry(
-                    machine.platform().scheduler(), machine.platform().registry(), () -> now);
+                    machine.platform().scheduler(), machine.platform().registry(), () -> now, () -> 10);
             assertThat(machine.call(() -> reserveOrZero(registry, feed, 300))).isEqualTo(now == DAY_MILLIS ? 300 : 0);
         }
+    }
+
+    @Test
+    void whatWasReservedBeforeAnUpgradeStillCounts() {
+        Token feed = new Token("1", "feed", Role.INGEST, 0, null, 1_000L);
+        var machine = cluster.world.machine("b-2");
+        var platform = machine.platform();
+        assertThat(List.of(9, 10, 9, 10, 10))
+                .map(format -> new TokenRegistry(platform.scheduler(), platform.registry(), () -> 0, () -> format))
+                .map(registry -> machine.call(() -> reserveOrZero(registry, feed, 300)))
+                .containsExactly(300L, 300L, 300L, 100L, 0L);
+    }
+
+    @Test
+    void producersThatBeginWithATokenEachDoNotWaitForOneAnother() {
+        var machines = cluster.world.machines();
+        List<Operations> nodes = machines.stream()
+                .map(machine -> cluster.call(machine.name(), Engine::operations))
+                .toList();
+        List<CompletableFuture<Long>> grants = new ArrayList<>();
+        for (int producer = 0; producer < 200; producer++) {
+            Token token = new Token("id" + producer, "feed", Role.INGEST, 0, null, 1_000L);
+            Operations node = nodes.get(producer % nodes.size());
+            var machine = machines.get(producer % nodes.size());
+            machine.platform().scope().spawn("first use", () -> node.register(token));
+            grants.add(machine.start(() -> node.reserveRecords(token, 5)));
+        }
+
+        cluster.world.runFor(2_500);
+        assertThat(grants).map(grant -> grant.getNow(0L)).containsOnly(5L);
+        cluster.world.runFor(5_000);
+        assertThat(at("a-1", Operations::tokens)).hasSize(200);
     }
 
     private void fillTheRevocations(String format, long issuedUpTo) {
