@@ -15,6 +15,8 @@ A request that does not fit is refused with `NOT_READY`, which tells the caller 
 | A fixed limit for each connection | A peer can open many |
 | One limit for the node, first come first served | One greedy connection would shut out all heartbeats |
 
-**What remains.** Replies that a caller does not read are limited in number, but not in bytes. And a peer that fills many connections can leave too little room for the others.
+Replies were at first limited only in number. One of over 1 kB now holds room of its connection until it has left the heap, and is dropped with `NO_REPLY` if there is none.
 
-**Tests.** `HostRuntimeTest.requestsBeyondAConnectionsRoomAreRefusedUntilItsHandlersEnd` and `aRequestThatIsCancelledOrHasNoHandlerGivesItsRoomBack`.
+**What remains.** A reply counts for at most an eighth of the heap, so that the patch of a very large epoch can still be sent. And a peer that fills many connections can leave too little room for the others.
+
+**Tests.** `HostRuntimeTest.repliesBeyondAConnectionsRoomAreDroppedUntilItsCallerReads`, `HostRuntimeTest.requestsBeyondAConnectionsRoomAreRefusedUntilItsHandlersEnd` and `aRequestThatIsCancelledOrHasNoHandlerGivesItsRoomBack`.

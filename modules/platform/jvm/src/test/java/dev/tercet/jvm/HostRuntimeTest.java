@@ -15,6 +15,7 @@ import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Wire;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -163,11 +164,62 @@ class HostRuntimeTest extends RuntimeContract {
     }
 
     @Test
+    void repliesBeyondAConnectionsRoomAreDroppedUntilItsCallerReads() throws IOException {
+        Blob large = new Blob(0, new byte[2 << 20]);
+        Semaphore handled = new Semaphore(0);
+        far.network().limitRequests(16 << 20);
+        far.network().serve(RPC, _ -> {
+            handled.release();
+            return large;
+        });
+        try (Socket caller =
+                new Socket("localhost", topology.node("b-1").orElseThrow().port())) {
+            DataOutputStream out = new DataOutputStream(caller.getOutputStream());
+            DataInputStream in = new DataInputStream(caller.getInputStream());
+            out.write(greetingOf(Build.PROTOCOL));
+            for (int call = 1; call <= 60; call++) {
+                writeCall(out, call);
+                handled.acquireUninterruptibly();
+            }
+            assertThat(failuresAmong(60, in)).isBetween(20, 57);
+            writeCall(out, 61);
+            assertThat(failuresAmong(1, in)).isZero();
+        }
+    }
+
+    private static void writeCall(DataOutputStream out, int call) throws IOException {
+        byte[] request = Wire.encode(SMALL);
+        out.writeByte('O');
+        out.writeInt(call);
+        out.writeInt(Long.BYTES + RPC.name().length());
+        out.writeLong(LONG_MILLIS);
+        out.writeBytes(RPC.name());
+        out.writeByte('M');
+        out.writeInt(call);
+        out.writeInt(request.length);
+        out.write(request);
+    }
+
+    /** Reads frames until so many calls have ended. */
+    private static int failuresAmong(int calls, DataInputStream in) throws IOException {
+        int failures = 0;
+        for (int ended = 0; ended < calls; ) {
+            int kind = in.readByte();
+            in.readInt();
+            int value = in.readInt();
+            in.skipNBytes("TPME".indexOf(kind) < 0 ? 0 : Math.min(value, 16 << 10));
+            ended += kind == 'E' ? 1 : 0;
+            failures += kind == 'E' && value > 0 ? 1 : 0;
+        }
+        return failures;
+    }
+
+    @Test
     void aCallerOfAnotherFormatIsToldThisOneAndIsNotServed() throws IOException {
         far.network().serve(RPC, blob -> blob);
         try (Socket caller =
                 new Socket("localhost", topology.node("b-1").orElseThrow().port())) {
-            caller.getOutputStream().write(greetingOfNextFormat());
+            caller.getOutputStream().write(greetingOf(Build.PROTOCOL + 1));
             DataInputStream in = new DataInputStream(caller.getInputStream());
             in.skipNBytes(5);
             assertThat(Wire.decode(in.readNBytes(in.readInt()), Object.class))
@@ -190,24 +242,15 @@ class HostRuntimeTest extends RuntimeContract {
     @Test
     void aCalleeOfAnotherFormatIsNamed() throws IOException {
         stopFar();
-        assertThat(outcomeIfGreetedWith(greetingOfNextFormat()))
+        assertThat(outcomeIfGreetedWith(greetingOf(Build.PROTOCOL + 1)))
                 .endsWith("release 7.7.7 of format " + (Build.FORMAT + 1) + ", and " + Network.OTHER_FORMAT);
         byte[] settingsOfHttp2 = {0, 0, 0, 4, 0, 0, 0, 0, 0};
         assertThat(outcomeIfGreetedWith(settingsOfHttp2)).endsWith(Network.OTHER_FORMAT);
     }
 
-    private static byte[] greetingOfNextFormat() {
+    private static byte[] greetingOf(int protocol) {
         byte[] body = Wire.encode(Map.of(
-                "protocol",
-                Build.PROTOCOL + 1,
-                "format",
-                Build.FORMAT + 1,
-                "release",
-                "7.7.7",
-                "node",
-                "b-1",
-                "site",
-                "b"));
+                "protocol", protocol, "format", Build.FORMAT + 1, "release", "7.7.7", "node", "b-1", "site", "b"));
         return ByteBuffer.allocate(9 + body.length)
                 .put((byte) 'T')
                 .putInt(0)

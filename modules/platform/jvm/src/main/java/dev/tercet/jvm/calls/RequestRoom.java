@@ -1,14 +1,22 @@
 package dev.tercet.jvm.calls;
 
 /**
- * The heap that a node gives to requests, from their first byte until their handlers end. No connection may hold more
- * than is left free, so a greedy one leaves room for the others. Nobody waits for room. Thread-safe.
+ * The heap that a node gives to requests, from their first byte until their handlers end, and to their replies until
+ * those are sent. No connection may hold more than is left free, so a greedy one leaves room for the others.
+ * Nobody waits for room. Thread-safe.
  */
 final class RequestRoom {
+    private final long all;
     private long free;
 
     RequestRoom(long bytes) {
+        this.all = bytes;
         this.free = bytes;
+    }
+
+    /** A larger reply counts only for this much, so that a patch of a very large epoch can still be sent. */
+    long mostForAReply() {
+        return all / 4;
     }
 
     /** What one connection holds. */

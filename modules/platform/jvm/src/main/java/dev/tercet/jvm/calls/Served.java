@@ -125,14 +125,17 @@ final class Served {
         giveRoomBack();
         if (endpoint.isOpen(number, this)) {
             endpoint.forget(number);
-            if (onlyReply != null) {
-                endpoint.outgoing().add(number, onlyReply);
-            }
-            endpoint.outgoing().add(number, Kind.END, failure == null ? new byte[0] : Ending.encode(failure));
+            TercetException why =
+                    onlyReply == null || endpoint.trySend(number, onlyReply, () -> {}) ? failure : unread();
+            endpoint.outgoing().add(number, Kind.END, why == null ? new byte[0] : Ending.encode(why));
         }
         if (streamScope != null) {
             streamScope.close();
         }
+    }
+
+    private static TercetException unread() {
+        return new TercetException(ErrorCode.NO_REPLY, "the reply was dropped, because too many others are unread");
     }
 
     // The rest is for the handler's task.
@@ -167,8 +170,8 @@ final class Served {
         credit.addAndGet(-cost);
         queuedBytes.addAndGet(bytes);
         endpoint.loop.execute(() -> {
-            if (endpoint.isOpen(number, this)) {
-                endpoint.outgoing().add(number, message, () -> noteSent(bytes));
+            if (endpoint.isOpen(number, this) && !endpoint.trySend(number, message, () -> noteSent(bytes))) {
+                end(unread());
             }
         });
         do {

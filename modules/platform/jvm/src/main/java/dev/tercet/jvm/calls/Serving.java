@@ -13,11 +13,16 @@ import java.util.concurrent.atomic.LongAdder;
 final class Serving extends Endpoint {
     private static final int MAX_CALLS = 4096;
     private static final long KEEPALIVE_MILLIS = 10_000;
+    /** So heartbeats and acknowledgements never lack room. Their number is limited. */
+    private static final int SMALL_REPLY_BYTES = 1 << 10;
 
     final HostNetwork network;
     final RequestRoom.Share share;
 
     private final Map<Integer, Served> calls = new HashMap<>();
+    /** By call, the room that is held for replies which have not left the heap. */
+    private final Map<Integer, Long> unsent = new HashMap<>();
+
     private LongAdder sentBytes = new LongAdder();
     private int windowBytes;
 
@@ -37,6 +42,32 @@ final class Serving extends Endpoint {
 
     void forget(int number) {
         calls.remove(number);
+    }
+
+    /** Returns false, and drops the reply, if this connection has left too much unread. */
+    boolean trySend(int number, Wire.Parts reply, Runnable onSent) {
+        long bytes =
+                reply.bytes() <= SMALL_REPLY_BYTES ? 0 : Math.min(reply.bytes(), network.requestRoom.mostForAReply());
+        if (bytes == 0) {
+            outgoing().add(number, reply, onSent);
+            return true;
+        }
+        if (!share.tryTake(bytes)) {
+            return false;
+        }
+        unsent.merge(number, bytes, Long::sum);
+        outgoing().add(number, reply, () -> {
+            release(number, bytes);
+            onSent.run();
+        });
+        return true;
+    }
+
+    private void release(int number, long most) {
+        unsent.computeIfPresent(number, (_, held) -> {
+            share.giveBack(Math.min(held, most));
+            return held > most ? held - most : null;
+        });
     }
 
     /** A caller of another protocol is greeted too, so that it can say what is wrong. */
@@ -79,6 +110,7 @@ final class Serving extends Endpoint {
             call.credit(value);
         } else if (kind == Kind.CANCEL) {
             outgoing().forget(number);
+            release(number, Long.MAX_VALUE);
             forget(number);
             if (call != null) {
                 call.cancel();
@@ -90,6 +122,8 @@ final class Serving extends Endpoint {
     void onClose(String why) {
         List<Served> cancelled = List.copyOf(calls.values());
         calls.clear();
+        unsent.values().forEach(share::giveBack);
+        unsent.clear();
         cancelled.forEach(Served::cancel);
     }
 
