@@ -164,12 +164,15 @@ final class Delta implements AutoCloseable {
         edit(cell(slot, body), tailSize(slot), neighbours, from, to, states);
     }
 
-    /** Sets the lists to the row's ascending neighbours, and the edit of each. */
-    void read(long slot, LongList neighbours, LongList edits) {
+    /** Sets the lists to the row's ascending neighbours after one and through another, and the edit of each. */
+    void read(long slot, long after, long through, LongList neighbours, LongList edits) {
         neighbours.size = edits.size = 0;
-        long bodyEnd = cell(slot, size(slot) - tailSize(slot));
-        long end = cell(slot, size(slot));
-        for (long body = cell(slot, 0), tail = bodyEnd; body < bodyEnd || tail < end; ) {
+        int inBody = size(slot) - tailSize(slot);
+        long bodyEnd = cell(slot, firstAfter(slot, 0, inBody, through));
+        long end = cell(slot, firstAfter(slot, inBody, size(slot), through));
+        long body = cell(slot, firstAfter(slot, 0, inBody, after));
+        long tail = cell(slot, firstAfter(slot, inBody, size(slot), after));
+        while (body < bodyEnd || tail < end) {
             boolean isInBody = body < bodyEnd && (tail == end || neighbourAt(body) <= neighbourAt(tail));
             long cell = isInBody ? body : tail;
             if (!isInBody && neighbours.size > 0 && neighbours.values[neighbours.size - 1] == neighbourAt(cell)) {

@@ -1,11 +1,19 @@
 package dev.tercet.graph;
 
-/** Walks the rows of a layer and of the frozen delta above it, in the order of their keys. It changes neither. */
+import java.util.function.BiConsumer;
+
+/**
+ * Walks the rows of a layer and of the frozen delta above it, in the order of their keys. It changes neither. A hub's row
+ * may have millions of edits, so rows come in pieces.
+ */
 final class EditedRows {
     /** The key after the last row. */
     static final long END = Long.MAX_VALUE;
 
-    /** The row that was last {@link #read}: its ascending neighbours, and the edit of each, which is never 0. */
+    /** About so many edits of each layer. */
+    static final int PIECE = 1 << 14;
+
+    /** The piece that was last {@link #read}: its ascending neighbours, and the edit of each, which is never 0. */
     final LongList neighbours = new LongList();
 
     final LongList edits = new LongList();
@@ -20,6 +28,8 @@ final class EditedRows {
     private final LongList laterEdits = new LongList();
     private int nextDeltaKey;
     private long nextRow;
+    /** The greatest neighbour that the last piece could have, or {@link #END} if it has ended its row. */
+    private long through = END;
 
     EditedRows(Layer layer, Delta delta) {
         this.layer = layer;
@@ -38,21 +48,17 @@ final class EditedRows {
         LayerBlock block = new LayerBlock(layer.end - layer.start + (long) Integer.BYTES * deltaKeys.length);
         try {
             int rows = 0;
+            PackedRow.Writer writer = new PackedRow.Writer(baseDate);
             while (true) {
                 long untouched = nextRow;
                 for (long touched = deltaKey(); layerKey() < touched; rows++) {
                     nextRow = PackedRow.end(nextRow);
                 }
                 block.append(untouched, nextRow);
-                long key = read();
-                if (key == END) {
+                if (Math.min(layerKey(), deltaKey()) == END) {
                     return new Layer(span, baseDate, block, rows);
                 }
-                if (neighbours.size > 0) {
-                    long row = block.reserve(PackedRow.mostBytes(neighbours.size));
-                    block.setEnd(PackedRow.write(row, key, baseDate, neighbours, edits));
-                    rows++;
-                }
+                rows += packRow(writer, block) ? 1 : 0;
             }
         } catch (RuntimeException | Error e) {
             block.close();
@@ -60,20 +66,63 @@ final class EditedRows {
         }
     }
 
-    /** Reads the next row, which may have come to nothing, and returns its key. */
+    /** Returns false if the next row has come to nothing. One of several pieces is read twice. */
+    private boolean packRow(PackedRow.Writer writer, LayerBlock block) {
+        long firstRow = nextRow;
+        int firstDeltaKey = nextDeltaKey;
+        long key = read();
+        boolean isWhole = through == END;
+        forEachPiece(writer::measure);
+        if (writer.size() == 0) {
+            return false;
+        }
+        if (!isWhole) {
+            nextRow = firstRow;
+            nextDeltaKey = firstDeltaKey;
+            read();
+        }
+        writer.begin(block.reserve(PackedRow.mostBytes(writer.size())), key);
+        forEachPiece(writer::append);
+        block.setEnd(writer.finish());
+        return true;
+    }
+
+    /** From the present piece to the end of its row. */
+    private void forEachPiece(BiConsumer<LongList, LongList> visitor) {
+        visitor.accept(neighbours, edits);
+        while (through != END) {
+            read();
+            visitor.accept(neighbours, edits);
+        }
+    }
+
+    long through() {
+        return through;
+    }
+
+    /** Reads the next piece, which may have come to nothing, and returns its key. */
     long read() {
         long key = Math.min(layerKey(), deltaKey());
+        long after = through == END ? 0 : through;
+        long packed = key != END && key == layerKey() ? nextRow : PackedRow.EMPTY;
+        boolean isInDelta = key != END && key == deltaKey();
         earlier.size = later.size = 0;
-        if (key != END && key == layerKey()) {
-            PackedRow.read(nextRow, layer.baseDate, earlier, earlierEdits);
-            nextRow = PackedRow.end(nextRow);
-        }
-        if (key != END && key == deltaKey()) {
+        through = layer.endOfPiece(packed, after, PIECE);
+        if (isInDelta) {
             if (nextDeltaKey % Rows.BATCH == 0) {
                 delta.prefetchRows(
                         deltaKeys, nextDeltaKey, Math.min(deltaKeys.length, nextDeltaKey + Rows.BATCH), prefetch);
             }
-            delta.read(delta.find(deltaKeys[nextDeltaKey++]), later, laterEdits);
+            long slot = delta.find(key);
+            through = Math.min(through, delta.endOfPiece(slot, after, PIECE));
+            delta.read(slot, after, through, later, laterEdits);
+            nextDeltaKey += through == END ? 1 : 0;
+        }
+        if (packed != PackedRow.EMPTY) {
+            int from = after == 0 ? 0 : PackedRow.lowerBound(packed, 0, after + 1);
+            int to = through == END ? PackedRow.size(packed) : PackedRow.lowerBound(packed, from, through + 1);
+            PackedRow.read(packed, from, to, layer.baseDate, earlier, earlierEdits);
+            nextRow = through == END ? PackedRow.end(packed) : packed;
         }
         join();
         return key;

@@ -38,9 +38,9 @@ public final class Excerpt {
 
     private final Place after;
     private final long @Nullable [] candidates;
-    private final int limit;
     private final Entries taken = new Entries();
     private final NavigableSet<Place> flipped = new TreeSet<>();
+    private int limit;
     private Place through;
 
     private Excerpt(Place after, long @Nullable [] candidates, int limit) {
@@ -116,6 +116,22 @@ public final class Excerpt {
             // A row may have lost millions of entries since, and they must not all be held at once.
             flipped.removeLast();
             through = flipped.last();
+        }
+    }
+
+    /** It then ends sooner rather than hold more changes than this. */
+    public void limitChanges(int most) {
+        limit = Math.min(limit, most);
+    }
+
+    int limit() {
+        return limit;
+    }
+
+    void endBy(Place last) {
+        if (last.compareTo(through) < 0) {
+            through = last;
+            flipped.tailSet(last, false).clear();
         }
     }
 

@@ -89,16 +89,16 @@ final class PackedRow {
         return base;
     }
 
-    /** Sets the lists to the row's ascending neighbours, and the edit of each. */
-    static void read(long row, int baseDate, LongList neighbours, LongList edits) {
+    /** Sets the lists to the ascending neighbours of a range of the cells, and the edit of each. */
+    static void read(long row, int from, int to, int baseDate, LongList neighbours, LongList edits) {
         long head = Raw.get(row);
         long cells = cells(row);
-        int size = size(row);
+        int size = to - from;
         neighbours.size = edits.size = 0;
         neighbours.reserve(size);
         edits.reserve(size);
         for (int i = 0; i < size; i++) {
-            long at = (long) i * cellBits(head);
+            long at = (long) (from + i) * cellBits(head);
             neighbours.values[i] = bits(cells, at, neighbourBits(head));
             edits.values[i] =
                     editOf(bits(cells, at + neighbourBits(head), codeBits(head)) << skippedBits(head), baseDate);
@@ -130,44 +130,76 @@ final class PackedRow {
         return LONG_CELLS_AT + (long) size * Math.ceilDiv(Sharding.KEY_BITS + MAX_CODE_BITS, Byte.SIZE);
     }
 
-    /** Writes a row of at least one cell, and returns its end. The edits are turned into codes where they lie. */
-    static long write(long row, long key, int baseDate, LongList neighbours, LongList edits) {
-        int size = neighbours.size;
-        long allCodes = 0;
-        int net = 0;
-        for (int i = 0; i < size; i++) {
-            long edit = edits.values[i];
-            // Of the edits that flip their entry, the gains are those that set a date.
-            net += (int) (edit >>> Ages.BITS & 1) * ((int) (edit >>> Ages.BITS & 2) - 1);
-            allCodes |= edits.values[i] = codeOf(edit, baseDate);
+    /** Writes rows from their pieces. The head depends on all of those, so each is first measured, and later appended. */
+    static final class Writer {
+        private final int baseDate;
+        private int size;
+        private int net;
+        private long allCodes;
+        private long lastNeighbour;
+        private long head;
+        private long at;
+        private long pending;
+        private int pendingBits;
+
+        Writer(int baseDate) {
+            this.baseDate = baseDate;
         }
-        long hasAges = Value.age(allCodes) == Ages.NONE ? 0 : 1;
-        int skipped = hasAges == 0 ? Ages.BITS : 0;
-        int neighbourBits = bitsOf(neighbours.values[size - 1] | 1);
-        int codeBits = bitsOf(allCodes >>> skipped);
-        Raw.set(
-                row,
-                key
-                        | (long) neighbourBits << Sharding.KEY_BITS
-                        | (long) codeBits << CODE_BITS_SHIFT
-                        | hasAges << HAS_AGES_SHIFT);
-        Raw.setInt(row + Long.BYTES, size > MAX_SHORT ? 0 : size | net << Byte.SIZE);
-        if (size > MAX_SHORT) {
-            Raw.set(row + SHORT_CELLS_AT, size | (long) net << Integer.SIZE);
+
+        void measure(LongList neighbours, LongList edits) {
+            for (int i = 0; i < edits.size; i++) {
+                long edit = edits.values[i];
+                // Of the edits that flip their entry, the gains are those that set a date.
+                net += (int) (edit >>> Ages.BITS & 1) * ((int) (edit >>> Ages.BITS & 2) - 1);
+                allCodes |= codeOf(edit, baseDate);
+                lastNeighbour = neighbours.values[i];
+            }
+            size += edits.size;
         }
-        long at = cells(row);
-        long pending = 0;
-        int pendingBits = 0;
-        for (int field = 0; field < 2 * size; field++) {
-            boolean isCode = (field & 1) == 1;
-            pending |= (isCode ? edits.values[field >>> 1] >>> skipped : neighbours.values[field >>> 1]) << pendingBits;
-            pendingBits += isCode ? codeBits : neighbourBits;
+
+        /** The cells that have been measured. */
+        int size() {
+            return size;
+        }
+
+        /** For a row of at least one cell. */
+        void begin(long row, long key) {
+            long hasAges = Value.age(allCodes) == Ages.NONE ? 0 : 1;
+            head = key
+                    | (long) bitsOf(lastNeighbour | 1) << Sharding.KEY_BITS
+                    | (long) bitsOf(allCodes >>> (hasAges == 0 ? Ages.BITS : 0)) << CODE_BITS_SHIFT
+                    | hasAges << HAS_AGES_SHIFT;
+            Raw.set(row, head);
+            Raw.setInt(row + Long.BYTES, size > MAX_SHORT ? 0 : size | net << Byte.SIZE);
+            if (size > MAX_SHORT) {
+                Raw.set(row + SHORT_CELLS_AT, size | (long) net << Integer.SIZE);
+            }
+            at = cells(row);
+        }
+
+        void append(LongList neighbours, LongList edits) {
+            for (int i = 0; i < edits.size; i++) {
+                put(neighbours.values[i], neighbourBits(head));
+                put(codeOf(edits.values[i], baseDate) >>> skippedBits(head), codeBits(head));
+            }
+        }
+
+        /** Returns the row's end, and is then ready for the next row. */
+        long finish() {
+            long end = at + (pendingBits + 7 >>> 3);
+            allCodes = pending = 0;
+            size = net = pendingBits = 0;
+            return end;
+        }
+
+        private void put(long field, int bits) {
+            pending |= field << pendingBits;
+            pendingBits += bits;
             Raw.set(at, pending);
             at += pendingBits >>> 3;
             pending >>>= pendingBits & ~7;
             pendingBits &= 7;
         }
-        return at + (pendingBits + 7 >>> 3);
     }
 
     private static long codeOf(long edit, int baseDate) {

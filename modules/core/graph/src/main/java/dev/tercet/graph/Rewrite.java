@@ -32,6 +32,9 @@ public final class Rewrite {
     /** The key of the delta's next row, or the largest long if there is none. */
     private long deltaKey = Long.MAX_VALUE;
 
+    /** Where the present piece of that row ends. */
+    private long deltaThrough;
+
     private int nextPage;
 
     Rewrite(
@@ -75,19 +78,26 @@ public final class Rewrite {
     private void merge(long key, LongList neighbours, LongList values) {
         emitDeltaBefore(key);
         long last = neighbours.values[neighbours.size - 1];
+        int from = 0;
+        while (deltaKey == key && deltaThrough < last) {
+            int to = LongList.firstAfter(neighbours.values, from, neighbours.size, deltaThrough);
+            emitEdited(key, neighbours, values, from, to, deltaRow.size);
+            loadDeltaRow();
+            from = to;
+        }
         int end = deltaKey == key
                 ? LongList.lowerBound(deltaRow.values, nextInDeltaRow, deltaRow.size, last + 1)
                 : nextInDeltaRow;
         if (end == nextInDeltaRow) {
-            writer.add(key, neighbours.values, values.values, 0, neighbours.size);
+            writer.add(key, neighbours.values, values.values, from, neighbours.size);
         } else {
-            emitEdited(key, neighbours, values, neighbours.size, end);
+            emitEdited(key, neighbours, values, from, neighbours.size, end);
         }
     }
 
     private void emitDeltaBefore(long key) {
         while (deltaKey < key) {
-            emitEdited(deltaKey, NOTHING, NOTHING, 0, deltaRow.size);
+            emitEdited(deltaKey, NOTHING, NOTHING, 0, 0, deltaRow.size);
             loadDeltaRow();
         }
     }
@@ -95,20 +105,21 @@ public final class Rewrite {
     private void loadDeltaRow() {
         EditedRows rows = Objects.requireNonNull(edited);
         deltaKey = rows.read();
+        deltaThrough = rows.through();
         deltaRow = rows.neighbours;
         deltaEdits = rows.edits;
         nextInDeltaRow = 0;
     }
 
-    /** Merges the first so many of the stored entries with the delta's row, up to a place in that. */
-    private void emitEdited(long key, LongList neighbours, LongList values, int stored, int deltaEnd) {
+    /** Merges a range of the stored entries with the delta's row, up to a place in that. */
+    private void emitEdited(long key, LongList neighbours, LongList values, int first, int stored, int deltaEnd) {
         merged.reserve(stored + deltaEnd - nextInDeltaRow);
         mergedValues.reserve(stored + deltaEnd - nextInDeltaRow);
         long[] oldNeighbours = neighbours.values;
         long[] oldValues = values.values;
         long[] newNeighbours = merged.values;
         long[] newValues = mergedValues.values;
-        int from = 0;
+        int from = first;
         int size = 0;
         for (int edit = nextInDeltaRow; edit < deltaEnd; edit++) {
             long neighbour = deltaRow.values[edit];

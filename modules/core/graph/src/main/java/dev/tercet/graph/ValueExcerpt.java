@@ -1,9 +1,9 @@
 package dev.tercet.graph;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * A copy of a stretch of one shard's entries with their {@link Value}s. Like its {@link Excerpt}, it can be moved to another
@@ -25,7 +25,7 @@ public final class ValueExcerpt {
     private final Excerpt excerpt;
     private final Entries entries = new Entries();
     private final long[] states;
-    private final Map<Excerpt.Place, Moved> moved = new HashMap<>();
+    private final NavigableMap<Excerpt.Place, Moved> moved = new TreeMap<>();
 
     public ValueExcerpt(Shard shard, Excerpt.Place after, int limit) {
         this(shard, Excerpt.ofRows(shard, after, limit));
@@ -95,6 +95,11 @@ public final class ValueExcerpt {
         if (Value.flips(change) && (distance < value.distance || distance == value.distance && fromGoal <= 0)) {
             value.distance = distance;
             value.date = Value.date(change);
+        }
+        if (moved.size() > excerpt.limit()) {
+            // Any number of entries may have come and gone again, and those leave no flips.
+            moved.pollLastEntry();
+            excerpt.endBy(moved.lastKey());
         }
     }
 

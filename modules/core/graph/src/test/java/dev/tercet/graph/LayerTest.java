@@ -3,8 +3,10 @@ package dev.tercet.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +72,52 @@ class LayerTest {
             }
             requireExpected(possible);
         }
+    }
+
+    @Test
+    void aRowOfManyPiecesHoldsTheSameAfterPackingsAndRewrites() {
+        Random random = new Random(1);
+        TreeMap<Long, long[]> possible = new TreeMap<>(
+                Map.of(5L, LongStream.rangeClosed(1, 6L * EditedRows.PIECE).toArray(), 6L, new long[] {1, 2}));
+        for (int step = 1; step <= 6; step++) {
+            churn(random, possible, true);
+            shard.freeze(epoch);
+            if (step % 3 == 0) {
+                shard.install(disk.rewrite(shard));
+            } else {
+                shard.install(shard.pack(TODAY).get());
+            }
+            requireExpected(possible);
+        }
+    }
+
+    @Test
+    void packingAndRewritingAHubsRowTakesLessHeapThanOneListOfIt() {
+        int contacts = 2_000_000;
+        Entries entries = new Entries();
+        LongStream.rangeClosed(1, contacts).forEach(contact -> entries.add(5, contact));
+        epoch++;
+        apply(Changes.Cause.EDGES, entries, ValueList.EMPTY, new byte[0]);
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        pack();
+        shard.freeze(++epoch);
+        shard.install(disk.rewrite(shard));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan((long) Long.BYTES * contacts);
+        assertThat(shard.file().digest().entries()).isEqualTo(contacts);
+    }
+
+    @Test
+    void anExcerptEndsSoonerRatherThanHoldAllThatHasComeAndGone() {
+        ValueExcerpt excerpt = new ValueExcerpt(shard, new Excerpt.Place(0, 0), 10);
+        for (long neighbour = 1; neighbour <= 100 && excerpt.entries().covers(5, neighbour); neighbour++) {
+            excerpt.see(5, neighbour, Value.gain(Value.NONE), 1);
+            excerpt.see(5, neighbour, Value.gain(Value.NONE), 2);
+        }
+
+        assertThat(excerpt.entries().through()).isEqualTo(new Excerpt.Place(5, 10));
     }
 
     @Test

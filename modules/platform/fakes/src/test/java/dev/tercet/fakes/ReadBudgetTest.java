@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Caller;
+import dev.tercet.platform.HeapRoom;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
@@ -14,6 +15,7 @@ import dev.tercet.platform.SharedWork;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,28 @@ class ReadBudgetTest {
     @AfterEach
     void close() {
         world.close();
+    }
+
+    @Test
+    void largeReadsTakeTurnsAtTheHeapAndNeverWaitInACircle() {
+        long half = platform.heapBytes() / platform.tuning().query().readsHeapDivisor / 2;
+        List<CompletableFuture<Boolean>> reads = IntStream.range(0, 20)
+                .mapToObj(_ -> machine.start(() -> {
+                    Read read = budget.begin(TIMEOUT_MILLIS);
+                    return budget.heap().holding(HeapRoom.Level.ANSWER, half, read, () -> {
+                        mostBusy = Math.max(mostBusy, ++busy);
+                        return budget.heap().holding(HeapRoom.Level.PART, half, read, () -> {
+                            platform.scheduler().sleep(SLICE_MILLIS);
+                            busy--;
+                            return true;
+                        });
+                    });
+                }))
+                .toList();
+        world.runFor(TIMEOUT_MILLIS);
+
+        assertThat(reads).allSatisfy(read -> assertThat(read).isCompletedWithValue(true));
+        assertThat(mostBusy).isEqualTo(2);
     }
 
     @Test

@@ -19,6 +19,7 @@ public final class ReadBudget {
 
     private final Platform platform;
     private final QueryTuning tuning;
+    private final HeapRoom heap;
     private final int costlyThreads;
     private final int allThreads;
     private final NavigableSet<Waiter> ordinary = new TreeSet<>(ORDER);
@@ -30,6 +31,7 @@ public final class ReadBudget {
     public ReadBudget(Platform platform) {
         this.platform = platform;
         this.tuning = platform.tuning().query();
+        this.heap = new HeapRoom(platform.scheduler(), platform.heapBytes() / tuning.readsHeapDivisor);
         this.costlyThreads = Math.max(1, platform.threads() / 3);
         this.allThreads = Math.max(costlyThreads + 1, platform.threads() / 2);
     }
@@ -39,6 +41,10 @@ public final class ReadBudget {
         Scheduler scheduler = platform.scheduler();
         long deadlineMillis = scheduler.monotonicMillis() + timeoutMillis - tuning.replyMillis;
         return new Read(platform, this, scheduler.caller(), () -> deadlineMillis - scheduler.monotonicMillis());
+    }
+
+    public HeapRoom heap() {
+        return heap;
     }
 
     int costlyThreads() {

@@ -48,10 +48,11 @@ public final class Feeds {
         network.serveStream(Pull.RPC, (pull, out) -> {
             try (LocalStream local = new LocalStream(pull)) {
                 long burstBytes = burstBytes(pull);
+                int pieceBytes = Math.min(pull.pieceBytes(), platform.tuning().feed().localPieceBytes);
                 for (long sent = 0; sent < burstBytes; ) {
                     long after = local.cursor;
                     Chunk chunk = local.next(Scheduler.FOREVER).upTo(burstBytes - sent);
-                    Pieces.split(chunk, after, pull.pieceBytes(), out);
+                    Pieces.split(chunk, after, pieceBytes, out);
                     sent += chunk.bytes();
                 }
             }

@@ -15,6 +15,7 @@ import dev.tercet.model.Sections;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,6 +43,34 @@ class FollowerFeedTest {
             stateAtHome = GraphReport.State.CATCHING_UP;
             advance(world, 30);
             assertThat(cursor).isGreaterThan(epochAtHome + LEAD_EPOCHS / 2);
+        }
+    }
+
+    @Test
+    void aLargeEpochReachesANeighbourInPieces() {
+        try (World world = new World(3, topology).bootAll()) {
+            world.machines().forEach(machine -> machine.run(() -> start(machine)));
+            ByteBuffer payload = ByteBuffer.allocate(Sections.HEADER_BYTES + (5 << 20));
+            Sections.put(payload, 0, new byte[5 << 20], 5 << 20);
+            world.machine("a-1")
+                    .run(() -> changes.get("a-1").append(new Chunk(1, List.of(new Chunk.Item(1, payload.array())))));
+            Platform reader = world.machine("a-2").platform();
+            Pull pull = new Pull(
+                    FeedId.changes(PART),
+                    Sections.ALL,
+                    null,
+                    0,
+                    Pull.Role.SOURCE,
+                    FeedSource.NO_SITE,
+                    FeedSource.NO_SITE,
+                    Integer.MAX_VALUE,
+                    Long.MAX_VALUE);
+
+            Chunk first = world.machine("a-2")
+                    .call(() -> reader.network().open("a-1", Pull.RPC, pull).next(1_000));
+
+            assertThat(first.items().getFirst().payload().length)
+                    .isEqualTo(reader.tuning().feed().localPieceBytes);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tercet.reads;
 
+import dev.tercet.api.Answers;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
@@ -19,6 +20,8 @@ import java.util.stream.LongStream;
 final class EdgeReads {
     /** Half of the entries are of larger ends, and some are counted by other duties. */
     private static final int ENTRIES_PER_EDGE = 4;
+
+    static final int MOST_ENTRIES = ENTRIES_PER_EDGE * Answers.MAX_EXPORT_ROWS;
 
     private record Stretch(int shard, Visit visit, Excerpt.Place through) {}
 
@@ -41,6 +44,10 @@ final class EdgeReads {
         this.shard = ask.shard();
         this.after = new Excerpt.Place(ask.key(), ask.neighbour());
         this.entriesLeft = (long) ENTRIES_PER_EDGE * ask.limit();
+    }
+
+    void limitEntries(long most) {
+        entriesLeft = Math.min(entriesLeft, most);
     }
 
     boolean wantsMore() {

@@ -7,6 +7,7 @@ import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.HeapRoom;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
@@ -62,13 +63,24 @@ public final class GraphReads {
     }
 
     private GraphCalls.EdgeList edges(GraphCalls.ListEdges ask) {
+        Read read = begin();
+        return budget.heap()
+                .holding(HeapRoom.Level.DUTY, bytesOfAnEdgeList(platform), read, () -> listEdges(ask, read));
+    }
+
+    /** The most that a node with this heap lists for one {@link GraphCalls#EDGES}. */
+    public static long bytesOfAnEdgeList(Platform platform) {
+        QueryTuning tuning = platform.tuning().query();
+        return platform.heapBytes() / tuning.heapBytesPerListedEdge * tuning.bytesPerSuspectsEdge;
+    }
+
+    private GraphCalls.EdgeList listEdges(GraphCalls.ListEdges ask, Read read) {
         Plan plan = state.planAt(ask.epoch());
         Homes homes = state.homes();
         long[] lows = Arrays.stream(ask.numbers())
                 .filter(low -> IntStream.range(0, plan.regions())
                         .anyMatch(other -> plan.edgeCounter(homes.of(low), other) == ask.duty()))
                 .toArray();
-        Read read = begin();
         List<Row> rows = rowsAmong(ask, lows, read);
         return read.offload(() -> {
             List<GraphCalls.Edge> edges = new ArrayList<>();

@@ -12,6 +12,7 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
+import dev.tercet.platform.HeapRoom;
 import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
@@ -91,30 +92,42 @@ final class PartReader {
 
     private GraphCalls.ScannedEdges scan(GraphCalls.ScanEdges ask, boolean withAges) {
         long epoch = Math.max(ask.epoch(), state.record().origin());
-        return admit(epoch, (store, read) -> {
-            EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask, epoch);
-            List<Visit> visits = new ArrayList<>();
-            long endMillis = scheduler.monotonicMillis() + tuning.searchMillis;
-            while (reads.wantsMore() && (visits.isEmpty() || scheduler.monotonicMillis() < endMillis)) {
-                visits.addAll(take(store, read, (shards, staged) -> {
-                    Visit visit = reads.take(shards, tuning.entriesPerTurn);
-                    if (withAges) {
-                        visit.takeValues(shards.apply(visit.shard()), staged);
-                    }
-                    return List.of(visit);
-                }));
-            }
-            (withAges ? changesWithAges : changes).show(store, read, visits);
-            if (!withAges) {
-                return read.offload(() -> reads.reply(List.of()));
-            }
-            Settings settings = state.record().settings();
-            Calendar calendar = new Calendar(state.pastRules(epoch).retention(), settings, store.grouping());
-            Dates shown = Dates.shownAt(settings.stampOf(epoch));
-            return read.offload(() -> reads.reply(List.of(
-                    (visit, entry) -> settings.stampOf(visit.lastSeen(calendar, entry)),
-                    (visit, entry) -> Dates.stampOf(shown.fade(visit.date(entry.key(), entry.neighbour()))))));
-        });
+        long most = Math.min(EdgeReads.MOST_ENTRIES, platform.heapBytes() / tuning.heapBytesPerListedEdge);
+        long bytes = most * tuning.bytesPerExportedEntry;
+        return admit(
+                epoch,
+                (store, read) -> budget.heap()
+                        .holding(HeapRoom.Level.PART, bytes, read, () -> scan(store, read, ask, withAges, most)));
+    }
+
+    /** @param most how many entries it may hold, and how many of their changes */
+    private GraphCalls.ScannedEdges scan(
+            PartStore store, Read read, GraphCalls.ScanEdges ask, boolean withAges, long most) {
+        long epoch = Math.max(ask.epoch(), state.record().origin());
+        EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask, epoch);
+        reads.limitEntries(most);
+        List<Visit> visits = new ArrayList<>();
+        long endMillis = scheduler.monotonicMillis() + tuning.searchMillis;
+        while (reads.wantsMore() && (visits.isEmpty() || scheduler.monotonicMillis() < endMillis)) {
+            visits.addAll(take(store, read, (shards, staged) -> {
+                Visit visit = reads.take(shards, tuning.entriesPerTurn);
+                if (withAges) {
+                    visit.takeValues(shards.apply(visit.shard()), staged);
+                }
+                return List.of(visit);
+            }));
+        }
+        visits.forEach(visit -> visit.excerpt().limitChanges((int) Math.ceilDiv(most, visits.size())));
+        (withAges ? changesWithAges : changes).show(store, read, visits);
+        if (!withAges) {
+            return read.offload(() -> reads.reply(List.of()));
+        }
+        Settings settings = state.record().settings();
+        Calendar calendar = new Calendar(state.pastRules(epoch).retention(), settings, store.grouping());
+        Dates shown = Dates.shownAt(settings.stampOf(epoch));
+        return read.offload(() -> reads.reply(List.of(
+                (visit, entry) -> settings.stampOf(visit.lastSeen(calendar, entry)),
+                (visit, entry) -> Dates.stampOf(shown.fade(visit.date(entry.key(), entry.neighbour()))))));
     }
 
     EdgeChanges.Listed changes(GraphCalls.ListChanges ask) {

@@ -108,7 +108,8 @@ final class Visit {
         if (!Value.flips(change)) {
             return;
         }
-        if (isOnTheWay(at)) {
+        // The values may just have shortened the excerpt.
+        if (isOnTheWay(at) && excerpt.covers(key, neighbour)) {
             excerpt.flip(key, neighbour);
         }
         if (at > since && at <= epoch && (sign != 0 || notesAll)) {

@@ -51,7 +51,7 @@ public final class Answerer implements Answers {
         this.tallies = new TallyClient(platform, membership);
         this.duties = new DutyTallies(platform, membership, tallies);
         this.lister = new TriangleLister(platform, state, watermarks, new FanOut(platform), graphs);
-        this.exporter = new Exporter(membership, watermarks, new PartScan(platform, state, tallies, graphs));
+        this.exporter = new Exporter(platform, membership, watermarks, new PartScan(platform, state, tallies, graphs));
         this.contacts = new Contacts(platform, membership.readBudget(), state, watermarks, graphs);
         this.ringFinder = new RingFinder(
                 platform,

@@ -7,7 +7,11 @@ import dev.tercet.cluster.ExportHolds;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.HeapRoom;
 import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.ReadBudget;
+import dev.tercet.platform.tuning.QueryTuning;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -53,15 +57,21 @@ final class Exporter {
     }
 
     private interface Reader {
-        ExportSource.Page read(Watermarks.Mark mark, long[] after, boolean isFirstPage);
+        ExportSource.Page read(Watermarks.Mark mark, long[] after, int rows, boolean isFirstPage);
     }
 
+    private final ReadBudget budget;
+    private final QueryTuning tuning;
+    private final long mostRows;
     private final ExportHolds holds;
     private final Network network;
     private final Watermarks watermarks;
     private final ExportSource source;
 
-    Exporter(Membership membership, Watermarks watermarks, ExportSource source) {
+    Exporter(Platform platform, Membership membership, Watermarks watermarks, ExportSource source) {
+        this.budget = membership.readBudget();
+        this.tuning = platform.tuning().query();
+        this.mostRows = platform.heapBytes() / tuning.heapBytesPerListedEdge;
         this.holds = membership.state().exportHolds();
         this.network = membership.network();
         this.watermarks = watermarks;
@@ -69,12 +79,12 @@ final class Exporter {
     }
 
     Answers.ExportPage page(ExportTable table, int limit, @Nullable String cursorText, Moment moment) {
-        return page(table, cursorText, moment, (mark, after, isFirst) -> {
+        return page(table, limit, cursorText, moment, (mark, after, rows, isFirst) -> {
             hold(mark, isFirst);
             return switch (table) {
-                case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, limit);
-                case EDGES -> source.edges(mark.epoch(), after, limit);
-                case AGES -> source.ages(mark.epoch(), after, limit);
+                case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, rows);
+                case EDGES -> source.edges(mark.epoch(), after, rows);
+                case AGES -> source.ages(mark.epoch(), after, rows);
             };
         });
     }
@@ -86,13 +96,19 @@ final class Exporter {
         }
         watermarks.requireOwnWatermark(since);
         Watermarks.Mark from = watermarks.resolve(new Moment(moment.local(), 0, since, moment.timeoutMs()));
-        return page(ExportTable.SUBSCRIBERS, cursorText, endOfRound(cursorText, moment), (mark, after, isFirst) -> {
-            if (mark.stamp() < since) {
-                throw new TercetException(ErrorCode.BAD_REQUEST, "since must not be later than " + mark.stamp());
-            }
-            hold(from, isFirst);
-            return source.changedSubscribers(from.epoch(), mark.epoch(), after, limit);
-        });
+        return page(
+                ExportTable.SUBSCRIBERS,
+                limit,
+                cursorText,
+                endOfRound(cursorText, moment),
+                (mark, after, rows, isFirst) -> {
+                    if (mark.stamp() < since) {
+                        throw new TercetException(
+                                ErrorCode.BAD_REQUEST, "since must not be later than " + mark.stamp());
+                    }
+                    hold(from, isFirst);
+                    return source.changedSubscribers(from.epoch(), mark.epoch(), after, rows);
+                });
     }
 
     /** A later page has its watermark in its cursor. */
@@ -100,7 +116,8 @@ final class Exporter {
         return cursorText == null || SHARE.matcher(cursorText).matches() ? watermarks.endOfRound(moment) : moment;
     }
 
-    private Answers.ExportPage page(ExportTable table, @Nullable String cursorText, Moment moment, Reader reader) {
+    private Answers.ExportPage page(
+            ExportTable table, int limit, @Nullable String cursorText, Moment moment, Reader reader) {
         Matcher share = SHARE.matcher(cursorText == null ? "0/1" : cursorText);
         Watermarks.Mark mark;
         long[] after;
@@ -129,7 +146,14 @@ final class Exporter {
             mark = watermarks.resolvePage(cursor.stamp, moment);
             after = cursor.position;
         }
-        ExportSource.Page page = reader.read(mark, after, share.matches());
+        int most = (int) Math.min(limit, mostRows);
+        long[] position = after;
+        ExportSource.Page page = budget.heap()
+                .holding(
+                        HeapRoom.Level.ANSWER,
+                        most * tuning.bytesPerExportedEntry,
+                        budget.begin(tuning.graphTimeoutMillis),
+                        () -> reader.read(mark, position, most, share.matches()));
         int width = table.columns().size();
         long[][] rows = new long[page.values().length / width][];
         Arrays.setAll(rows, row -> Arrays.copyOfRange(page.values(), row * width, (row + 1) * width));

@@ -4,11 +4,13 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
+import dev.tercet.platform.HeapRoom;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
+import dev.tercet.reads.GraphReads;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -73,6 +75,12 @@ final class RingFinder {
         if (found.isEmpty()) {
             return List.of();
         }
+        long bytes = state.record().layout().duties() * GraphReads.bytesOfAnEdgeList(platform);
+        Read waiting = budget.begin(platform.tuning().query().graphTimeoutMillis);
+        return budget.heap().holding(HeapRoom.Level.ANSWER, bytes, waiting, () -> searchAmong(found, window));
+    }
+
+    private List<Answers.Ring> searchAmong(List<Suspects.Suspect> found, Window window) {
         long[] numbers = found.stream().mapToLong(Suspects.Suspect::number).toArray();
         long[] contacts = found.stream().mapToLong(Suspects.Suspect::contacts).toArray();
         long[] restarts = found.stream().mapToLong(Suspects.Suspect::restart).toArray();

@@ -56,6 +56,9 @@ public final class FeedTuning extends DerivedSection {
     /** A chunk ends with the epoch that takes it past this size. */
     public final int chunkBytes = shrink(1 << 20, 1_000);
 
+    /** Within a site, a larger chunk goes in pieces. A stream decodes several messages ahead, whatever their size. */
+    public final int localPieceBytes = 2 << 20;
+
     /** Chunks cross a link in pieces of this size, because on a narrow link a large message looks like silence. */
     public final int pieceBytes = shrink(32 << 10, 200);
 

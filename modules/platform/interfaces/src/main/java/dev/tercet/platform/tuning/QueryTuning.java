@@ -74,11 +74,17 @@ public final class QueryTuning extends DerivedSection {
     /** Shared work goes on this long without a question. That is time for a client that was told to ask again. */
     public final long unwantedMillis = deadlines.freshMillis;
 
-    /**
-     * A duty lists one edge or change among a search's suspects for this much of the heap. Each takes about 100 bytes
-     * on its way, and the node that asked holds those of all duties.
-     */
+    /** Pages of exports and searches for rings share one part in this many of the heap. */
+    public final int readsHeapDivisor = 3;
+
+    /** A duty's list of edges among suspects, or a page of an export, has one edge, entry or row for this much of the heap. */
     public final long heapBytesPerListedEdge = 2_048;
+
+    /** What an edge among suspects takes on its way. The node that asked holds those of all duties. */
+    public final long bytesPerSuspectsEdge = 100;
+
+    /** What an entry of a page takes with a change since the page's T, or a row on its way to the client. */
+    public final long bytesPerExportedEntry = 240;
 
     /** Rows are read in lots that fill that room if each has this many. None has more than eight times as many. */
     public final int listedEdgesPerRow = 512;
