@@ -9,5 +9,6 @@
 **Cost.** An older library that asks something else between two pages now gets a 400 for the second.
 
 **What was left as it is.** `at` comes before `min_watermark`, which then only waits. The released Java client sends its newest T with every `at`, so a refusal would have stopped its backups and exports in the middle of an upgrade. A caller who names a stamp gets just that stamp.
+An export that is in the middle of a move also finishes that move before it goes on to a still later `at`. We refused this at first, which would have stopped every reader that names its newest T with each page.
 
 **Test.** `MovedExportTest.aLaterPageIsRefusedRatherThanGivenAtAnotherMomentThanWasAskedFor`.

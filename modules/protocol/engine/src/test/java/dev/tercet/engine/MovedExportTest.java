@@ -54,8 +54,9 @@ class MovedExportTest {
             last = call(0, 10 * turn, minute - 60_000 * turn);
         }
 
+        cursor = apply(cursor, last);
         while (cursor != null) {
-            cursor = apply(cursor, last);
+            cursor = apply(cursor, last + 1);
         }
         assertThat(exported).isEqualTo(firstCalls);
     }

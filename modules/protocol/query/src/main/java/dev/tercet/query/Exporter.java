@@ -143,7 +143,8 @@ final class Exporter {
         } else {
             Cursor cursor = movedTo(moment, Cursor.parse(table, Objects.requireNonNull(cursorText)));
             watermarks.requireOwnCursor(cursor.cluster);
-            mark = watermarks.resolvePage(cursor.stamp, moment);
+            // A move that is under way is finished first, so that a reader may name the newest T with every page.
+            mark = asksToMove(moment, cursor) ? resolve(cursor, moment) : watermarks.resolvePage(cursor.stamp, moment);
             after = cursor.position;
         }
         int most = (int) Math.min(limit, mostRows);
@@ -178,11 +179,15 @@ final class Exporter {
         holds.renewEverywhere(network, mark.epoch());
     }
 
+    private static boolean asksToMove(Moment moment, Cursor cursor) {
+        return cursor.table != ExportTable.SUBSCRIBERS && moment.at() != null && moment.at() > cursor.stamp;
+    }
+
     private Cursor movedTo(Moment moment, Cursor cursor) {
-        Long at = moment.at();
-        if (cursor.table == ExportTable.SUBSCRIBERS || at == null || at <= cursor.stamp) {
+        if (!asksToMove(moment, cursor)) {
             return cursor;
         }
+        long at = Objects.requireNonNull(moment.at());
         return source.moved(cursor.position, resolve(cursor, moment).epoch())
                 .map(position -> new Cursor(cursor.cluster, cursor.table, at, position))
                 .orElse(cursor);
