@@ -33,12 +33,14 @@ final class BookieClients extends BookieClientImpl {
     private record Dialled(String node, BookieSocketAddress address) {}
 
     private final Map<BookieId, Dialled> known = new ConcurrentHashMap<>();
+    private final long cluster;
     private final ClientConfiguration settings;
     private final EventLoopGroup sockets;
     private final OrderedExecutor callbacks;
     private final ClientAuthProvider.Factory authentication;
 
     BookieClients(
+            long cluster,
             ClientConfiguration settings,
             EventLoopGroup sockets,
             OrderedExecutor callbacks,
@@ -52,6 +54,7 @@ final class BookieClients extends BookieClientImpl {
                 timer,
                 NullStatsLogger.INSTANCE,
                 BookieSocketAddress.LEGACY_BOOKIEID_RESOLVER);
+        this.cluster = cluster;
         this.settings = settings;
         this.sockets = sockets;
         this.callbacks = callbacks;
@@ -79,6 +82,7 @@ final class BookieClients extends BookieClientImpl {
     @ChannelHandler.Sharable
     private final class Client extends PerChannelBookieClient {
         private final boolean usesTls;
+        private final Addressee addressee;
 
         Client(BookieId id, Dialled dialled, PerChannelBookieClientPool pool, @Nullable SecurityHandlerFactory tls)
                 throws SecurityException {
@@ -94,6 +98,7 @@ final class BookieClients extends BookieClientImpl {
                     tls,
                     _ -> dialled.address);
             usesTls = tls != null;
+            addressee = Addressee.of(cluster, dialled.node);
         }
 
         /** When TLS fails, BookKeeper would wait for the I/O thread while it holds a lock which that thread needs. */
@@ -104,6 +109,7 @@ final class BookieClients extends BookieClientImpl {
 
         @Override
         public void handlerAdded(ChannelHandlerContext context) {
+            context.pipeline().addBefore(context.name(), null, addressee.addressingReads());
             if (usesTls) {
                 Greeting.grantOfTls().guard(context.pipeline());
             }

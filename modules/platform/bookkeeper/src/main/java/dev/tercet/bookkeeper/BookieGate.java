@@ -1,6 +1,7 @@
 package dev.tercet.bookkeeper;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.lang.reflect.Field;
@@ -17,6 +18,7 @@ import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieConnectionPeer;
+import org.apache.bookkeeper.proto.BookieRequestHandler;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.proto.ClientConnectionPeer;
 
@@ -45,10 +47,12 @@ public final class BookieGate implements BookieAuthProvider.Factory {
     }
 
     /**
-     * Gives each new connection a {@link Greeting}. Call it before the server starts. BookKeeper has no hook for new
+     * Gives each new connection a {@link Greeting} and a check of the {@link Addressee}.
+     * Call it before the server starts. BookKeeper has no hook for new
      * connections, but it adds each to a group before it reads from it, and so that group is replaced.
      */
-    static void guard(BookieServer server, Credentials credentials) throws ReflectiveOperationException {
+    static void guard(BookieServer server, Credentials credentials, Addressee self)
+            throws ReflectiveOperationException {
         Object listener = field(server, "nettyServer").get(server);
         field(listener, "allChannels").set(listener, new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true) {
             @Override
@@ -57,6 +61,9 @@ public final class BookieGate implements BookieAuthProvider.Factory {
                     Greeting.requestForTls().guard(channel.pipeline());
                 }
                 credentials.password().map(Greeting::password).ifPresent(first -> first.guard(channel.pipeline()));
+                ChannelPipeline pipeline = channel.pipeline();
+                pipeline.addBefore(
+                        pipeline.context(BookieRequestHandler.class).name(), null, self.refusingOthersReads());
                 return super.add(channel);
             }
         });

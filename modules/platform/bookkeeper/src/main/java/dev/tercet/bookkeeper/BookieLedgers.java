@@ -55,7 +55,7 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
         sockets = EventLoopUtil.getClientEventLoopGroup(settings, new DefaultThreadFactory("ledger-io", true));
         callbacks =
                 OrderedExecutor.newBuilder().name("ledger-reply").numThreads(1).build();
-        client = new BookieClients(settings, sockets, callbacks, timer);
+        client = new BookieClients(cluster, settings, sockets, callbacks, timer);
         learn(topology);
         timer.scheduleWithFixedDelay(
                 () -> links.values().forEach(BookieLink::dropIfSilent), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);

@@ -6,7 +6,6 @@ import dev.tercet.platform.Ledgers.Entry;
 import dev.tercet.platform.Ledgers.Presence;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,7 +27,7 @@ final class BookieLink {
     private record Reply(Presence presence, @Nullable StoredEntry entry) {}
 
     private final BookieClientImpl client;
-    /** BookKeeper sends a ledger's password with each append and fence. Ours only names the cluster. */
+    /** BookKeeper sends a ledger's password with each append and fence. Ours only names the {@link Addressee}. */
     private final byte[] key;
 
     private final String node;
@@ -38,7 +37,7 @@ final class BookieLink {
 
     BookieLink(BookieClientImpl client, long cluster, String node, BookieId bookie, LongAdder bytesSent) {
         this.client = client;
-        this.key = Arrays.copyOf(ClusterId.badge(cluster), BookieProtocol.MASTER_KEY_LENGTH);
+        this.key = Addressee.of(cluster, node).key();
         this.node = node;
         this.bookie = bookie;
         this.bytesSent = bytesSent;

@@ -33,12 +33,12 @@ final class DoubtingBookie extends BookieImpl {
 
     private static final int SCRUB_ENTRIES = 1024;
 
-    /** Every ledger has this password on disk. The one in a request names its cluster, since all have the same numbers. */
+    /** Every ledger has this password on disk. The one in a request names its {@link Addressee}. */
     private static final byte[] STORED_KEY = new byte[BookieProtocol.MASTER_KEY_LENGTH];
 
     private final FailStopStorage storage;
     private final Doubt doubt;
-    private final long cluster;
+    private final Addressee self;
 
     DoubtingBookie(
             ServerConfiguration settings,
@@ -47,7 +47,7 @@ final class DoubtingBookie extends BookieImpl {
             LedgerDirsManager folders,
             ByteBufAllocator allocator,
             Doubt doubt,
-            long cluster)
+            Addressee self)
             throws IOException, InterruptedException, BookieException {
         super(
                 settings,
@@ -61,14 +61,14 @@ final class DoubtingBookie extends BookieImpl {
                 BookieServiceInfo.NO_INFO);
         this.storage = storage;
         this.doubt = doubt;
-        this.cluster = cluster;
+        this.self = self;
         storage.registerLedgerDeletionListener(doubt::deleted);
     }
 
     @Override
     public void addEntry(ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object context, byte[] key)
             throws IOException, BookieException, InterruptedException {
-        if (!ClusterId.accepts(cluster, key)) {
+        if (!self.isNamedBy(key)) {
             entry.release();
             throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
         }
@@ -81,7 +81,7 @@ final class DoubtingBookie extends BookieImpl {
 
     @Override
     public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] key) throws IOException, BookieException {
-        if (!ClusterId.accepts(cluster, key)) {
+        if (!self.isNamedBy(key)) {
             throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
         }
         return doubt.coversForGood(ledger)

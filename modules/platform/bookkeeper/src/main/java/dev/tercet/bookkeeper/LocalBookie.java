@@ -201,11 +201,11 @@ final class LocalBookie implements AutoCloseable {
         }
         BookieServer server = null;
         try {
-            DoubtingBookie bookie =
-                    new DoubtingBookie(settings, storage, disk, dirs, allocator, doubt, identity.cluster());
+            Addressee addressee = Addressee.of(identity.cluster(), self.name());
+            DoubtingBookie bookie = new DoubtingBookie(settings, storage, disk, dirs, allocator, doubt, addressee);
             server = new BookieServer(
                     settings, bookie, NullStatsLogger.INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
-            BookieGate.guard(server, credentials);
+            BookieGate.guard(server, credentials, addressee);
             replayAndServe(folder, server, storage);
             return server;
         } catch (Exception e) {

@@ -5,6 +5,7 @@ import static dev.tercet.bookkeeper.Outcomes.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Ledgers.Presence;
 import dev.tercet.platform.Ledgers.Writer;
@@ -54,6 +55,22 @@ class LedgersTest {
         assertThat(failure(writer.append(payload(4)))).isEqualTo(ErrorCode.FENCED);
         assertThat(ledgers.read("host-1", writer.id(), 2).join().bytes()).isEqualTo(payload(2));
         assertThat(presence(writer, 3)).isEqualTo(Presence.ABSENT);
+    }
+
+    @Test
+    void aBookieAtAnothersAddressNeitherTakesItsCopiesNorSpeaksForIt() throws Exception {
+        Writer earlier = written(1);
+        Topology.Node other = cluster.topology.node("host-2").orElseThrow();
+        List<Topology.Site> sites = new ArrayList<>(cluster.topology.sites());
+        sites.set(1, sites.get(1).withNodes(List.of(new Topology.Node("host-1", other.host(), other.port(), 0))));
+        ((BookieLedgers) ledgers).learn(new Topology(sites, cluster.topology.links(), null));
+        try {
+            assertThat(failure(written(0).append(payload(0)))).isEqualTo(ErrorCode.NO_REPLY);
+            assertThat(failure(ledgers.read("host-1", earlier.id(), 0))).isEqualTo(ErrorCode.NO_REPLY);
+            assertThat(failure(ledgers.fence("host-1", earlier.id()))).isEqualTo(ErrorCode.NO_REPLY);
+        } finally {
+            ((BookieLedgers) ledgers).learn(cluster.topology);
+        }
     }
 
     @Test

@@ -34,7 +34,7 @@ class TlsGreetingTest {
         EventLoopGroup sockets = EventLoopUtil.getClientEventLoopGroup(settings, new DefaultThreadFactory("io", true));
         OrderedExecutor callbacks = OrderedExecutor.newBuilder().numThreads(1).build();
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-        BookieClients clients = new BookieClients(settings, sockets, callbacks, timer);
+        BookieClients clients = new BookieClients(1, settings, sockets, callbacks, timer);
         CompletableFuture<Void> released = new CompletableFuture<>();
         try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             BookieId id = clients.idOf("host-1", (InetSocketAddress) silent.getLocalSocketAddress());
