@@ -78,8 +78,8 @@ public final class ColdStart {
     /** @param others fresh reports from those of the other voters that answered */
     public static boolean mayStart(int voters, Report self, List<Report> others) {
         List<Report> all = Stream.concat(Stream.of(self), others.stream()).toList();
-        if (all.stream().allMatch(report -> report.cluster() == ClusterId.NONE)) {
-            return mayStartWithOneOldDisk(voters, self, others); // The cluster is being founded.
+        if (wouldFound(self, others)) {
+            return mayStartWithOneOldDisk(voters, self, others);
         }
         Optional<Report> newest = newest(self, others);
         if (newest.isPresent() && !newest.get().retired().isEmpty()) {
@@ -104,6 +104,11 @@ public final class ColdStart {
         }
         boolean isOnlyQuorum = all.size() == voters && intact.size() + 1 == voters / 2 + 1;
         return (isOnlyQuorum && enoughStayOut(self, others, intact)) || mayStartWithOneOldDisk(voters, self, intact);
+    }
+
+    /** Whether none of these voters has ever been in a cluster. */
+    static boolean wouldFound(Report self, List<Report> others) {
+        return self.cluster() == ClusterId.NONE && others.stream().allMatch(other -> other.cluster() == ClusterId.NONE);
     }
 
     private static boolean enoughStayOut(Report self, List<Report> others, List<Report> intact) {

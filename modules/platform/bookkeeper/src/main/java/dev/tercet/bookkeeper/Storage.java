@@ -3,7 +3,6 @@ package dev.tercet.bookkeeper;
 import com.google.common.base.Ticker;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counters;
@@ -38,6 +37,7 @@ public final class Storage implements AutoCloseable {
     private final CompletableFuture<String> failure = new CompletableFuture<>();
     private final String nodeName;
     private final Function<Registry, CompletableFuture<?>> fitsRegistry;
+    private final Bearings bearings;
     private final Voters voters;
     private final Path voterFolder;
     private final BookieFolders bookieFolders;
@@ -57,10 +57,15 @@ public final class Storage implements AutoCloseable {
     private Quorum quorum;
 
     private Storage(
-            Topology topology, String nodeName, Path data, Function<Registry, CompletableFuture<?>> fitsRegistry) {
+            Topology topology,
+            Bearings bearings,
+            String nodeName,
+            Path data,
+            Function<Registry, CompletableFuture<?>> fitsRegistry) {
         this.fitsRegistry = fitsRegistry;
         this.nodeName = nodeName;
-        voters = new Voters(topology);
+        this.bearings = bearings;
+        voters = new Voters(topology, bearings.topology());
         voterFolder = data.resolve("voter");
         bookieFolders = new BookieFolders(data.resolve("bookie"));
     }
@@ -74,12 +79,14 @@ public final class Storage implements AutoCloseable {
      * <p>If the system property {@code tercet.zookeeper} lists an ensemble as {@code host:port,...}, nearest first,
      * that is used and no voter is run.
      *
+     * @param topology that of the node's file
      * @param network must be listening already
      * @param fitsRegistry fails with CONFLICT if the node's other files are ahead of the registry. Until it has succeeded,
      *     the bookie stays closed, and the voter does not give up its own state for that of a running quorum.
      */
     public static Storage start(
             Topology topology,
+            Bearings bearings,
             String nodeName,
             Path data,
             @Nullable Path secrets,
@@ -88,12 +95,22 @@ public final class Storage implements AutoCloseable {
             Counters counters,
             Function<Registry, CompletableFuture<?>> fitsRegistry) {
         return start(
-                topology, nodeName, data, secrets, network, addresses, counters, fitsRegistry, Ticker.systemTicker());
+                topology,
+                bearings,
+                nodeName,
+                data,
+                secrets,
+                network,
+                addresses,
+                counters,
+                fitsRegistry,
+                Ticker.systemTicker());
     }
 
     /** @param ticker by which the voter measures its {@link Stalls} */
     static Storage start(
             Topology topology,
+            Bearings bearings,
             String nodeName,
             Path data,
             @Nullable Path secrets,
@@ -102,7 +119,7 @@ public final class Storage implements AutoCloseable {
             Counters counters,
             Function<Registry, CompletableFuture<?>> fitsRegistry,
             Ticker ticker) {
-        Storage storage = new Storage(topology, nodeName, data, fitsRegistry);
+        Storage storage = new Storage(topology, bearings, nodeName, data, fitsRegistry);
         try {
             storage.open(
                     topology,
@@ -159,8 +176,24 @@ public final class Storage implements AutoCloseable {
                         ? new Quorum(voters.nearestFirst(self.name()), credentials.password())
                         : new Quorum(Quorum.addresses(external), Optional.empty()));
         registry = new ZooRegistry(quorum);
+        if (external == null) {
+            bearings.follow(heard -> {
+                voters.assume(heard);
+                quorum.readdress(voters.nearestFirst(nodeName));
+            });
+        }
         voter = ownVoter.map(folder -> own(new Voter(
-                voters, self, folder, credentials, identity, network, registry, counters, ticker, failure::complete)));
+                voters,
+                bearings,
+                self,
+                folder,
+                credentials,
+                identity,
+                network,
+                registry,
+                counters,
+                ticker,
+                failure::complete)));
         LedgerIds ids = new LedgerIds(quorum);
         identity.confirm(registry);
         // A voter serves clients only while it is in a quorum, so this node is the one that is left over.
@@ -232,20 +265,20 @@ public final class Storage implements AutoCloseable {
      * it returns false only once the registry does not count this node's vote, and true if the site is restored first.
      */
     public boolean awaitRestore() throws InterruptedException {
-        record Head(List<Integer> retired, @Nullable Topology topology) {}
+
         for (int round = 1; voter.isPresent() && voters.includes(nodeName); round++) {
             long id = voters.id(nodeName);
             try {
-                Head record =
-                        Json.read(registry.read(Registry.CLUSTER_RECORD).get().bytes(), Head.class);
+                RecordHead record =
+                        RecordHead.of(registry.read(Registry.CLUSTER_RECORD).get());
                 // Nothing else tells this node any more that a voter has been replaced.
-                Optional.ofNullable(record.topology).ifPresent(this::learn);
+                Optional.ofNullable(record.topology()).ifPresent(this::learn);
                 if (!voters.includes(nodeName)
                         || RetiredVoters.of(registry.read(RetiredVoters.KEY).get())
                                 .ignored()
                                 .contains(id)) {
                     return false;
-                } else if (!voters.idsAt(record.retired).contains(id)) {
+                } else if (!voters.idsAt(record.retired()).contains(id)) {
                     return true;
                 }
             } catch (ExecutionException noQuorum) {

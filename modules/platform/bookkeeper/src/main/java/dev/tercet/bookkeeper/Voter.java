@@ -104,6 +104,7 @@ final class Voter implements AutoCloseable {
             + " put the newest disks back";
 
     private final Voters voters;
+    private final Bearings bearings;
     private final Topology.Node self;
     private final Path folder;
     private final Credentials credentials;
@@ -128,6 +129,7 @@ final class Voter implements AutoCloseable {
 
     Voter(
             Voters voters,
+            Bearings bearings,
             Topology.Node self,
             Path folder,
             Credentials credentials,
@@ -138,6 +140,7 @@ final class Voter implements AutoCloseable {
             Ticker ticker,
             Consumer<String> giveUp) {
         this.voters = voters;
+        this.bearings = bearings;
         this.self = self;
         this.folder = folder;
         this.credentials = credentials;
@@ -358,7 +361,10 @@ final class Voter implements AutoCloseable {
                 // A voter may start only on what it has heard while it was waiting.
                 continue;
             }
-            if (!mayResume
+            boolean mayElect = voters.id(self.name()) == question.voter()
+                    && (!ColdStart.wouldFound(own, others) || bearings.mayFound());
+            if (mayElect
+                    && !mayResume
                     && !isRolledBack(own, replies)
                     && !forks.holdBack(own)
                     && ColdStart.mayStart(voters.all().size(), own, others)
@@ -366,7 +372,8 @@ final class Voter implements AutoCloseable {
                 LOG.info("Voter {} starts without a leader, having heard from {} others", self.name(), others.size());
                 return new Permission(Way.COLD_START, others);
             }
-            if (isVouchedFor
+            if (mayElect
+                    && isVouchedFor
                     && ColdStart.couldFormAQuorum(voters.all().size(), own, others)
                     && stopWaiting(own, asked)) {
                 LOG.warn(
@@ -455,11 +462,17 @@ final class Voter implements AutoCloseable {
                 .toList();
     }
 
-    /** Succeeds once a quorum of this node's own cluster has committed a write. */
+    /** Succeeds once a quorum of this node's own cluster has committed a write, if the seat is this node's. */
     private CompletableFuture<Written> write(VoterMemory memory) {
         long before = restartsHeardOf();
         long id = voters.id(self.name());
         return identity.recognise(registry)
+                .thenAcceptBoth(registry.read(Registry.CLUSTER_RECORD), (_, record) -> {
+                    Topology committed = RecordHead.of(record).topology();
+                    if (committed != null && !Voters.isSeated(committed, self.name(), id)) {
+                        throw new TercetException(ErrorCode.CONFLICT, "another node has this voter's seat");
+                    }
+                })
                 .thenCompose(_ -> memory.revokeOthers(id, registry))
                 .thenCompose(_ -> registry.read(RetiredVoters.KEY))
                 .thenCompose(retired -> registry.read(Lineage.KEY)

@@ -240,7 +240,7 @@ final class VoterServer implements AutoCloseable {
             throws IOException, InterruptedException {
         int leaderlessTicks = 0;
         Stalls stalls = new Stalls();
-        for (long tick = 0; !isBroken() && voters.includes(self.name()); tick++) {
+        for (long tick = 0; !isBroken() && voters.id(self.name()) == id; tick++) {
             Stopwatch slept = Stopwatch.createStarted(ticker);
             Thread.sleep(TICK_MILLIS);
             if (stalls.areTooMany(TICK_MILLIS, slept.elapsed().toMillis()) && majority.mayResign()) {
@@ -291,7 +291,7 @@ final class VoterServer implements AutoCloseable {
 
     /** ZooKeeper looks an address up whenever it dials. Restarting for a new one would cost the quorum a second voter. */
     private void followAddresses() {
-        if (!voters.all().equals(voting)) {
+        if (!voters.all().equals(voting) && voters.id(self.name()) == id) {
             voting = voters.all();
             members(voting)
                     .forEach((voter, member) -> Stream.of(peer.getQuorumVerifier(), peer.getLastSeenQuorumVerifier())

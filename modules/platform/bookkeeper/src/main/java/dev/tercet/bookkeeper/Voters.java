@@ -21,15 +21,40 @@ final class Voters {
     /** By id, from 1. */
     private final List<VoterPlace> seats = new ArrayList<>();
 
+    private final Topology file;
     private Topology configured;
     private @Nullable Topology learned;
     private volatile Topology topology;
 
-    Voters(Topology configured) {
-        this.configured = configured;
-        this.topology = configured;
+    Voters(Topology file) {
+        this(file, file);
+    }
+
+    /** @param assumed see {@link #assume} */
+    Voters(Topology file, Topology assumed) {
+        this.file = file;
+        this.configured = file;
+        this.topology = assumed;
         // The ids follow only from the sites' order, which never changes. Among equals the highest id leads.
-        seats.addAll(configured.voterPlaces().reversed());
+        seats.addAll(assumed.voterPlaces().reversed());
+    }
+
+    /** Goes by what the node's {@link Bearings} say, until it has learned the registry's topology. */
+    synchronized void assume(Topology heard) {
+        if (learned == null && fillsSeats(heard)) {
+            topology = heard;
+        }
+    }
+
+    private boolean fillsSeats(Topology other) {
+        return seats.stream()
+                .allMatch(seat -> seat.site() < other.sites().size()
+                        && other.nodeNames(seat.site()).size() > seat.place());
+    }
+
+    /** Whether that topology gives the id to the node. */
+    static boolean isSeated(Topology topology, String node, long id) {
+        return topology.voters().reversed().indexOf(node) + 1L == id;
     }
 
     /**
@@ -42,7 +67,7 @@ final class Voters {
             configured = configured.withoutNode(moved.name());
         }
         learned = committed;
-        if (seats.stream().allMatch(seat -> committed.nodeNames(seat.site()).size() > seat.place())) {
+        if (fillsSeats(committed)) {
             topology = committed.withAddressesOf(configured);
         }
     }
@@ -77,10 +102,14 @@ final class Voters {
     /** The voters' client addresses, to be resolved at each connection. */
     List<InetSocketAddress> nearestFirst(String from) {
         Topology present = topology;
-        int site = present.siteOf(from);
+        // A new node, and perhaps its site, is only in the file.
+        Topology map = present.node(from).isPresent() ? present : file;
+        int site = map.siteOf(from);
         return seats.stream()
                 .sorted(Comparator.comparing((VoterPlace seat) -> seat.site() != site)
-                        .thenComparingDouble(seat -> present.roundTripMs(site, seat.site())))
+                        .thenComparingDouble(seat -> seat.site() < map.sites().size()
+                                ? map.roundTripMs(site, seat.site())
+                                : Double.MAX_VALUE))
                 .map(seat -> seat.holder(present))
                 .map(voter -> InetSocketAddress.createUnresolved(voter.host(), voter.registryPort()))
                 .toList();

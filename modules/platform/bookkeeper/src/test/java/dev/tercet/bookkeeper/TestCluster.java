@@ -136,6 +136,7 @@ final class TestCluster implements AutoCloseable {
                 synchronized (folderInUse) {
                     return Storage.start(
                             topology,
+                            new FixedBearings(),
                             name(node),
                             data(node),
                             secrets,
@@ -380,6 +381,23 @@ final class TestCluster implements AutoCloseable {
             System.clearProperty(VoterMemory.PROPERTY);
         } else {
             System.setProperty(VoterMemory.PROPERTY, outerMemoryFolder);
+        }
+    }
+
+    private final class FixedBearings implements Bearings {
+        @Override
+        public Topology topology() {
+            return topology;
+        }
+
+        @Override
+        public void follow(Consumer<Topology> listener) {
+            listener.accept(topology);
+        }
+
+        @Override
+        public boolean mayFound() {
+            return true;
         }
     }
 

@@ -42,7 +42,7 @@ public final class Engine {
     private final String name;
     private final CompletableFuture<String> retired = new CompletableFuture<>();
     private boolean isRemoved;
-    private @Nullable Scrubber scrubber;
+    private @Nullable Membership membership;
     private @Nullable Lanes lanes;
     private @Nullable Answerer answerer;
     private @Nullable Alerting alerting;
@@ -68,7 +68,7 @@ public final class Engine {
         Platform platform = joined.platform();
         Membership membership = joined.membership();
         membership.start();
-        scrubber = membership.scrubber();
+        this.membership = membership;
         Feeds feeds = new Feeds(platform, membership);
         lanes = new Lanes(platform, membership, feeds);
         ClusterState state = membership.state();
@@ -131,7 +131,7 @@ public final class Engine {
         LOG.info("{} has joined the cluster", name);
     }
 
-    /** Like the next six methods, this fails with NOT_READY until the node has joined. */
+    /** Like the next eight methods, this fails with NOT_READY until the node has joined. */
     public Lanes ingest() {
         return onceJoined(lanes);
     }
@@ -159,12 +159,27 @@ public final class Engine {
 
     /** For what the node stores outside the engine. Register in the task that called {@link #start}, right after it. */
     public Scrubber scrubber() {
-        return onceJoined(scrubber);
+        return membership().scrubber();
+    }
+
+    public Membership membership() {
+        return onceJoined(membership);
+    }
+
+    /** The cluster, as the labels of the node's files name it. */
+    public long cluster() {
+        return Founding.owner(membership().state().record(), name).cluster();
     }
 
     /** Gives the node's work to its neighbours, so that its stop holds nobody up. It returns within some seconds. */
     public void handOver() {
         onceJoined(handover).beforeStop();
+    }
+
+    /** Ends this node's part in the cluster at once, as if it had been removed. */
+    public void leave(String reason) {
+        isRemoved = true;
+        retired.complete(reason);
     }
 
     /** Done, with the reason, when this node has been removed, or its site retired. The process should then end. */

@@ -4,6 +4,7 @@ import dev.tercet.api.Status;
 import dev.tercet.http.Backend;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Caller;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
@@ -12,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -30,7 +32,9 @@ final class Bridge {
     private record Engine(Scheduler scheduler, Scope scope, Backend backend) {}
 
     private final UnaryOperator<Status> amendStatus;
+    private final AtomicInteger pauses = new AtomicInteger();
     private volatile @Nullable Engine engine;
+    private volatile Consumer<Topology> vetting = _ -> {};
 
     Bridge(UnaryOperator<Status> amendStatus) {
         this.amendStatus = amendStatus;
@@ -42,6 +46,28 @@ final class Bridge {
 
     void close() {
         engine = null;
+    }
+
+    /** Refuses all calls until each pause has been ended by {@link #resume}. */
+    void pause() {
+        pauses.incrementAndGet();
+    }
+
+    void resume() {
+        pauses.decrementAndGet();
+    }
+
+    boolean isPaused() {
+        return pauses.get() > 0;
+    }
+
+    /** The check is given each configuration, in a task, before the engine adopts it. It may refuse it. */
+    void vetWith(Consumer<Topology> check) {
+        vetting = check;
+    }
+
+    void vet(Topology wanted) {
+        run(_ -> vetting.accept(wanted));
     }
 
     /** What the HTTP server calls. */
@@ -130,6 +156,9 @@ final class Bridge {
     }
 
     private Engine requireOpen() {
+        if (isPaused()) {
+            throw new TercetException(ErrorCode.NOT_READY, "this node is being added to another cluster");
+        }
         Engine open = engine;
         if (open == null) {
             throw new TercetException(

@@ -49,6 +49,9 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
 
     @Override
     public int replan(@Nullable Topology topology) {
+        if (topology != null) {
+            bridge.vet(topology);
+        }
         return bridge.call(
                 backend -> backend.operations().havingSeen(seenVersion).replan(topology));
     }

@@ -10,9 +10,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 
 /** A node's folder, which only its user may enter, locked against a second process for as long as this one lives. */
 public final class DataFolder implements AutoCloseable {
+    private static final String FILES = "files";
+    private static final String STORAGE = "storage";
+    private static final String STANDING = "standing";
+    private static final String UNFINISHED = "unfinished";
+
     private final Path root;
     private final FileChannel lock;
 
@@ -28,12 +34,45 @@ public final class DataFolder implements AutoCloseable {
 
     /** ZooKeeper's and BookKeeper's. */
     Path storage() {
-        return root.resolve("storage");
+        return root.resolve(STORAGE);
     }
 
     /** For the graphs' and the tallies' files. */
     public Disk disk() {
-        return new FileDisk(root.resolve("files"));
+        return new FileDisk(root.resolve(FILES));
+    }
+
+    /** For what a node must know before it uses the other files, such as its {@link Roster}. */
+    Disk standing() {
+        return new FileDisk(root.resolve(STANDING));
+    }
+
+    /** No node starts on an empty folder from now until {@link #endFilling}, even if this process is killed. */
+    public void beginFilling() {
+        if (disk().paths().isEmpty()) {
+            standing().replace(UNFINISHED, new byte[0]);
+        }
+    }
+
+    public void endFilling() {
+        standing().delete(UNFINISHED);
+    }
+
+    void requireFilled() {
+        if (standing().list("").contains(UNFINISHED)) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "a restore into " + root + " has not finished. Empty the folder, and run it again");
+        }
+    }
+
+    /** Leaves the folder as if it had never been in a cluster, and returns where its files have gone. */
+    Path setAside() throws IOException {
+        Path aside = Files.createTempDirectory(root, "disbanded-");
+        for (String name : List.of(STORAGE, FILES, STANDING)) {
+            Files.move(root.resolve(name), aside.resolve(name));
+        }
+        return aside;
     }
 
     Path scratch() {

@@ -18,8 +18,10 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
 import dev.tercet.platform.Counters;
+import dev.tercet.platform.Disk;
 import dev.tercet.platform.FolderCheck;
 import dev.tercet.platform.Listening;
+import dev.tercet.platform.Owner;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Scrubber;
@@ -56,7 +58,10 @@ public final class Node {
     private final Topology topology;
     private final Topology.Node self;
     private final Secrets secrets;
-    private final Bridge bridge;
+    private Bridge bridge;
+    /** The cluster that this node is to join, since the one that it had founded has been disbanded. */
+    private volatile @Nullable Roster successor;
+
     private Scrubber.@Nullable Item storageScrub;
     private volatile Runnable handOver = () -> {};
 
@@ -69,8 +74,7 @@ public final class Node {
         requireHeapForStatedParts(topology, options.name(), Runtime.getRuntime().maxMemory());
         this.secrets = Secrets.load(options.secrets(), options.name());
         Secrets.requireOutside(options.secrets(), options.data());
-        this.bridge = new Bridge(
-                options.linkCounters() == null ? UnaryOperator.identity() : new LinkCounters(options.linkCounters()));
+        this.bridge = newBridge();
         if (options.listenAll()) {
             Listening.everywhere();
         }
@@ -97,7 +101,15 @@ public final class Node {
             stopped.completeOnTimeout(null, STOP_S, TimeUnit.SECONDS).join();
         }));
         try (DataFolder data = new DataFolder(options.data())) {
-            node.serve(data);
+            data.requireFilled();
+            while (true) {
+                node.serve(data);
+                LOG.warn(
+                        "{} has left the empty cluster that it had founded, to join the one that has added it. You may delete {}",
+                        options.name(),
+                        data.setAside());
+                node.bridge = node.newBridge();
+            }
         } catch (InterruptedException e) {
             LOG.info("{} has stopped", options.name());
         } catch (IOException | RuntimeException e) {
@@ -134,9 +146,16 @@ public final class Node {
         }
     }
 
+    private Bridge newBridge() {
+        return new Bridge(
+                options.linkCounters() == null ? UnaryOperator.identity() : new LinkCounters(options.linkCounters()));
+    }
+
+    /** Returns only if the node's cluster has been disbanded. */
     private void serve(DataFolder data) throws IOException, InterruptedException {
         // Refuses another node's files before anything votes or serves. Storage checks its own folders.
-        FolderCheck.ownerOf(data.disk(), self.name());
+        Optional<Long> cluster = FolderCheck.ownerOf(data.disk(), self.name()).map(Owner::cluster);
+        Disk standing = data.standing();
         CompletableFuture<Void> warmUp =
                 WarmUp.start(data.scratch(), threads(), secrets.tls() != null, Duration.ofSeconds(options.warmUpS()));
         Optional<Path> tlsFolder = Optional.ofNullable(options.secrets()).filter(_ -> secrets.tls() != null);
@@ -148,8 +167,10 @@ public final class Node {
                 DirectMemoryWatch _ = DirectMemoryWatch.start(scheduler::halt);
                 Tunnels tunnels = Tunnels.listen(topology, self.name(), counters);
                 HostNetwork network = HostNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
+                Discovery discovery = discover(network, cluster, standing);
                 Storage storage = Storage.start(
                         topology,
+                        discovery,
                         self.name(),
                         data.storage(),
                         options.secrets(),
@@ -161,11 +182,15 @@ public final class Node {
                 HostScheduler _ = scheduler) {
             storage.failure().thenAccept(scheduler::halt);
             warmUp.get();
+            discovery.awaitCluster(storage.registry());
             server.expose(counters);
             Function<Scope, Platform> platforms = scope -> new Platform(
                     scheduler,
                     scope,
-                    new SharedTopology(network, learned -> learn(storage, learned)),
+                    new SharedTopology(network, learned -> {
+                        discovery.stopAsking();
+                        learn(storage, learned);
+                    }),
                     storage.registry(),
                     storage.ledgers(),
                     data.disk(),
@@ -179,14 +204,41 @@ public final class Node {
                     scheduler,
                     network,
                     bridge,
-                    scope -> join(platforms.apply(scope), storage, network, server),
+                    scope -> {
+                        Platform platform = platforms.apply(scope);
+                        Engine engine = join(platform, storage, network, server);
+                        welcomeOthers(platform, network, engine, discovery, standing);
+                        return engine;
+                    },
                     storage::awaitRestore);
-            throw new TercetException(ErrorCode.CONFLICT, reason);
+            if (successor == null) {
+                throw new TercetException(ErrorCode.CONFLICT, reason);
+            }
         } catch (ExecutionException e) {
             throw e.getCause() instanceof TercetException known
                     ? known
                     : new IllegalStateException("the engine did not start", e.getCause());
         }
+    }
+
+    private Discovery discover(HostNetwork network, Optional<Long> cluster, Disk standing)
+            throws InterruptedException, ExecutionException {
+        Discovery discovery = new Discovery(network, topology, self.name(), cluster.orElse(null), options.onlyJoins());
+        discovery.hear(cluster.isPresent() ? Roster.load(standing).orElse(null) : successor);
+        successor = null;
+        discovery.start();
+        return discovery;
+    }
+
+    private void welcomeOthers(
+            Platform platform, HostNetwork network, Engine engine, Discovery discovery, Disk standing) {
+        new RosterKeeper(platform, engine.membership(), engine.cluster(), discovery, standing).start();
+        Newcomers newcomers = new Newcomers(platform, network, engine, discovery);
+        bridge.vetWith(newcomers::enlist);
+        newcomers.serve(bridge, roster -> {
+            successor = roster;
+            engine.leave("its cluster has been disbanded");
+        });
     }
 
     private Engine join(Platform platform, Storage storage, HostNetwork network, ApiServer server) {

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import picocli.CommandLine.Option;
 
-/** Fills the data folders of a cluster that has yet to start. They are locked meanwhile, so that no node starts on one. */
+/** Fills the data folders of a cluster that has yet to start. They are locked meanwhile, and marked until they are whole, so that no node starts on one. */
 final class NewFolders {
     interface Filling {
         void onto(Map<String, Disk> emptyDisks, Scheduler scheduler, Progress progress);
@@ -44,9 +44,11 @@ final class NewFolders {
             Map<String, Disk> disks = new TreeMap<>();
             for (Map.Entry<String, Path> node : folders.entrySet()) {
                 locked.add(new DataFolder(node.getValue()));
+                locked.getLast().beginFilling();
                 disks.put(node.getKey(), locked.getLast().disk());
             }
             BackupCommand.showing(output, progress -> filling.onto(disks, scheduler, progress));
+            locked.forEach(DataFolder::endFilling);
         } finally {
             for (DataFolder folder : locked) {
                 folder.close();

@@ -82,11 +82,22 @@ final class Program implements AutoCloseable {
 
     /** Waits, while the program runs, until its output has the text. */
     void awaitOutput(String text) throws IOException, InterruptedException {
+        await(out, text);
+    }
+
+    /** The same, for its log. */
+    void awaitLog(String text) throws IOException, InterruptedException {
+        await(err, text);
+    }
+
+    private void await(Path file, String text) throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(TIMEOUT);
-        while (!out().contains(text) && process.isAlive() && Instant.now().isBefore(deadline)) {
+        while (!Files.readString(file).contains(text)
+                && process.isAlive()
+                && Instant.now().isBefore(deadline)) {
             Thread.sleep(100);
         }
-        assertThat(out()).as("output, beside: %s", err()).contains(text);
+        assertThat(Files.readString(file)).as("output, beside: %s", err()).contains(text);
     }
 
     String out() throws IOException {

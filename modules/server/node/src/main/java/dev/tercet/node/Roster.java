@@ -1,0 +1,45 @@
+package dev.tercet.node;
+
+import dev.tercet.model.Crc;
+import dev.tercet.model.Json;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.DiskError;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * The nodes of a cluster, as its registry has committed them. A node's file says which nodes the operator wants, and
+ * during a change those are not the ones that vote. On disk it is JSON, followed by its CRC.
+ *
+ * @param cluster as the labels of the node's files name it
+ * @param version of a record of the cluster that had this topology
+ */
+record Roster(long cluster, int version, Topology topology) {
+    private static final String PATH = "nodes";
+
+    /** Empty if it is missing or damaged. The other nodes have theirs. */
+    static Optional<Roster> load(Disk disk) {
+        byte[] stored;
+        try {
+            stored = disk.list("").contains(PATH) ? disk.readAll(PATH) : new byte[0];
+        } catch (DiskError unreadable) {
+            return Optional.empty();
+        }
+        byte[] json = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
+        return json.length > 0 && ByteBuffer.wrap(stored).getInt(json.length) == Crc.of(json)
+                ? Optional.of(Json.read(json, Roster.class))
+                : Optional.empty();
+    }
+
+    void save(Disk disk) {
+        byte[] json = Json.write(this);
+        disk.replace(
+                PATH,
+                ByteBuffer.allocate(json.length + Integer.BYTES)
+                        .put(json)
+                        .putInt(Crc.of(json))
+                        .array());
+    }
+}
