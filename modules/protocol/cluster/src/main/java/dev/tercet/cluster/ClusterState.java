@@ -29,6 +29,8 @@ public final class ClusterState {
     private ClusterRecord record;
     private Progress progress;
     private long watermarkMovedMillis;
+    private long catchUpEndsMillis = Long.MIN_VALUE;
+    private final long standstillMillis;
     private boolean isRemoved;
     private Runnable topologyListener = () -> {};
 
@@ -43,6 +45,7 @@ public final class ClusterState {
         this.exportHolds = new ExportHolds(platform, this);
         this.record = record;
         this.progress = progress;
+        this.standstillMillis = platform.tuning().deadlines().lateMillis;
         this.watermarkMovedMillis = scheduler.monotonicMillis();
     }
 
@@ -139,6 +142,11 @@ public final class ClusterState {
         return changed;
     }
 
+    /** True after T has stood still, for twice as long as it did. A site that was away may be catching up meanwhile. */
+    public boolean hasLatelyStoodStill() {
+        return scheduler.monotonicMillis() < catchUpEndsMillis;
+    }
+
     /** Whether the cluster has let this node go. Its record then stays the last one that lists it. */
     public boolean isRemoved() {
         return isRemoved;
@@ -169,6 +177,10 @@ public final class ClusterState {
     public void learn(Progress committed) {
         if (committed.version() > progress.version()) {
             if (committed.watermark() > progress.watermark()) {
+                long stoodMillis = scheduler.monotonicMillis() - watermarkMovedMillis;
+                if (stoodMillis > standstillMillis) {
+                    catchUpEndsMillis = Math.max(catchUpEndsMillis, scheduler.monotonicMillis() + 2 * stoodMillis);
+                }
                 watermarkMovedMillis = scheduler.monotonicMillis();
             }
             progress = committed;

@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Moment;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
@@ -15,25 +16,7 @@ import org.junit.jupiter.api.Test;
 class HealedCutTest {
     @Test
     void statusIsNotRedundantWhileTheReturnedSiteLacksTheWholeOutage() {
-        Topology line = Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 1));
-        List<Topology.Link> narrow = line.links().stream()
-                .map(link -> new Topology.Link(link.between(), link.roundTripMs(), 2))
-                .toList();
-        try (Cluster cluster = new Cluster(5, new Topology(line.sites(), narrow, line.settings())).startAll()) {
-            cluster.awaitWhole();
-            cluster.world.cutSite(1);
-            cluster.world.runFor(10_000);
-            Random random = new Random(1);
-            for (int batch = 0; batch < 60; batch++) {
-                // All in the region of the site that is cut off.
-                Edges records = Edges.wrap(random.longs(10_000, 0, 200_000)
-                        .map(index -> 200_000_000_000L + 499_979 * index)
-                        .toArray());
-                cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)));
-                cluster.world.runFor(200);
-            }
-            cluster.world.runFor(10_000);
-
+        try (Cluster cluster = withACutOffSite()) {
             cluster.world.heal();
             List<Boolean> said = new ArrayList<>();
             for (int tick = 0; tick < 600; tick++) {
@@ -43,5 +26,57 @@ class HealedCutTest {
             assertThat(said).as("with no new fault, it is never taken back").isSorted();
             cluster.awaitWhole();
         }
+    }
+
+    @Test
+    void aSiteThatIsCutOffAgainBeforeItHasCaughtUpGivesLocalAnswers() {
+        try (Cluster cluster = withACutOffSite()) {
+            List<Long> answered = new ArrayList<>(List.of(localWatermark(cluster)));
+            cluster.world.heal();
+            while (cluster.call("b-1", engine -> engine.operations().status()).watermark()
+                    < answered.getFirst() + 15_000) {
+                cluster.world.runFor(50);
+                answered.add(localWatermark(cluster));
+            }
+
+            cluster.world.cutSite(1);
+            for (int second = 0; second < 100; second++) {
+                cluster.world.runFor(1_000);
+                answered.add(localWatermark(cluster));
+            }
+            assertThat(answered).isSorted();
+        }
+    }
+
+    private static long localWatermark(Cluster cluster) {
+        return cluster.call(
+                        "b-1",
+                        engine -> engine.answers()
+                                .subscribers(List.of(200_000_000_000L), new Moment(true, 0, null, 5_000)))
+                .watermark();
+    }
+
+    /** Much has happened in that site's region since. */
+    private static Cluster withACutOffSite() {
+        Topology line = Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 1));
+        List<Topology.Link> narrow = line.links().stream()
+                .map(link -> new Topology.Link(link.between(), link.roundTripMs(), 2))
+                .toList();
+        Cluster cluster = new Cluster(5, new Topology(line.sites(), narrow, line.settings())).startAll();
+        cluster.awaitWhole();
+        cluster.world.cutSite(1);
+        cluster.world.runFor(10_000);
+        Random random = new Random(1);
+        for (int batch = 0; batch < 60; batch++) {
+            // All in the region of the site that is cut off.
+            Edges records = Edges.wrap(random.longs(10_000, 0, 200_000)
+                    .map(index -> 200_000_000_000L + 499_979 * index)
+                    .toArray());
+            cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)));
+            cluster.world.runFor(200);
+        }
+        cluster.world.runFor(10_000);
+
+        return cluster;
     }
 }

@@ -45,8 +45,9 @@ public final class Answerer implements Answers {
     public Answerer(Platform platform, Membership membership) {
         this.state = membership.state();
         GraphClient graphs = new GraphClient(platform, membership);
-        this.watermarks = new Watermarks(platform, state);
-        this.freshness = new Freshness(platform, state, membership.clock());
+        LocalWatermark local = new LocalWatermark(platform.scheduler(), state, membership.peers());
+        this.watermarks = new Watermarks(platform, state, local);
+        this.freshness = new Freshness(platform, state, local, membership.clock());
         this.gather = new Gather(platform, state, watermarks);
         this.tallies = new TallyClient(platform, membership);
         this.duties = new DutyTallies(platform, membership, tallies);

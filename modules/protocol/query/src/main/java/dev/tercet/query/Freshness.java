@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** An answer about the present may be stale because T is, but not because T has moved on while it was worked out. */
-record Freshness(Platform platform, ClusterState state, AgreedClock clock) {
+record Freshness(Platform platform, ClusterState state, LocalWatermark local, AgreedClock clock) {
     /** A look-up is cheap, so it is made once more. */
     <T> T lookUp(Moment moment, Supplier<T> question, ToLongFunction<T> watermark) {
         T answer = question.get();
@@ -39,7 +39,7 @@ record Freshness(Platform platform, ClusterState state, AgreedClock clock) {
     private boolean isOvertaken(Moment moment, long stamp) {
         long slackMillis = platform.tuning().query().replyMillis;
         long freshFrom = clock.nowMillis() - platform.tuning().deadlines().freshMillis;
-        long latest = state.watermarkMillis();
+        long latest = moment.local() ? state.record().settings().stampOf(local.latest()) : state.watermarkMillis();
         return moment.at() == null
                 && stamp < freshFrom + slackMillis
                 && latest >= freshFrom

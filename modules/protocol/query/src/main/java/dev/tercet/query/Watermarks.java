@@ -3,7 +3,6 @@ package dev.tercet.query;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.cluster.Progress;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Settings;
@@ -20,12 +19,14 @@ final class Watermarks {
     private final ClusterState state;
     private final Barrier barrier;
     private final Scheduler scheduler;
+    private final LocalWatermark local;
     private final long lateMillis;
 
-    Watermarks(Platform platform, ClusterState state) {
+    Watermarks(Platform platform, ClusterState state, LocalWatermark local) {
         this.state = state;
         this.barrier = new Barrier(platform, state);
         this.scheduler = platform.scheduler();
+        this.local = local;
         this.lateMillis = platform.tuning().deadlines().lateMillis;
     }
 
@@ -38,9 +39,7 @@ final class Watermarks {
         }
         long needed = neededEpoch(moment);
         // Every T that was ever committed stays true, so a query about the past needs no quorum.
-        long watermark = moment.at() != null && state.progress().watermark() >= needed
-                ? needed
-                : await(moment, needed).watermark();
+        long watermark = moment.at() != null && state.progress().watermark() >= needed ? needed : await(moment, needed);
         requireAgreement();
         if (watermark < needed) {
             throw new TercetException(
@@ -158,14 +157,15 @@ final class Watermarks {
         }
     }
 
-    /** A local answer cannot go back after a restart either, since a node answers only once it has read T through the quorum. */
-    private Progress await(Moment moment, long epoch) {
+    private long await(Moment moment, long epoch) {
         if (!moment.local()) {
-            return barrier.confirm(epoch, moment.timeoutMs());
+            return barrier.confirm(epoch, moment.timeoutMs()).watermark();
+        } else if (moment.at() == null) {
+            return local.await(epoch, moment.timeoutMs());
         }
         Caller caller = scheduler.caller();
         state.changed().await(() -> state.progress().watermark() >= epoch || caller.hasGone(), moment.timeoutMs());
-        return state.progress();
+        return state.progress().watermark();
     }
 
     private static long neededStamp(Moment moment) {
