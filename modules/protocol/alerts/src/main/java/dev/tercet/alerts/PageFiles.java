@@ -147,12 +147,17 @@ final class PageFiles {
                 .toList();
     }
 
-    /** Every node must say that it has no copy, but for the dead ones that an operator has given up. */
+    /**
+     * Every node must say that it has no copy, but for removed ones that have long been dead. To a node that has
+     * just started, all others seem dead.
+     */
     private boolean isLost(PageName name) {
         ClusterRecord record = state.record();
         return sites().filter(site -> !record.isRetired(site))
                 .flatMap(site -> record.topology().nodeNames(site).stream())
-                .filter(node -> peers.isAlive(node) || !record.isLeaving(node))
+                .filter(node -> peers.isAlive(node)
+                        || !record.isLeaving(node)
+                        || !record.pending().givenUp().contains(node))
                 .allMatch(node -> lacks(node, name));
     }
 

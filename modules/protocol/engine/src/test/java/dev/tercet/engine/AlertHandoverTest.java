@@ -1,0 +1,41 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Alerts.ListName;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Topology;
+import org.junit.jupiter.api.Test;
+
+class AlertHandoverTest {
+    @Test
+    void aPageIsNotTakenForLostWhileItsLeavingKeeperHasNotBeenHeardForAMoment() {
+        Topology topology = Topologies.of(3, 2);
+        try (Cluster cluster = new Cluster(5, topology).startAll()) {
+            cluster.awaitWhole();
+            Machine keeper = cluster.world.machine("a-2");
+            cluster.call("a-2", engine -> engine.alerts().add(ListName.WATCH, 4_791_234_567L, "", "nils"));
+            cluster.world.runFor(2_000);
+            for (Machine other : cluster.world.machines()) {
+                other.disk().files().stream()
+                        .filter(path -> path.startsWith("alerts/") && !other.equals(keeper))
+                        .toList()
+                        .forEach(other.disk()::delete);
+            }
+
+            keeper.kill();
+            cluster.world.runFor(3_000);
+            cluster.call("a-1", engine -> engine.operations().replan(topology.withoutNode("a-2")));
+            cluster.world.runFor(30_000);
+            assertThat(cluster.record().topology().nodeNames()).contains("a-2");
+            cluster.start(keeper);
+            cluster.world.runFor(60_000);
+
+            assertThat(cluster.record().topology().nodeNames()).doesNotContain("a-2");
+            assertThat(cluster.call("c-2", engine -> engine.alerts().numbers(ListName.WATCH))
+                            .numbers())
+                    .hasSize(1);
+        }
+    }
+}
