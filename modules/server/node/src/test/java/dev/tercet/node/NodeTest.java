@@ -27,6 +27,14 @@ class NodeTest {
     }
 
     @Test
+    void refusesAFolderWhoseRestoreHasNotFinished() throws IOException {
+        try (DataFolder data = new DataFolder(folder.resolve("data"))) {
+            data.beginFilling();
+        }
+        assertThatThrownBy(() -> run("127.0.0.1", "oslo-1", null)).hasMessageContaining("has not finished");
+    }
+
+    @Test
     void refusesAHeapThatIsTooSmallForItsPartsAndSaysWhatItNeeds() {
         Settings fourParts = Settings.DEFAULT.withParts(4, 16);
         Node.requireHeapForStatedParts(Topologies.of(3, 2, fourParts), "a-1", 512 << 20);

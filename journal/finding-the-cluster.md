@@ -1,0 +1,37 @@
+# How a starting node finds its cluster, and when it founds one
+
+## The problem
+
+A node took the voters from its configuration file, and founded a cluster whenever those voters had an empty registry. But the manual has the operator hand out the *new* file before a change, so the file says what is wanted and not what is.
+That gave [a second, empty cluster](bugs/new-machines-found-their-own-cluster.md), [changes that never ended](bugs/file-names-the-wrong-voters.md), and [a restore that came up empty](bugs/start-during-a-restore.md).
+
+## Finding the voters
+
+| Option | Why not, or why |
+|---|---|
+| Refuse a change of more than one voter | The nodes are started before the replan, and it would take back a documented step. |
+| Read the topology from the voter's own copy of the registry | Only voters have one, and it may hold a change that was never committed, which would put two nodes in one seat. |
+| Ask the nodes of the file | Not enough by itself: the file may name no other running node. |
+| Keep the committed topology on each disk | Not enough by itself: a new node has none, and an old one may have missed a change. |
+
+We built the last two together (`node.Discovery`, `node.Roster`). The record's version says which of two topologies is newer. The voters also call every missing node twice a second, since a new node's file may name none of them.
+Addresses still come from the file, because after a move of all machines only the file has them. As a second guard, a voter joins a running quorum only if the record that it reads through that quorum gives it the seat.
+
+## Founding
+
+Empty machines whose file names only each other are in exactly the state of a first start. No rule can tell the two apart without being told.
+
+| Option | Why not, or why |
+|---|---|
+| Found only on an explicit order | It is the only complete answer, but every deployment that follows the released manual would stop coming up. |
+| Put the cluster's name in the file | A file without the name must still found a cluster, so it protects no more than a flag, and older nodes refuse unknown fields. |
+| Give silent nodes some seconds, and then found | A slow boot would decide whether data is lost. |
+| Found only when every node of the file says that it is empty and knows of no cluster | Chosen. One node with data, or one that does not answer, is enough to prevent it. |
+
+Two things cover what is left. `--join` tells a node that the cluster exists. And `replan` asks each new node whose it is: a cluster that consists of new nodes only and has no edge is disbanded, and any other makes the replan fail.
+Disbanding counts the edges, closes every node to clients, waits until no acknowledgement can follow, and counts again. The folders are set aside, and not deleted.
+
+## What it costs
+
+A first start needs every node of the file, and takes at least 1.5 s, so that a cluster which misses the node can call it. Without `--join`, a cluster all of whose folders are empty at once is still founded anew. Its real folders are then untouched, and work again once they are mounted.
+Nodes of format 9 neither ask nor answer, so a cluster has none of this until they are upgraded.
