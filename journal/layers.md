@@ -136,7 +136,7 @@ The plan kept a date for each file. What was built is one date for each replica,
 The record counts only once the replica has all its files and a log that fits them. It is deleted within a second of any damage being found, and the node still begins to read everything at once.
 
 The price is that damage done while a large node was down is found after status has said `redundant`. Unlike in the plan, the end of a move also accepts such a remembered check of the other copies.
-The simulation's nodes are too small to use the record, so only `ScrubRecordTest` covers it. No rolling restart has been timed at size.
+The simulation's nodes are too small to use the record, so only `ScrubRecordTest` covers it. No rolling restart has been timed at size. The record was [later removed](bugs/check-from-before-a-restart.md).
 
 ## What is checked
 

@@ -95,7 +95,6 @@ public final class Scrubber {
         private long checkedMillis;
         private @Nullable String problem = "not checked since it was opened";
         private boolean isDamaged;
-        private boolean isInDoubt;
         private boolean mustCheckAgain;
         private long bytesRead;
 
@@ -117,7 +116,7 @@ public final class Scrubber {
         /** Like {@link #damaged}, for data that is only incomplete. */
         public void checkAgain(String why) {
             problem = why;
-            isInDoubt = mustCheckAgain = true;
+            mustCheckAgain = true;
             reported.fire();
         }
 
@@ -128,30 +127,11 @@ public final class Scrubber {
             }
         }
 
-        /** Whether it has been found damaged or incomplete, and no check has succeeded since. */
-        public boolean isInDoubt() {
-            return isInDoubt;
-        }
-
-        /** Whether this process knows nothing about it yet, good or bad. */
-        public boolean isUnchecked() {
-            return !wasChecked && !isInDoubt;
-        }
-
-        /** Lets a check by an earlier process count, until it is overdue like any other. */
-        public void recall(long ageMillis) {
-            if (isUnchecked() && ageMillis >= 0 && ageMillis < tuning.scrubOverdueMillis) {
-                wasChecked = true;
-                checkedMillis = scheduler.monotonicMillis() - ageMillis;
-                problem = null;
-            }
-        }
-
         private void noteDamage(String what) {
             if (!isDamaged) {
                 timesDamaged.merge(name, 1, Integer::sum);
             }
-            isInDoubt = isDamaged = true;
+            isDamaged = true;
             problem = what;
         }
 
@@ -198,7 +178,7 @@ public final class Scrubber {
             }
             wasChecked = true;
             checkedMillis = beganMillis;
-            isInDoubt = isDamaged = false;
+            isDamaged = false;
             problem = null;
             return true;
         }

@@ -218,6 +218,20 @@ class PurgeTest {
         assertPurgedInTime(erase());
     }
 
+    /** Its replicas then keep a note of what counting has cost. */
+    @Test
+    void theClusterHasHadRealTraffic() {
+        for (long batch = 0; batch < 30; batch++) {
+            save(Edges.wrap(LongStream.range(4_000 * batch, 4_000 * (batch + 1))
+                    .map(i -> 10_000_000 + i)
+                    .toArray()));
+            world.runFor(1_000);
+        }
+        assertThat(world.machine("a-1").disk().files()).anyMatch(path -> path.contains("/cost"));
+
+        assertPurgedInTime(erase());
+    }
+
     private long save(Edges records) {
         return cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)))
                 .stamp();

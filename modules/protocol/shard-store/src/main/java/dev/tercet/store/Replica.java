@@ -50,7 +50,7 @@ final class Replica {
     private final Stores node;
     private final ClusterState state;
     private final Scrubber.Item scrub;
-    private final ScrubRecord scrubRecord;
+
     /** Every shard is loaded, and all stand at one epoch. */
     private boolean isWhole;
 
@@ -73,7 +73,7 @@ final class Replica {
         this.pages = pages;
         log = new ChangeLog(platform, shape, folder + CHANGES);
         files = new ShardFolder(platform, pages, shape, folder + SHARDS, log.through());
-        scrubRecord = new ScrubRecord(platform, folder);
+
         layers = new LayerFolder(platform, folder + LAYERS, files, log);
         RewriteRule rule = new RewriteRule(node.tuning, rewriteEpochs(), shape.hash());
         shards = new LoadedShards(platform, shape, pages, rule);
@@ -282,7 +282,6 @@ final class Replica {
             rewriter.giveUpSpillsIfDiskIsShort();
             files.closeUnused();
             layers.deleteOutdated();
-            scrubRecord.deleteIfInDoubt(scrub);
             try {
                 log.sync();
                 trim();
@@ -327,10 +326,6 @@ final class Replica {
     private void scrub(LongConsumer throttle) {
         requireComplete();
         scrub.reading();
-        long beganMillis = node.platform.scheduler().wallMillis();
-        if (node.isSlowToScrub()) {
-            scrubRecord.recall(scrub);
-        }
         List<String> leftovers = files.leftovers();
         List<String> setAside = log.setAside();
         log.verify(throttle);
@@ -344,9 +339,6 @@ final class Replica {
         }
         mender.wake();
         requireComplete();
-        if (node.isSlowToScrub()) {
-            scrubRecord.save(scrub, beganMillis);
-        }
         files.deleteCopies();
         if ((!leftovers.isEmpty() || !setAside.isEmpty()) && isSafeAtTwoSites()) {
             leftovers.forEach(files::deleteLeftover);

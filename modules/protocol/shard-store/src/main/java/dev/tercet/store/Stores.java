@@ -30,6 +30,9 @@ public final class Stores {
 
     private static final Pattern EPOCH_IN_NAME = Pattern.compile("/(?:\\d+-)?(\\d{1,18})(?:\\.[^/]*)?$");
 
+    /** What lies directly in a replica's folder is a note about the replica, and names no subscriber. */
+    private static final Pattern NOTE = Pattern.compile(HostedParts.GRAPHS + "/[^/]+/[^/]+");
+
     final Platform platform;
     final Membership membership;
     final Feeds feeds;
@@ -84,7 +87,8 @@ public final class Stores {
      */
     public long purgedThrough() {
         return platform.scheduler().offload(platform.disk()::paths).stream()
-                .filter(path -> path.startsWith(HostedParts.GRAPHS + "/") && !path.contains("/" + ScrubRecord.NAME))
+                .filter(path -> path.startsWith(HostedParts.GRAPHS + "/")
+                        && !NOTE.matcher(path).matches())
                 .map(EPOCH_IN_NAME::matcher)
                 .mapToLong(name -> name.find() ? Long.parseLong(name.group(1)) : 0)
                 .min()
@@ -125,12 +129,6 @@ public final class Stores {
             }
         }
         membership.copyThrottle().pay(bytes, beganMillis);
-    }
-
-    /** Whether reading all its graphs back takes too long for every restart to wait for it. */
-    boolean isSlowToScrub() {
-        long bytes = stores.values().stream().mapToLong(PartStore::diskBytes).sum();
-        return bytes / platform.tuning().disk().urgentScrubBytesPerMilli > tuning.awaitedScrubMillis;
     }
 
     Collection<Replica> replicas() {

@@ -44,9 +44,6 @@ public final class StoreTuning extends DerivedSection {
     /** They must also take this much, since even an empty delta takes a little. */
     public final long leastPackedBytes = shrink(64 << 10, 2 << 10);
 
-    /** A restarted node reads its graphs back before they count as copies, if that takes no longer than this. */
-    public final long awaitedScrubMillis = 30_000;
-
     /** The deltas' share of the graph's memory, at which new epochs wait for rewrites. The caches get the rest. */
     public final double deltaShare = 0.5;
 
