@@ -163,3 +163,16 @@ We later repeated both commands with `789b7753` and `f7a6685a`, which has furthe
 ## Targets that were not reached
 
 The project did not reach four of its targets, and these fixes did not try to. It misses several of its [targets for speed](past-runs.md). The graph and the tallies still have a replica store each, where there was to be one. [Rings that form slowly](../docs/alerts.md) are missed on a busy network. There is [no single sign-on](console.md).
+
+## The fixes of format 10
+
+We compared the release `3b9a6fe8` with `944d933e`, with `bin/benchmark --rate max --records 120M`. They took turns for three rounds on a machine with 32 AMD EPYC cores that ran nothing else, and every run equalled a full recount.
+The fixes on the data's path were the [fixed array of credits](bugs/credits-filled-the-heap.md), the [first calls](first-calls.md), [rewrites and feeds in pieces](bugs/whole-rows-and-epochs-on-the-heap.md), the [charge for unread replies](bugs/large-calls-filled-the-heap.md), and the [name in each request to a bookie](bugs/swapped-addresses.md).
+
+| | Before | After |
+|---|---|---|
+| Million records a second | 3.11, **3.87**, 4.30 | 3.86, **4.30**, 4.48 |
+| Thousand records for each second of the nodes' processor time | 136, **157**, 169 | 164, **170**, 171 |
+| Oldest T in seconds | 8.6, **6.9**, 6.7 | **6.6**, 6.6, 7.9 |
+
+These runs show no cost, and no gain either: the host was busy during the first run, and both commits grew faster from round to round. The fixes were timed only together. This workload has no records that are dated in the past, so it does not show what their second look-up costs.

@@ -29,6 +29,7 @@ Its program is not in this repository. `bin/checker` does the same for the main 
 | `5b6cb09d` | One, with three sites, default settings and admission by one debt. It had floods with batches of a million records, and full lanes during a cut | No promise was broken. 10.8 million records were saved, 5,653 answers were exact, and T was at most 13.7 s old |
 | `7b4ed316` | One, with five sites at 3,000 records/s, small limits and random faults. The ten nodes shared four cores, without the optimizing compiler. It was cut short after six minutes, for lack of time | No batch was lost, 5,989 answers were exact, and T never went back. **Promises 29 and 41 were broken**: T was 15 s old before the first fault, and 21 s at most |
 | `127c404c` | One, with three sites at 4,000 records/s, default settings and retention, on six cores that the whole test suite was using too. It had two deaths at once with empty and old disks, two stops of all nodes, backups from every machine, a site that crashed in its replay, and a restore | No batch was lost, 13,680 answers and the restored graph were exact, and T never went back. **Promises 29, 32 and 41 were broken**: T was 15.7 s old after a third node's death, and sites went up to 20 s without an answer and 22 s without an acknowledgement, first just after a stop of all nodes. The cores were 98% busy, which is the likely cause |
+| `919ae595` | Three, on six cores at 8,000 to 20,000 records/s, with 27 million records. They had a death at a shadow site, narrow links, a finished change of triples, tallies that spill, retention, erased hubs, and lanes and voters under two faults. Two were interrupted near their ends | No batch was lost, and 151,061 answers were exact. Promise 45 was broken once, by [moves that did not end](bugs/moves-with-nothing-left.md) in five minutes on narrow links. Promise 29 was broken once, with T 42.5 s old on cores that were 98% busy. The judge also counted one 410 that the manual allows |
 
 ### Small limits
 
