@@ -59,6 +59,9 @@ final class IdentityProvider {
     /** It may be in a bearer token, and is in no JWT. */
     private static final char SEPARATOR = '~';
 
+    /** A longer pair would leave a request's head no room for a query, so the latest token then stands alone. */
+    private static final int MAX_CHAIN_LENGTH = 12 << 10;
+
     private static final int TIMEOUT_MS = 5_000;
     private static final int MAX_KEY_BYTES = 1 << 20;
     private static final int MAX_CACHED = 10_000;
@@ -188,7 +191,7 @@ final class IdentityProvider {
         Chain chain = new Chain(Objects.requireNonNullElse(first, latest), latest);
         Token token = validate(chain.text(), nonce);
         return new Session(
-                chain.text(),
+                chain.text().length() <= MAX_CHAIN_LENGTH ? chain.text() : latest,
                 token.name(),
                 Objects.requireNonNull(token.expires()) - System.currentTimeMillis(),
                 tokens.getRefreshToken() == null

@@ -83,6 +83,17 @@ class SignOnTest extends Served {
     }
 
     @Test
+    void aTokenWithHundredsOfGroupsStillFitsIntoARequestWhenItIsRenewed() throws IOException {
+        Map<String, ?> large =
+                Map.of("groups", List.of("platform", "g".repeat(14_000)), "auth_time", provider.clockS());
+        provider.nextClaims = nils(large);
+        JsonNode session = step(Map.of("refresh_token", provider.sign(nils(large)) + "~r"))
+                .json()
+                .get("session");
+        assertThat(statusWith(session.get("token").asText())).isEqualTo(200);
+    }
+
+    @Test
     void aRevokedSignInIsNotRenewed() throws IOException {
         JsonNode session = signIn();
         cluster.revoked.add(tokenOf(session).id());
