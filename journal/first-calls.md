@@ -21,6 +21,7 @@ While there are hubs, it takes one more round, which brings each record to the p
 - **It begins at an agreed epoch**, with the rules of format 10. Otherwise an old epoch would replay differently.
 - **Dates are compared as an answer would show them.** How much more of a date a replica stores depends on when it has rewritten its files.
 - **The same minute lowers nothing.** A backfill's date sorts just before a live one of the same minute. If that counted, loading today's file again would make today's edges look like old ones, and hide a slow ring.
+- **A live edge stays live** when a backfill lowers its date, until that date fades. At first it took the backfill's date as it was. A tester saw from the code that today's file, with the calls' start times, would then hide a ring whose calls had been sent live as they ended.
 - **A call from over 90 days ago makes the date null**, since the first call is then too old to be known. The file loader used to send such calls without a date, and now gives them one.
 - **The record that spares an edge from an erasure replaces its date.** A large epoch takes several passes, in the order of the dates. Only the first pass that has the edge may replace the date, so the step also consults the edges that earlier passes have spared.
 

@@ -58,11 +58,14 @@ final class Redating {
         LongList after = new LongList();
         for (int i = 0; i < states.length; i++) {
             int date = Value.date(records.value(i));
-            if (Value.isPresent(states[i])
-                    && (Value.age(records.value(i)) == REPLACES || asShown(date) < asShown(Value.date(states[i])))) {
+            int stored = Value.date(states[i]);
+            boolean replaces = Value.age(records.value(i)) == REPLACES;
+            if (Value.isPresent(states[i]) && (replaces || asShown(date) < asShown(stored))) {
+                // Otherwise a backfill of the same calls, with slightly earlier times, would hide a ring.
+                int next = !replaces && Dates.isLive(shown.fade(stored)) ? Dates.live(date) : date;
                 changed.add(records.entries.key(i), records.entries.neighbour(i));
                 before.add(valuation.faded(states[i]));
-                after.add(valuation.faded(Value.of(Value.age(states[i]), date)));
+                after.add(valuation.faded(Value.of(Value.age(states[i]), next)));
             }
         }
         return new ChangeList(group, half)

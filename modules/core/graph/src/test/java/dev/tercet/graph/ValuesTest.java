@@ -71,23 +71,22 @@ class ValuesTest {
                     .filter(changes -> changes.half().departures() && !changes.isMove())
                     .forEach(changes -> changes.forEach((key, other) ->
                             truth.remove(new Edge(grouping.sharding().number(key), other))));
+            Dates shown = Dates.shownAt(SETTINGS.stampOf(epoch));
             calls.stream()
                     .filter(call -> erasures.stream()
                             .noneMatch(erasure ->
                                     erasure.number() == call.edge.smaller || erasure.number() == call.edge.larger))
-                    .forEach(call -> truth.merge(
-                            call.edge, call.date, (old, date) -> date == Dates.NONE ? old : Math.min(old, date)));
+                    .forEach(call -> truth.merge(call.edge, call.date, (old, date) -> lowered(old, date, shown)));
             Dates kept = Dates.keptAt(SETTINGS.stampOf(epoch));
             if (random.nextBoolean()) {
                 eager.replica.rewriteAll(epoch, kept);
             }
             List<byte[]> undone = lazy.replica.rewind(previous);
-            Dates shown = Dates.shownAt(SETTINGS.stampOf(epoch));
-            assertThat(dates(lazy, grouping, shown)).isEqualTo(faded(before, shown));
+            assertThat(dates(lazy, grouping, kept)).isEqualTo(faded(before, kept));
             undone.forEach(bytes -> lazy.members.getFirst().apply(List.of(Changes.decode(bytes))));
 
-            assertThat(dates(eager, grouping, shown)).isEqualTo(faded(truth, shown));
-            assertThat(dates(lazy, grouping, shown)).isEqualTo(faded(truth, shown));
+            assertThat(dates(eager, grouping, kept)).isEqualTo(faded(truth, kept));
+            assertThat(dates(lazy, grouping, kept)).isEqualTo(faded(truth, kept));
             assertThat(eager.replica.log.stream().skip(logged)).containsExactlyInAnyOrderElementsOf(undone);
         }
 
@@ -127,6 +126,14 @@ class ValuesTest {
                 .hasSameSizeAs(edges)
                 .containsOnly(now - 40);
         team.replica.close();
+    }
+
+    /** An edge that has had a live call stays live. */
+    private static int lowered(int old, int date, Dates shown) {
+        if (date == Dates.NONE || Dates.stampOf(shown.fade(date)) >= Dates.stampOf(shown.fade(old))) {
+            return old;
+        }
+        return Dates.isLive(shown.fade(old)) ? Dates.live(date) : date;
     }
 
     private static List<Call> callsOf(List<Edge> edges, int... dates) {
@@ -200,7 +207,7 @@ class ValuesTest {
 
     private static Map<Edge, Integer> faded(Map<Edge, Integer> dates, Dates kept) {
         Map<Edge, Integer> faded = new HashMap<>(dates);
-        faded.replaceAll((_, date) -> Dates.of(Dates.stampOf(kept.fade(date))));
+        faded.replaceAll((_, date) -> kept.fade(date));
         return faded;
     }
 

@@ -235,7 +235,13 @@ class RestoreTest {
         topology = topology.with(topology.settings().withForgetting((int) retentionS, 86_400));
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
-        Ingest.Batch late = new Ingest.Batch(null, 0, graph.grow(2_000)).withCalledAt(today - 7 * day + 5_000_000);
+        Edges calls = graph.grow(2_000);
+        for (int i = 0; i < calls.size(); i++) {
+            List<Long> edge =
+                    List.of(Math.min(calls.first(i), calls.second(i)), Math.max(calls.first(i), calls.second(i)));
+            dates.computeIfPresent(edge, (_, date) -> Math.min(date, today - 7 * day));
+        }
+        Ingest.Batch late = new Ingest.Batch(null, 0, calls).withCalledAt(today - 7 * day + 5_000_000);
         moment = Moment.atLeast(world.machine("a-1")
                 .call(() -> engines.get("a-1").ingest().save(late))
                 .stamp());
@@ -261,17 +267,19 @@ class RestoreTest {
         assertThat(stored).isEqualTo(dates);
     }
 
-    /** bin/upgrade-with-stop had earlier releases take these backups, and list the ages. */
+    /** Earlier releases took these backups, as in bin/upgrade-with-stop, and listed the ages and any dates. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 5, 8})
+    @ValueSource(ints = {3, 5, 8, 9})
     void theBackupOfAnEarlierReleaseHasItsCountsAndAges(int format) throws IOException {
         Path old = Path.of("src/test/resources/old-backups/format-" + format);
+        Map<List<Long>, Long> dates = new HashMap<>();
         Map<List<Long>, Long> ages = new HashMap<>();
         graph.rows.clear();
         for (String line : Files.readAllLines(old.resolve("ages.csv"))) {
             List<Long> row = Stream.of(line.split(",", -1)).map(Long::valueOf).toList();
             graph.link(row.get(0), row.get(1));
             ages.put(row.subList(0, 2), row.get(2));
+            dates.put(row.subList(0, 2), row.size() > 3 ? row.get(3) : 0);
         }
         location = Location.of(old.toString());
         Backup backup = Backup.toRestore(location, null);
@@ -283,10 +291,16 @@ class RestoreTest {
                 (first, second) -> assertThat(code.lastSeen(second)
                                 - ages.get(List.of(code.smaller(first), code.larger(first, second))))
                         .isBetween(0L, grainMillis));
+        Model.readEdges(
+                backup,
+                (first, second) -> assertThat(Dates.stampOf(code.date(second)))
+                        .isEqualTo(dates.get(List.of(code.smaller(first), code.larger(first, second)))));
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
         assertExact();
-        assertThat(export(ExportTable.AGES)).allMatch(row -> row.getLast() == 0);
+        Dates shown = Dates.shownAt(world.nowMillis());
+        assertThat(export(ExportTable.AGES))
+                .allMatch(row -> row.getLast() == Dates.stampOf(shown.fade(Dates.of(dates.get(row.subList(0, 2))))));
         ingest(graph.grow(500));
         assertExact();
     }

@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.time.ZoneId;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,21 +144,23 @@ class CallTimesTest {
     @Test
     void shuffledCallsAreAllSentWithTheirMinutesAndAVeryOldOneStillHasADate() {
         Random random = new Random(1);
-        Map<Long, Long> made = new HashMap<>();
-        Map<Long, Long> sent = new HashMap<>();
-        CallsByMinute calls = new CallsByMinute(
-                800,
-                MINUTE * 60_000,
-                minute -> (_, callee) -> assertThat(sent.put(callee, minute)).isNull());
-        for (long callee = 3; callee < 3_000; callee++) {
+        record Call(long callee, long minute) {}
+        List<Call> made = new ArrayList<>();
+        List<Call> sent = new ArrayList<>();
+        CallsByMinute calls =
+                new CallsByMinute(800, MINUTE * 60_000, minute -> (_, callee) -> sent.add(new Call(callee, minute)));
+        for (int call = 0; call < 3_000; call++) {
+            long callee = random.nextLong(3, 300);
             long minute = (MINUTE - random.nextInt(200)) * 60_000;
-            made.put(callee, minute);
+            made.add(new Call(callee, minute));
             calls.at(minute + random.nextInt(60_000)).add(1, callee);
         }
         calls.at((MINUTE - 400 * 1_440) * 60_000).add(1, 2);
         calls.send();
 
-        assertThat(sent.remove(2L)).isBetween(60_000L, (MINUTE - 91 * 1_440) * 60_000);
-        assertThat(sent).isEqualTo(made);
+        Call old = sent.stream().filter(call -> call.callee == 2).findFirst().orElseThrow();
+        made.add(old);
+        assertThat(old.minute).isBetween(60_000L, (MINUTE - 91 * 1_440) * 60_000);
+        assertThat(sent).containsExactlyInAnyOrderElementsOf(made);
     }
 }
