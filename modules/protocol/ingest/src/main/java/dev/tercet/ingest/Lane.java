@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.Frontier;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.LaneWait;
@@ -329,7 +330,9 @@ final class Lane {
 
     private void requireHome() {
         boolean isHome = id.site() == state.site() && !state.record().isRetired(id.site());
-        if (log.isClosed() || !isHome || permitted.state() != Future.State.SUCCESS) {
+        // A neighbour is about to fence the log, which would leave the batch in doubt. The router takes it there.
+        boolean isHandingOver = peers.fitness(state.self()) == Fitness.STOPPING && !peers.isPreferred(state.self());
+        if (log.isClosed() || !isHome || isHandingOver || permitted.state() != Future.State.SUCCESS) {
             throw new TercetException(ErrorCode.NOT_READY, state.self() + " takes no batches for lane " + name);
         }
     }

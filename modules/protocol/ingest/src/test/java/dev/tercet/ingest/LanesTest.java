@@ -7,7 +7,6 @@ import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.feed.FeedId;
@@ -49,7 +48,6 @@ class LanesTest {
     }
 
     @Test
-    @KnownBug(page = "handover-leaves-batches-in-doubt", failsWith = "not confirmed by")
     void aStoppingLeaderLeavesNoBatchInDoubt() {
         try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
             cluster.awaitRedundant();
