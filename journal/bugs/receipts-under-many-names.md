@@ -9,4 +9,8 @@ Only the receipts of the last two seconds before a failover are counted for nobo
 
 **Test.** `ReceiptsTest.aTokenLeavesRoomForOtherTokensWhateverNamesItUses`, `aProducerLeavesRoomForTheOthersOnItsToken` and `theNextLeaderKnowsWhoseTheReceiptsAre`.
 
+**Still open.** A client that keeps changing its name blocks the others on its own token, and any ingest token can use up another producer's sequences. Neither fix was tried.
+A lane cannot tell a new name from a new producer. Names could belong to tokens, but a producer's resends must still be recognised after its token has been renewed.
+In `ReceiptsTest`, `aProducerThatKeepsChangingItsNameLeavesRoomOnItsToken` and `anotherTokenCannotUseUpAProducersSequences` are expected to fail.
+
 **Cost.** The receipts' records have version 2, and version 1 is still read. A receipt takes two more bytes of heap. The message that hands a batch to its leader has changed.

@@ -20,4 +20,6 @@ On real processes, with three sites, a trickle of batches and `a-1` slow:
 Each row is one run. A site of one node has no other disk, so its lanes and T go at that disk's pace. A lane still tries a disk that has lagged again after 20 s.
 A late partner may have a slow disk or a slow link, and the lane cannot tell which.
 
-**Test.** `SlowDiskTest`.
+**Still open.** The stale T of the last row. No fix was tried.
+
+**Test.** `SlowDiskTest`, in which `theOnlyDiskOfASiteMayBeSlowAndLeaveTFresh` is expected to fail.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Status;
 import dev.tercet.cluster.LaneReport;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Topology;
 import java.util.List;
@@ -54,6 +55,17 @@ class SlowDiskTest {
                 assertThat(partnersOfFirstSite(cluster)).isEqualTo(partners);
             }
             assertThat(cluster.lanes()).allMatch(lane -> lane.laggards().isEmpty());
+        }
+    }
+
+    @Test
+    @KnownBug(page = "slow-disk-blamed-on-the-partner", failsWith = "the age of T")
+    void theOnlyDiskOfASiteMayBeSlowAndLeaveTFresh() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 1))) {
+            cluster.awaitRedundant();
+            cluster.world.machine("a-1").disk().slowSyncs(12_000);
+            new Senders(cluster, 10, 10).offer(90, "a-1", 2, "b-1", 2);
+            assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(15_000);
         }
     }
 
