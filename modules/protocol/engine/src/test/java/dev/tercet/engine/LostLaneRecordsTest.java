@@ -19,8 +19,6 @@ import dev.tercet.platform.Registry;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import dev.tercet.platform.Registry;
-import dev.tercet.cluster.ClusterRecord;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -444,9 +442,6 @@ class LostLaneRecordsTest {
     private static void changePartner(Cluster cluster, int site) {
         List<Machine> holders = holders(cluster, site);
         holders.getLast().pause();
-        // The partner may happen to lead the registry, and no log can move until another node does.
-        Registry registry = holders.getFirst().platform().registry();
-        cluster.world.await(registry.read(ClusterRecord.KEY));
         cluster.await(_ -> !holders(cluster, site).equals(holders), 5_000);
         holders.getLast().resume();
     }
