@@ -11,6 +11,6 @@
 
 **Fix.** Every doubt is named, and every node is tried once. The frame has `cut_short`, with a warning. Both commands, and Python's `status`, read and raise the highest T.
 
-**Test.** `SettlingTest.aProducerNamesEveryBatchThatItLeavesInDoubt` and the one after it, and `test_a_ranking_that_was_cut_short_says_so` and the one after it in `test_tercet.py`.
+**Test.** `StatusWatermarkTest`, `SettlingTest.aProducerNamesEveryBatchThatItLeavesInDoubt` and the one after it, and `test_a_ranking_that_was_cut_short_says_so` and the one after it in `test_tercet.py`.
 
 **Cost.** A call to many paused nodes takes 4 s for each, whatever its patience.

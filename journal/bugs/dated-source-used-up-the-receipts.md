@@ -6,7 +6,7 @@ With `--time-field`, 48 partitions and calls of three minutes on average, 1,500 
 
 **Cause.** A batch has one date. A bundle with calls of several minutes fell apart into a batch for each minute of each partition, while the turns were paced for one batch.
 
-**Fix.** Each minute's calls from all the slices are one bundle, with the minute in its name. The next turn waits 20 ms for each minute. In a backlog, bundles grow up to eightfold, and fewer are in flight.
+**Fix.** Each minute's calls from all the slices are one bundle, with the minute in its name. The next turn waits 20 ms for each minute. In a backlog, bundles grow up to eightfold, and fewer are in flight. The same traffic now takes 49 batches a second. The refusal itself was never reached, since that takes about half an hour.
 
 **Test.** `ClusterDestinationTest.aDatedBundleIsOneBatchForEachMinuteHoweverManySlicesItHas`.
 

@@ -7,10 +7,10 @@
 | A local time in Parquet's INT96 | UTC | Refused, unless Spark wrote it or the user says UTC |
 | 00:15:30 as the integer `1530` | 15:30 | Rejected |
 | `16:05-16:10` | An offset of 16 hours | Rejected |
-| In Python, a time 200 days ahead, or 202701081505 | Now, or 1976 | Refused |
+| In Python or Java, a time 200 days ahead, or 202701081505 | Now, or 1976 | Refused |
 | In Python, the times of a sorted frame beside a list of pairs | Another row's time | Taken by position |
 
-Times as C, Cisco and Oracle write them were rejected, and `count` could not try any of this beforehand.
+Times as C, Cisco and Oracle write them were rejected, and so was a backfill's doubled hour, though both readings gave one day. `count` could not try any of this beforehand.
 
 **Found by** two testers, on real processes.
 

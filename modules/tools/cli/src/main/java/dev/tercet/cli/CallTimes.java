@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import dev.tercet.client.CallTimeLimits;
+import java.util.Optional;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
@@ -32,11 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean allowsDays) {
     static final String UNKNOWN = "the time is not written in a known way, such as 2027-01-08T16:05:00Z";
-
-    /** Anything earlier is a placeholder, such as 0, or a column that holds something else. */
-    private static final Instant EARLIEST = Instant.parse("1990-01-01T00:00:00Z");
-
-    private static final Duration MOST_AHEAD = Duration.ofDays(1);
 
     private static final Pattern SPACES = Pattern.compile("\\h+");
     private static final Pattern NUMBER = Pattern.compile("\\d{1,20}([.,]\\d{1,20})?([eE]\\+?\\d{1,2})?");
@@ -99,10 +96,9 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
         } catch (DateTimeException e) {
             throw new Rejected("there is no such date, time of day or zone");
         }
-        if (time.isBefore(EARLIEST)) {
-            throw new Rejected("the time is before 1990, so it may be a placeholder");
-        } else if (time.isAfter(Instant.now().plus(MOST_AHEAD))) {
-            throw new Rejected("the time is over a day ahead of this machine's clock");
+        Optional<String> problem = CallTimeLimits.problemWith(time);
+        if (problem.isPresent()) {
+            throw new Rejected(problem.get());
         }
         return time.toEpochMilli();
     }
@@ -210,17 +206,23 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
         return ZoneOffset.ofHoursMinutes(hours, sign * minutes);
     }
 
-    private static Instant inZone(LocalDateTime local, @Nullable ZoneId zone) throws Rejected {
+    private Instant inZone(LocalDateTime local, @Nullable ZoneId zone) throws Rejected {
         if (zone == null) {
             throw new Rejected("the time names no zone; give --time-zone, as in UTC or Europe/Oslo");
         }
         List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
-        if (offsets.size() != 1) {
+        if (offsets.size() != 1 && !givesOneOldDay(local, offsets)) {
             throw new Rejected(
                     "the clocks of that zone " + (offsets.isEmpty() ? "skipped this time" : "showed this time twice")
                             + " when they were changed; write it with its offset, or give --time-zone as one, such as +01:00");
         }
         return local.toInstant(offsets.getFirst());
+    }
+
+    /** An old call keeps only its day, so it mostly does not matter which of two doubled hours a backfill means. */
+    private boolean givesOneOldDay(LocalDateTime local, List<ZoneOffset> offsets) {
+        List<LocalDate> days = offsets.stream().map(offset -> LocalDate.ofInstant(local.toInstant(offset), ZoneOffset.UTC)).distinct().toList();
+        return allowsDays && days.size() == 1 && days.getFirst().isBefore(LocalDate.now(ZoneOffset.UTC).minusDays(2));
     }
 
     /** Old dates are kept as days of UTC, so no zone moves a day. */

@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.model.Numbers;
 import com.carrotsearch.hppc.ObjectIntHashMap;
 import dev.tercet.api.RecordSink;
 import java.math.BigInteger;
@@ -21,6 +22,9 @@ final class GraphIds implements Ids {
 
     /** Data sets write -1, -2 or -999 for nobody. A hash is almost never so near to 0. */
     private static final long LEAST_PLACEHOLDER = -9_999;
+
+    /** A shorter id with a plus sign is no telephone number with a prefix too many. */
+    private static final long LEAST_WITH_TRUNK = 1_000_000_000;
 
     /** A hash in hexadecimal may happen to look like a number. */
     private static final Pattern HASH = Pattern.compile("[0-9a-fA-F]{8,}");
@@ -70,6 +74,9 @@ final class GraphIds implements Ids {
                 throw SubscriberReader.notDigits(
                         text, "expected an integer as an id; --region reads telephone numbers" + AS_WRITTEN);
             }
+        }
+        if (text.startsWith("+") && id >= LEAST_WITH_TRUNK && id <= Numbers.MAX) {
+            id = TrunkPrefixes.drop(id);
         }
         requireOneSpelling(text);
         hasIntegers = true;

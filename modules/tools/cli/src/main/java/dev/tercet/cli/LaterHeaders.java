@@ -74,14 +74,13 @@ final class LaterHeaders {
         List<String> row = fields.stream().map(String::strip).toList();
         List<String> known = present.names().isEmpty() ? firstWords : present.names();
         if (!hasNoNumber(row)) {
-            if (row.size() > known.size() && namesAmong(row, known) >= Math.clamp(known.size() - 1, 1, 2)) {
+            // A name may begin with a digit, and one name may be a value, as in a column that says who hung up.
+            if (namesAmong(row, known) >= (known.size() == 2 && row.size() > 2 ? 1 : 2)) {
                 throw mayBeHeader(number);
             }
         } else if (!hasRecords && present.names().isEmpty()) {
             firstWords = row;
-        } else if (row.size() >= 2
-                && !row.equals(known)
-                && row.stream().distinct().count() == row.size()) {
+        } else if (!row.equals(known) && hasDistinctWords(row)) {
             if (namesAmong(row, known) > 0
                     || (row.size() > 2 && Columns.usual(row, layout).isPresent())) {
                 throw mayBeHeader(number);
@@ -109,6 +108,11 @@ final class LaterHeaders {
         suspect = List.of();
     }
 
+    /** Any words above it were its title. */
+    void afterHeader() {
+        suspect = List.of();
+    }
+
     void afterRecord() {
         hasRecords = true;
     }
@@ -122,6 +126,11 @@ final class LaterHeaders {
 
     private static boolean hasNoNumber(List<String> row) {
         return row.stream().noneMatch(Heading::beginsWithNumber);
+    }
+
+    private static boolean hasDistinctWords(List<String> row) {
+        List<String> words = row.stream().filter(field -> !field.isEmpty()).toList();
+        return words.size() >= 2 && words.stream().distinct().count() == words.size();
     }
 
     private static long namesAmong(List<String> row, List<String> names) {

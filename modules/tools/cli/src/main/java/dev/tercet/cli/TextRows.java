@@ -102,6 +102,7 @@ final class TextRows {
 
     private void readBy(Heading next) {
         heading = next;
+        headers.afterHeader();
         width = 0;
         TimeColumn time = layout.time();
         when = time == null || next.columns() == null ? List.of() : time.placesIn(file, next.names());

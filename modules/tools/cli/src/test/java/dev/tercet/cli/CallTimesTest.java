@@ -136,6 +136,12 @@ class CallTimesTest {
     }
 
     @Test
+    void aBackfillKeepsTheCallsOfADoubledHourIfBothReadingsAreOfOneDay() throws Rejected {
+        assertThat(new CallTimes(ZoneId.of("Europe/Oslo"), null, true).read("2025-10-26 02:30"))
+                .isEqualTo(Instant.parse("2025-10-26T00:30:00Z").toEpochMilli());
+    }
+
+    @Test
     void aBackfillTakesWholeDays() throws Rejected {
         assertThat(new CallTimes(ZoneId.of("Asia/Singapore"), null, true).read("3/24/2026"))
                 .isEqualTo(Instant.parse("2026-03-24T00:00:00Z").toEpochMilli());

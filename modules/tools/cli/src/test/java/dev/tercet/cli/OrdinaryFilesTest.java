@@ -102,7 +102,7 @@ class OrdinaryFilesTest {
         String first = "day,caller,callee,imsi\n1,A,B,242010000000001";
         for (String header : List.of(
                 "\nday,imsi,from,to",
-                "\ndate,sim,origin,dialled",
+                "\ndate,sim,origin,dialled", "\nday,3gpp_imsi,caller,callee", "\n,,caller,dialled",
                 "day,imsi,caller,callee",
                 "\n# day,imsi,caller,callee")) {
             String text = first + header + "\n2,242010000000002,B,C\n";

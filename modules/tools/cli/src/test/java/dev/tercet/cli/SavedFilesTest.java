@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.fakes.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,6 +19,7 @@ class SavedFilesTest {
             sum-by-chance.txt --any-id --no-header --columns=1,2 | 5 triangles among 8 edges
             joined-with-other-columns.csv --columns=caller,callee | 6 triangles among 13 edges
             trunk-zero.csv --international | 6 triangles among 13 edges
+            trunk-zero.csv | 6 triangles among 13 edges
             fastparquet.parquet --international | 6 triangles among 13 edges
             no-break-spaces.csv --region=NO | 6 triangles among 13 edges
             guarded-as-text.csv --international | 6 triangles among 13 edges
@@ -57,6 +59,14 @@ class SavedFilesTest {
         assertThat(Files.readString(rejects)).endsWith(",'=1+1\n");
         assertThat(Files.getPosixFilePermissions(rejects)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(Files.readAllLines(counts)).contains("@ann,0,1", "'=ROW(),0,1", "'@SUM(x),0,1");
+    }
+
+    /** Users 1 and 2 have rated films 2 and 3. */
+    @Test
+    @KnownBug(page = "count-took-more-files-for-edge-lists", failsWith = "a two-mode graph has no triangle")
+    void aTwoModeGraphThatDoesNotSaySoIsNotMiscounted(@TempDir Path folder) throws IOException {
+        Run run = Run.tercet("count", Files.writeString(folder.resolve("ratings"), "1 2\n1 3\n2 3\n"), "--json");
+        assertThat(run.out()).as("a two-mode graph has no triangle").doesNotContain("\"triangles\":1");
     }
 
     private static Run count(String arguments) {

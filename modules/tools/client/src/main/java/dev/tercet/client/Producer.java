@@ -1,5 +1,6 @@
 package dev.tercet.client;
 
+import java.time.Instant;
 import dev.tercet.api.Ingest;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
@@ -121,6 +122,11 @@ public final class Producer implements AutoCloseable {
         if (!Numbers.isValid(first) || !Numbers.isValid(second)) {
             throw new TercetException(
                     ErrorCode.BAD_RECORD, first + "," + second + " is not two numbers from 1 to " + Numbers.MAX);
+        }
+        if (calledAt != Ingest.ANY_TIME && calledAt != pendingCalledAt) {
+            CallTimeLimits.problemWith(Instant.ofEpochMilli(calledAt)).ifPresent(problem -> {
+                throw new TercetException(ErrorCode.BAD_RECORD, "as milliseconds since 1970, " + problem + ": " + calledAt);
+            });
         }
         long minute = calledAt == Ingest.ANY_TIME ? calledAt : Dates.stampOf(Dates.of(calledAt));
         if (minute != pendingCalledAt) {

@@ -101,6 +101,17 @@ class SettlingTest {
     }
 
     @Test
+    void aProducerSendsNoCallWhoseTimeIsInAnotherUnit() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(SAVED);
+                Producer producer = new Producer(new TercetClient(List.of(node.at("oslo"))), Producer.Options.DEFAULT)) {
+            for (long time : List.of(1_772_636_767L, 1_772_636_767_000_000L)) {
+                assertThatThrownBy(() -> producer.add(1, 2, time)).hasFieldOrPropertyWithValue("code", ErrorCode.BAD_RECORD);
+            }
+            assertThat(producer.flush().records()).isZero();
+        }
+    }
+
+    @Test
     void itIsOnceItHasReachedNotAfter() throws IOException {
         try (ScriptedNode node = new ScriptedNode(denied(599), denied(600), SAVED)) {
             assertThat(new TercetClient(List.of(node.at("oslo"))).settle("oslo", "p", 1, 600))
