@@ -369,8 +369,8 @@ class Client:
 
     def status(self) -> Json:
         status = self.call("GET", "/v1/status")
-        # A node that is cut off may not have heard of the latest T.
-        return {**status, "watermark": self._see(status["watermark"])}
+        # A node that is cut off may not have heard of the latest T. Its own sets no floor, since its site may not have counted that far.
+        return {**status, "watermark": max(self._latest_t, status["watermark"])}
 
     def call(self, method: str, path: str, body: Json | None = None, **query: typing.Any) -> Json:
         """Any call of /openapi.json that replies in JSON, as in `call("PUT", "/v1/retention", retention_s=86400, confirm=True)`.
@@ -406,11 +406,10 @@ class Client:
                 raise
         raise TercetError("in_doubt", f"the change may have been made, or may still be: {doubts[-1].detail}", may_be_saved=True)
 
-    def _see(self, watermark: int) -> int:
-        """Returns the highest T that this client has shown. `self.watermark` may be a stamp that T has not reached."""
+    def _see(self, watermark: int) -> None:
+        """Keeps the highest T of an answer apart, since `self.watermark` may be a stamp that T has not reached."""
         self._latest_t = max(self._latest_t, watermark)
         self.watermark = max(self.watermark, watermark)
-        return self._latest_t
 
     def _reader(self) -> Client:
         """A copy for another thread's questions. It has its own order of the nodes, and holds no batches."""

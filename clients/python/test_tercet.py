@@ -217,7 +217,7 @@ class StandInTest(unittest.TestCase):
 
     def test_the_status_never_shows_an_earlier_watermark(self):
         client = tercet.Client(self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"watermark": 600})))
-        self.assertEqual([client.status()["watermark"], client.watermark, client.count()["watermark"], client.status()["watermark"]], [500, 500, 600, 600])
+        self.assertEqual([client.status()["watermark"], client.watermark, client.count()["watermark"], client.status()["watermark"]], [500, 0, 600, 600])
 
     def test_a_client_whose_clock_is_behind_goes_by_the_time_of_the_cluster(self):
         def reply(path):

@@ -8,6 +8,8 @@
 
 **Fix.** `TrunkPrefixes` gives plain digits to the library whenever the national prefix, a 0 or the country code follows that code. A number after 00 is taken if that is its only valid reading, and rejected if it has another. The Kafka source shares the reader. Python has no such library, so its `ingest` refuses a 0 between a country code and nine or more digits, except where numbers begin with one. Our first rule refused any such 0, also in questions. That shut out ids which are padded with zeros, and kept a false number from being erased.
 
-**Test.** `SubscriberReaderTest.spacesDoNotDecideWhoseNumberItIs`, and the two after it.
+A tester found two faults in the fix. `erase +4402079460958` succeeded and left the edges that a file had saved without the 0, so the command now fails and names that number. And any points were taken for groups, even in `22.01.2027`. Without a `+`, only the North American and French groups are now.
+
+**Test.** `EraseSpellingTest`, `SubscriberReaderTest.spacesDoNotDecideWhoseNumberItIs`, and the two after it.
 
 **Cost.** Each plain number costs a look-up in a table, which was not timed. Validating them all would be many times slower, and would reject ranges that the library does not know yet. Integers in binary files, in Java and in the API are still taken as they are.

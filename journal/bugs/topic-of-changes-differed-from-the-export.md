@@ -24,6 +24,6 @@
 
 **What remains.** The cleaner swaps segments one by one, so a reader can meet a cleaned one before one that still has its watermarks. The lag of an hour rules that out for newer watermarks. And a crashed writer's late message is noticed, but not kept out. If it is a watermark, or comes in the moment before one, that watermark is wrong until the snapshot that follows.
 
-**Test.** `ChangeTopicChecks`, which `OtherSystemsTest` runs against a real broker that compacts.
+**Test.** `ChangeTopicChecks`, which `OtherSystemsTest` runs against a real broker that compacts. The readers in the older tests and in the testers' scripts failed on a withdrawal, and now skip exactly that message. A reviewer found them as strict as before.
 
 **Cost.** Readers must skip a new kind of message under the key `watermark`. The command needs to describe the topic's configuration, and each round makes four more requests to the brokers.

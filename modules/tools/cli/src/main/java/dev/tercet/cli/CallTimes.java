@@ -1,11 +1,9 @@
 package dev.tercet.cli;
 
 import dev.tercet.client.CallTimeLimits;
-import java.util.Optional;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -18,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -221,8 +220,13 @@ record CallTimes(@Nullable ZoneId zone, CallDates.@Nullable Order order, boolean
 
     /** An old call keeps only its day, so it mostly does not matter which of two doubled hours a backfill means. */
     private boolean givesOneOldDay(LocalDateTime local, List<ZoneOffset> offsets) {
-        List<LocalDate> days = offsets.stream().map(offset -> LocalDate.ofInstant(local.toInstant(offset), ZoneOffset.UTC)).distinct().toList();
-        return allowsDays && days.size() == 1 && days.getFirst().isBefore(LocalDate.now(ZoneOffset.UTC).minusDays(2));
+        List<LocalDate> days = offsets.stream()
+                .map(offset -> LocalDate.ofInstant(local.toInstant(offset), ZoneOffset.UTC))
+                .distinct()
+                .toList();
+        return allowsDays
+                && days.size() == 1
+                && days.getFirst().isBefore(LocalDate.now(ZoneOffset.UTC).minusDays(2));
     }
 
     /** Old dates are kept as days of UTC, so no zone moves a day. */

@@ -127,7 +127,28 @@ final class EraseCommand implements Callable<Integer> {
                             + " newer than the erasure, so they were left in the graph: " + inUse
                             + ". Erase those that are not in use with `tercet erase NUMBER`");
         }
+        requireNoOtherSpelling(client, numbers);
         return 0;
+    }
+
+    /** A file's +4402079460958 is saved as 442079460958. That may as well be another id, so it is not erased unasked. */
+    private static void requireNoOtherSpelling(TercetClient client, List<Long> erased) {
+        Set<Long> all = Set.copyOf(erased);
+        List<Long> left = erased.stream()
+                .flatMap(number -> PhoneNumbers.validReading(number).stream())
+                .filter(other -> !all.contains(other))
+                .filter(other -> client.subscriber(other, Moment.LATEST)
+                                .subscribers()
+                                .getFirst()
+                                .contacts()
+                        > 0)
+                .toList();
+        if (!left.isEmpty()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "some of the numbers have a national prefix after their country code, which files and Kafka drop. These"
+                            + " are still in the graph, so erase them too if they are meant: " + left);
+        }
     }
 
     /** Each order waits until the last has been counted, so that a long file cannot hold T back. */

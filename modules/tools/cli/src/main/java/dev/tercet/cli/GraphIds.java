@@ -1,8 +1,8 @@
 package dev.tercet.cli;
 
-import dev.tercet.model.Numbers;
 import com.carrotsearch.hppc.ObjectIntHashMap;
 import dev.tercet.api.RecordSink;
+import dev.tercet.model.Numbers;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  */
 final class LaterHeaders {
     private static final Pattern COMMENT_MARK = Pattern.compile("^\\s*[#%]+\\s*");
+    private static final Pattern GAP = Pattern.compile("(?i)|-+|\\\\N|N/?A|NaN|null|none|unknown");
 
     private final InputFile file;
     private final Layout layout;
@@ -100,7 +101,7 @@ final class LaterHeaders {
         }
         for (int column = 0; row.size() == suspect.size() && column < row.size(); column++) {
             if (!columns.contains(column)
-                    && !suspect.get(column).isEmpty()
+                    && !GAP.matcher(suspect.get(column)).matches()
                     && Heading.beginsWithNumber(row.get(column))) {
                 throw mayBeHeader(suspectLine);
             }

@@ -22,9 +22,9 @@ final class PhoneNumbers {
      */
     private static final Pattern PLAINLY_WRITTEN = Pattern.compile("\\(?\\+?[0-9][0-9 ()-]*");
 
-    /** Points may part groups, as in 202.555.0123, unless they may be a decimal point or part the thousands. */
-    private static final Pattern WITH_POINTS =
-            Pattern.compile("(?![0-9]{1,3}(\\.[0-9]{3})+$)\\(?\\+?[0-9][0-9 ()-]*(\\.[0-9][0-9 -]*){2,7}");
+    /** Without a plus sign, points part groups only as in North America and France. Others may be a date, an address or a sum. */
+    private static final Pattern WITH_POINTS = Pattern.compile(
+            "\\+[0-9][0-9 ()-]*(\\.[0-9][0-9 -]*){2,7}|(1\\.)?[0-9]{3}\\.[0-9]{3}\\.[0-9]{4}|0[0-9](\\.[0-9]{2}){4}");
 
     /** The library's name for no region. */
     private static final String NOWHERE = "ZZ";

@@ -64,7 +64,7 @@ final class StatusCommand implements Callable<Integer> {
                 deadline = Instant.now().plus(WAIT);
             }
         }
-        Status last = notBefore(target.seen().raiseTo(status.watermark()), status);
+        Status last = notBefore(target.seen().read(), status);
         output.print(
                 last,
                 () -> summary(last) + "\n" + moves(last) + sites(last)
@@ -75,9 +75,12 @@ final class StatusCommand implements Callable<Integer> {
         return ((check || wait) && !isHealthy(last) ? Exit.FAILED : Exit.DONE).code();
     }
 
-    /** A node that is cut off may not have heard of a T that this user has already been shown. */
+    /**
+     * A node that is cut off may not have heard of a T that this user has already been shown. Its own T sets
+     * no floor for later questions, since its site may not have counted that far, and could then answer none.
+     */
     private static Status notBefore(long seen, Status status) {
-        if (seen == status.watermark() || status.watermark() == 0) {
+        if (seen <= status.watermark() || status.watermark() == 0) {
             return status;
         }
         ObjectNode fields = Json.MAPPER.valueToTree(status);

@@ -78,6 +78,7 @@ class DeletionsTest {
         new ClassFileImporter()
                         .withImportOption(new ImportOption.DoNotIncludeTests())
                         .withImportOption(location -> !location.contains("/verify/runner/"))
+                        .withImportOption(location -> !location.contains("/dev/tercet/fakes/"))
                         .importPackages("dev.tercet")
                         .stream()
                         .flatMap(type -> type.getCodeUnitAccessesFromSelf().stream())

@@ -102,7 +102,9 @@ class OrdinaryFilesTest {
         String first = "day,caller,callee,imsi\n1,A,B,242010000000001";
         for (String header : List.of(
                 "\nday,imsi,from,to",
-                "\ndate,sim,origin,dialled", "\nday,3gpp_imsi,caller,callee", "\n,,caller,dialled",
+                "\ndate,sim,origin,dialled",
+                "\nday,3gpp_imsi,caller,callee",
+                "\n,,caller,dialled",
                 "day,imsi,caller,callee",
                 "\n# day,imsi,caller,callee")) {
             String text = first + header + "\n2,242010000000002,B,C\n";
@@ -111,6 +113,7 @@ class OrdinaryFilesTest {
                     .hasMessageContaining("header of another file");
             assertThat(records).isSubsetOf(numbers("A,B"));
         }
+        assertRejects("only digits", "caller,callee,seconds\nA,B,1\nanonymous,voicemail,NULL\nB,C,2");
         assertRejects("only digits", "caller,callee\nA,B\nanonymous,unknown\nB,C");
         assertRejects(
                 "only digits", "day,caller,callee,ended_by\n1,A,B,caller\n1,anonymous,unknown,callee\n2,B,C,caller");

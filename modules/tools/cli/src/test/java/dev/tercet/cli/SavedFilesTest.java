@@ -1,8 +1,8 @@
 package dev.tercet.cli;
 
-import dev.tercet.fakes.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

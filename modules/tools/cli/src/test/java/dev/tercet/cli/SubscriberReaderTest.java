@@ -86,6 +86,13 @@ class SubscriberReaderTest {
     }
 
     @Test
+    void anAddressOrADateIsNoNumber() {
+        for (String field : List.of("22.01.2027", "91.23.45.67")) {
+            assertThatThrownBy(() -> reader("--region=NO").read(field)).hasMessageContaining("only digits");
+        }
+    }
+
+    @Test
     void aPlaceholderIsNoSubscriber() throws Rejected {
         for (String field : List.of(
                 "+266696687", "+7378742833", "+17378742833", "+86282452253", "2562533", "9999999999", "2147483647")) {

@@ -1,6 +1,5 @@
 package dev.tercet.client;
 
-import java.time.Instant;
 import dev.tercet.api.Ingest;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
@@ -8,6 +7,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.UUID;
@@ -125,7 +125,8 @@ public final class Producer implements AutoCloseable {
         }
         if (calledAt != Ingest.ANY_TIME && calledAt != pendingCalledAt) {
             CallTimeLimits.problemWith(Instant.ofEpochMilli(calledAt)).ifPresent(problem -> {
-                throw new TercetException(ErrorCode.BAD_RECORD, "as milliseconds since 1970, " + problem + ": " + calledAt);
+                throw new TercetException(
+                        ErrorCode.BAD_RECORD, "as milliseconds since 1970, " + problem + ": " + calledAt);
             });
         }
         long minute = calledAt == Ingest.ANY_TIME ? calledAt : Dates.stampOf(Dates.of(calledAt));

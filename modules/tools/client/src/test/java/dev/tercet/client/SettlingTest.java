@@ -103,9 +103,11 @@ class SettlingTest {
     @Test
     void aProducerSendsNoCallWhoseTimeIsInAnotherUnit() throws IOException {
         try (ScriptedNode node = new ScriptedNode(SAVED);
-                Producer producer = new Producer(new TercetClient(List.of(node.at("oslo"))), Producer.Options.DEFAULT)) {
+                Producer producer =
+                        new Producer(new TercetClient(List.of(node.at("oslo"))), Producer.Options.DEFAULT)) {
             for (long time : List.of(1_772_636_767L, 1_772_636_767_000_000L)) {
-                assertThatThrownBy(() -> producer.add(1, 2, time)).hasFieldOrPropertyWithValue("code", ErrorCode.BAD_RECORD);
+                assertThatThrownBy(() -> producer.add(1, 2, time))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_RECORD);
             }
             assertThat(producer.flush().records()).isZero();
         }
