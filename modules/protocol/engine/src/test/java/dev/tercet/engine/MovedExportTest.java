@@ -7,6 +7,8 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.fakes.KnownBug;
+import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
@@ -74,6 +76,26 @@ class MovedExportTest {
                                         .contacts())
                         .hasSize(150)
                         .allMatch(contact -> date.equals(contact.firstSeen())));
+    }
+
+    @Test
+    @KnownBug(page = "dates-fade-behind-a-frozen-t", failsWith = "the dates at the frozen T")
+    void datesKeepTheirMinutesWhileTStandsStillForDays() {
+        long stamp = call(0, 5, minute - 60_000);
+        cluster.awaitWhole();
+        cluster.world.machines(2).forEach(Machine::kill);
+        cluster.world.runFor(20_000);
+        List<Machine> others =
+                cluster.world.machines().stream().filter(Machine::isUp).toList();
+        others.forEach(Machine::kill);
+        others.forEach(machine -> machine.setClockOffset(3 * 86_400_000L));
+        others.forEach(cluster::start);
+        cluster.world.runFor(60_000);
+
+        assertThat(ask(answers -> answers.contacts(CALLERS.getFirst(), 1_000, null, Moment.asOf(stamp)))
+                        .contacts())
+                .as("the dates at the frozen T")
+                .allMatch(contact -> contact.firstSeen() == minute - 60_000);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.fakes.DiskFaults;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.graph.FileIdentity;
 import dev.tercet.graph.ShardWriter;
 import dev.tercet.platform.Counter;
@@ -168,6 +169,27 @@ class DamageTest {
             rig.await(
                     "the damaged files have gone",
                     () -> rig.machine("a-1").disk().files().stream().noneMatch(path -> path.contains(".")));
+        }
+    }
+
+    @Test
+    @KnownBug(page = "replicas-did-not-compare-dates", failsWith = "both sites notice")
+    void replicasWhoseDatesDifferGiveNoAnswersUntilOneHasBeenReplaced() {
+        try (Rig rig = new Rig(5, true).start()) {
+            rig.misdating = "b-1";
+            rig.await(
+                    "both sites notice",
+                    () -> rig.store("a-1").disagrees() && rig.store("b-1").disagrees());
+            rig.misdating = "";
+            rig.setFlowing(false);
+            rig.world.runFor(60_000);
+            assertThatThrownBy(() -> rig.machine("a-1").run(() -> Rig.readRows(rig.store("a-1"))))
+                    .hasMessageContaining("dispute");
+
+            rig.leaders.remove("b-1");
+            rig.machine("b-1").wipe();
+            rig.boot("b-1");
+            rig.assertAllExact();
         }
     }
 

@@ -15,6 +15,8 @@ import dev.tercet.graph.Changes;
 import dev.tercet.graph.HalfEpoch;
 import dev.tercet.graph.Message;
 import dev.tercet.graph.Pass;
+import dev.tercet.graph.Valuation;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
@@ -58,6 +60,9 @@ final class Rig implements AutoCloseable {
     final Set<String> storing = new HashSet<>();
     /** This node computes one edge more than the others, from now on. */
     String miscounting = "";
+    /** This node gives its new edges a date, which the others do not. */
+    String misdating = "";
+
     /** Changes the platform of each node that boots from now on. */
     UnaryOperator<Platform> adapt = UnaryOperator.identity();
 
@@ -244,9 +249,13 @@ final class Rig implements AutoCloseable {
 
     /** For the epoch after the position. */
     static List<Changes> changesOf(PartStore store, Edges records) {
+        return changesOf(store, records, Dates.NONE);
+    }
+
+    private static List<Changes> changesOf(PartStore store, Edges records, int date) {
         long epoch = store.position() + 1;
         return store.compute(group -> {
-            Pass pass = group.begin(HalfEpoch.arrivalsOf(epoch));
+            Pass pass = group.begin(HalfEpoch.arrivalsOf(epoch), Valuation.of(date));
             List<Message> messages = pass.deduplicate(records);
             while (!messages.isEmpty()) {
                 messages = pass.exchange(messages);
@@ -294,7 +303,8 @@ final class Rig implements AutoCloseable {
                     if (name.equals(miscounting)) {
                         records.add(number(PEOPLE), number(PEOPLE + 1));
                     }
-                    close(store, records);
+                    store.stage(changesOf(store, records, name.equals(misdating) ? Dates.MINUTE : Dates.NONE));
+                    store.commit(store.position() + 1);
                 }
             } catch (TercetException e) {
                 platform.scheduler().sleep(500);
