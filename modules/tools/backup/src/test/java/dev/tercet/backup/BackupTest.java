@@ -361,6 +361,31 @@ class BackupTest {
     }
 
     @Test
+    void abandonedDraftsGoWithTheNextBackupToAnyPlace() throws IOException {
+        try (DraftFolder running = DraftFolder.open(scratch, "running", DiskRoom::of)) {
+            Path abandoned = leaveDraft("abandoned");
+            Path recent = leaveDraft("recent");
+            for (Path drafts : List.of(abandoned, running.files().root())) {
+                try (Stream<Path> all = Files.walk(drafts)) {
+                    assertThat(all).allMatch(file -> file.toFile().setLastModified(1_000));
+                }
+            }
+            graph.grow(10);
+            graph.backUp(location, 100, scratch);
+
+            assertThat(abandoned).doesNotExist();
+            assertThat(List.of(recent, running.files().root())).allMatch(Files::exists);
+        }
+    }
+
+    private Path leaveDraft(String purpose) {
+        try (DraftFolder drafts = DraftFolder.open(scratch, purpose, DiskRoom::of)) {
+            drafts.files().write("part-0/edges-0", new byte[1]);
+            return drafts.files().root();
+        }
+    }
+
+    @Test
     void aBackupThatDoesNotReadBackIsNotReported() {
         graph.grow(100);
         graph.alerts.add(watching(7));
