@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -226,17 +227,19 @@ final class BackupCommand implements Callable<Void> {
     }
 
     private void repeat(Location location, long periodMillis) throws IOException, InterruptedException {
-        TercetClient cluster = target.client();
-        BackupSchedule schedule = new BackupSchedule(
-                periodMillis,
-                () -> Backup.newestOf(location, cluster.identity()).map(last -> taken(last, location, cluster)),
-                () -> backUp(location),
-                output::note);
+        BackupSchedule schedule =
+                new BackupSchedule(periodMillis, () -> newestIn(location), () -> backUp(location), output::note);
         try (Closeable _ = metrics.serve(schedule::bindTo)) {
             while (true) {
                 Thread.sleep(schedule.step(System.currentTimeMillis()));
             }
         }
+    }
+
+    /** A schedule runs for years, so it reads the nodes' addresses and the authority's certificate anew each time. */
+    private Optional<BackupSchedule.Taken> newestIn(Location location) {
+        TercetClient cluster = target.client();
+        return Backup.newestOf(location, cluster.identity()).map(last -> taken(last, location, cluster));
     }
 
     /** A backup that lacks batches serves for its period only until T moves. */
