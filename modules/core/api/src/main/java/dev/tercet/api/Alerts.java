@@ -135,8 +135,15 @@ public interface Alerts {
             Map<String, Long> counts,
             Map<String, State> verdicts) {}
 
-    /** @param after where the next call should continue */
-    record Feed(List<Alert> alerts, String after) {}
+    /**
+     * @param after where the next call should continue
+     * @param scannedThrough the stamp that the scans for rings had reached; earlier releases did not say
+     */
+    record Feed(List<Alert> alerts, String after, @Nullable Long scannedThrough) {
+        public Feed(List<Alert> alerts, String after) {
+            this(alerts, after, null);
+        }
+    }
 
     /** What can happen to an alert, as far as other systems are told. */
     enum Happening {

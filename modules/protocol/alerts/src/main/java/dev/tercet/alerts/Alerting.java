@@ -39,9 +39,10 @@ public final class Alerting {
         deliveries = new Deliveries(platform, store);
         lifecycle = new Lifecycle(platform, store);
 
-        Graph graph = new CountedGraph(platform, membership, answerer);
+        Graph graph = new CountedGraph(platform, membership, answerer, store);
         scanner = new Scanner(platform, membership, graph, store, lifecycle);
-        inbox = new Inbox(platform, membership, store, lifecycle, deliveries, answerer::watermark);
+        inbox = new Inbox(
+                platform, membership, store, lifecycle, deliveries, answerer::watermark, scanner::scannedThrough);
         platform.scope().spawn("alert handover", handover::run);
     }
 

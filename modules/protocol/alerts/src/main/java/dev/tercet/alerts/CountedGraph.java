@@ -30,14 +30,16 @@ final class CountedGraph implements Graph {
     private final Membership membership;
     private final ClusterState state;
     private final Answerer answerer;
+    private final InheritedDates inherited;
 
-    CountedGraph(Platform platform, Membership membership, Answerer answerer) {
+    CountedGraph(Platform platform, Membership membership, Answerer answerer, AlertStore store) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().alerts();
         this.cluesTimeoutMillis = platform.tuning().query().lookupTimeoutMillis;
         this.membership = membership;
         this.state = membership.state();
         this.answerer = answerer;
+        this.inherited = new InheritedDates(scheduler, store);
     }
 
     @Override
@@ -131,8 +133,10 @@ final class CountedGraph implements Graph {
         long at = isLongAgo(stamp) ? stamp : Math.max(stamp, state.watermarkMillis());
         int[] dates =
                 answerer.contacts().datesOf(edges, state.record().settings().epochAt(at));
-        return IntStream.range(0, dates.length)
-                .mapToObj(i -> links.get(i).withDate(Dates.keptAt(stamp).fade(dates[i])))
-                .toList();
+        return inherited.restore(
+                stamp,
+                IntStream.range(0, dates.length)
+                        .mapToObj(i -> links.get(i).withDate(Dates.keptAt(stamp).fade(dates[i])))
+                        .toList());
     }
 }

@@ -45,6 +45,7 @@ final class Inbox implements Alerts {
 
     private final Deliveries deliveries;
     private final LongSupplier confirmedWatermark;
+    private final LongSupplier scannedThrough;
 
     Inbox(
             Platform platform,
@@ -52,7 +53,8 @@ final class Inbox implements Alerts {
             AlertStore store,
             Lifecycle lifecycle,
             Deliveries deliveries,
-            LongSupplier confirmedWatermark) {
+            LongSupplier confirmedWatermark,
+            LongSupplier scannedThrough) {
         this.scheduler = platform.scheduler();
         this.stampErrorMillis = platform.tuning().alerts().stampErrorMillis;
         this.membership = membership;
@@ -61,6 +63,7 @@ final class Inbox implements Alerts {
 
         this.deliveries = deliveries;
         this.confirmedWatermark = confirmedWatermark;
+        this.scannedThrough = scannedThrough;
     }
 
     @Override
@@ -94,12 +97,14 @@ final class Inbox implements Alerts {
 
     @Override
     public Feed feed(long after, int limit) {
+        long scanned = scannedThrough.getAsLong();
         Index index = store.index();
         requireOwnPosition(after, index.lastId());
         List<Summary> found = index.after(after, limit);
         return new Feed(
                 shown(found, index),
-                Long.toString(found.isEmpty() ? after : found.getLast().id()));
+                Long.toString(found.isEmpty() ? after : found.getLast().id()),
+                scanned);
     }
 
     @Override

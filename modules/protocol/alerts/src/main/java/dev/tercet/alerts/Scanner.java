@@ -111,9 +111,14 @@ final class Scanner {
         return latest;
     }
 
+    /** The alerts of all rings that were found up to this stamp are saved. */
+    long scannedThrough() {
+        return position.read().value().scannedThrough;
+    }
+
     /** Whether every scan from now on is of a later moment. */
     boolean hasPassed(long stamp) {
-        return stamp <= Math.max(position.read().value().scannedThrough, state.watermarkMillis() - historyMillis());
+        return stamp <= Math.max(scannedThrough(), state.watermarkMillis() - historyMillis());
     }
 
     /** No scan can see further back than the history, so erased numbers need not wait for one that keeps failing. */

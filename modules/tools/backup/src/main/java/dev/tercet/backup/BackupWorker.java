@@ -67,7 +67,8 @@ public final class BackupWorker implements AutoCloseable {
 
         Privacy.Retention retention();
 
-        void addAlertsTo(BackupWriter writer);
+        /** They should include those of all rings up to the watermark, since restored edges raise none. */
+        void addAlertsTo(BackupWriter writer, long watermark);
 
         /** Runs after each page of edges, and may pause while the cluster is busy. */
         void giveWay();
@@ -362,7 +363,7 @@ public final class BackupWorker implements AutoCloseable {
             return false;
         }
         // Any earlier, and they could name somebody who was erased before the watermark.
-        source.addAlertsTo(writer);
+        source.addAlertsTo(writer, at);
         writer.publish(codeAt(at), sumOf(notes), stored, at < job.dueStamp);
         first.post(true);
         return true;

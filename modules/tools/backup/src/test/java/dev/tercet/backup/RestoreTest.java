@@ -2,6 +2,7 @@ package dev.tercet.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
@@ -867,7 +868,7 @@ class RestoreTest {
             }
 
             @Override
-            public void addAlertsTo(BackupWriter writer) {}
+            public void addAlertsTo(BackupWriter writer, long at) {}
 
             @Override
             public void giveWay() {}
@@ -925,6 +926,98 @@ class RestoreTest {
                 .isEqualTo(watch);
         Files.write(folder.resolve("backups/" + (watermark + 100) + "/alerts-2"), new byte[1]);
         assertThatThrownBy(() -> restore(world.machine("a-1"), 8)).hasMessageContaining("/alerts-2 is cut short");
+    }
+
+    @Test
+    @KnownBug(page = "restored-cluster-denies-a-batch", failsWith = "a batch that is counted")
+    void aRestoredClusterDoesNotDenyABatchOfItsBackup() {
+        startAll();
+        Ingest.Batch batch = new Ingest.Batch("p", 1, graph.grow(10));
+        moment = Moment.atLeast(world.machine("a-1")
+                .call(() -> engines.get("a-1").ingest().save(batch))
+                .stamp());
+        backUpWithAges(_ -> {});
+        restoreAnew();
+
+        assertThat(catchThrowable(() -> world.machine("a-1")
+                        .call(() -> engines.get("a-1").ingest().stampOf("a", "p", 1))))
+                .as("the look-up of a batch that is counted")
+                .satisfiesAnyOf(
+                        failure -> assertThat(failure).isNull(),
+                        failure -> assertThat(failure).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE));
+    }
+
+    @Test
+    @KnownBug(page = "restored-edges-stay-longer", failsWith = "edges beyond their window")
+    void restoredEdgesLeaveWithinOneSlackOfTheirWindow() {
+        topology = topology.with(topology.settings().withForgetting(60, 86_400));
+        startAll();
+        ingest(graph.grow(2_000));
+        long due = moment.minWatermark()
+                + 60_000
+                + new Windows(world.machine("b-2").call(engines.get("b-2").privacy()::retention), 0).slackMillis();
+        world.runFor(30_000);
+        backUpWithAges(_ -> {});
+        restoreAnew();
+        world.runFor(due + 3_000 - world.nowMillis());
+
+        assertThat(ask(answers -> answers.count(Moment.asOf(due + 1_000))).edges())
+                .as("edges beyond their window")
+                .isZero();
+    }
+
+    @Test
+    @KnownBug(page = "copies-that-no-erasure-reaches", failsWith = "piles of edges")
+    void aRestoreThatIsGivenUpLeavesNoNumbersInItsExchange() {
+        exchange = Location.of(folder.resolve("exchange").toString());
+        restore(world.machine("a-1"), 7);
+        String shared = exchange.folders().getFirst();
+        EdgeCode code = Backup.open(location, null).manifest().edgeCode();
+        Pairs pile = PairCodec.read(exchange.read(shared + "/pile-0-0").stream().iterator(), EdgeCode.DATE_BITS);
+
+        assertThat(pile.next() && graph.rows.containsKey(code.smaller(pile.first)))
+                .as("piles of edges can be read")
+                .isFalse();
+    }
+
+    private void restoreAnew() {
+        long nowMillis = world.nowMillis();
+        world.close();
+        world = new World(2, topology);
+        world.runFor(nowMillis - world.nowMillis());
+        world.machines().forEach(machine -> restore(machine, 8));
+        startAll();
+    }
+
+    @Test
+    void aRingThatGainsMembersAfterARestoreOutgrowsItsVerdict() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        long id = Long.parseLong(alertOfRing(8).id());
+        Alerts.Details judged = askAlerts(
+                "a-1", alerts -> alerts.edit(id, new Alerts.Edit(Alerts.State.BENIGN, null, null, null), "ola"));
+        judged.edges()
+                .forEach(edge ->
+                        graph.link(edge.members().getFirst(), edge.members().getLast()));
+        graph.alerts.add(new AlertArchive(List.of(judged), List.of(), List.of()));
+        graph.backUp(location, judged.watermark(), folder);
+        restoreAnew();
+
+        Alerts.Alert grown = alertOfRing(12);
+        assertThat(grown.members()).hasSize(12);
+        assertThat(grown.state()).isEqualTo(Alerts.State.NEW);
+    }
+
+    private Alerts.Alert alertOfRing(int members) {
+        world.machine("a-1")
+                .run(() -> engines.get("a-1").watchForRings((_, _) -> CompletableFuture.completedFuture(null)));
+        world.runFor(10_000);
+        Edges ring = new Edges(0);
+        LongStream.rangeClosed(1, members)
+                .forEach(one -> LongStream.range(1, one).forEach(other -> ring.add(one, other)));
+        ingest(ring);
+        world.runFor(15_000);
+        return askAlerts("b-1", alerts -> alerts.feed(0, 10)).alerts().getFirst();
     }
 
     @Test

@@ -23,6 +23,9 @@ final class BackupSource implements BackupWorker.Source {
 
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
 
+    /** Long enough for another site to take over scans that stand still. */
+    private static final int SCANS_PATIENCE_S = 120;
+
     private final TercetClient watcher;
     private final List<TercetClient> clients;
     private final @Nullable String node;
@@ -75,10 +78,32 @@ final class BackupSource implements BackupWorker.Source {
     }
 
     @Override
-    public void addAlertsTo(BackupWriter writer) {
+    public void addAlertsTo(BackupWriter writer, long watermark) {
         if (!withoutAlerts) {
+            awaitScans(watermark);
             writer.addAlerts(new AlertCopy(watcher)::into);
         }
+    }
+
+    /** Scans trail T, so they never reach one that is frozen. The edges matter more, and are then saved all the same. */
+    private void awaitScans(long watermark) {
+        Long scanned = scannedThrough();
+        for (int stillSeconds = 0; scanned != null && scanned < watermark; ) {
+            if (stillSeconds >= SCANS_PATIENCE_S || watcher.status().state() == Status.State.FROZEN) {
+                output.note(
+                        "The scans for rings stand still at " + scanned
+                                + ". A ring that formed after that has no alert in this backup, and gets none after a restore.");
+                return;
+            }
+            LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+            Long latest = scannedThrough();
+            stillSeconds = scanned.equals(latest) ? stillSeconds + 1 : 0;
+            scanned = latest;
+        }
+    }
+
+    private @Nullable Long scannedThrough() {
+        return watcher.alertFeed("0", 1).scannedThrough();
     }
 
     /** The pause is bounded, so that a backup ends even if T is always late. A frozen T is not waiting for processors. */

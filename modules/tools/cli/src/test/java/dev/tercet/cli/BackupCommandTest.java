@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.backup.Backup;
 import dev.tercet.backup.Location;
 import dev.tercet.backup.Manifest;
+import dev.tercet.client.ClusterFile;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** T is frozen at epoch 4,000, and the graph has one edge. */
@@ -35,6 +42,65 @@ class BackupCommandTest {
         hasLaterBatches = false;
         backUp();
         assertThat(Run.tercet("backup", "verify", place).err()).doesNotContain("may lack");
+    }
+
+    @Test
+    @Timeout(120)
+    void aScheduleFollowsItsClustersFileWhenThatChanges() throws Exception {
+        Path place = folder.resolve("place");
+        Thread schedule = new Thread(() -> Run.tercet(
+                "backup",
+                "-c",
+                folder,
+                "--to",
+                place,
+                "--scratch",
+                folder,
+                "--every=2s",
+                "--timeout=1s",
+                "--without-alerts"));
+        try (StandIn successor = new StandIn(this::reply)) {
+            try (ServerSocket first = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+                name("http://127.0.0.1:" + first.getLocalPort());
+                schedule.start();
+                first.accept().close();
+                name(successor.url().toString());
+            }
+            while (schedule.isAlive() && !Files.exists(place.resolve("1000000/manifest.json"))) {
+                Thread.sleep(20);
+            }
+            assertThat(place.resolve("1000000/manifest.json")).exists();
+        } finally {
+            do {
+                schedule.interrupt();
+            } while (!schedule.join(Duration.ofMillis(100)));
+        }
+    }
+
+    private void name(String url) throws IOException {
+        Path next = Files.createDirectories(folder.resolve("next"));
+        new ClusterFile("t", null, List.of(new ClusterFile.Node("a-1", "a", null, url, ""))).write(next);
+        Files.move(next.resolve("cluster.json"), folder.resolve("cluster.json"), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Test
+    void theAlertsAreCopiedOnlyOnceTheScansHavePassedTheWatermark() throws IOException {
+        AtomicLong scanned = new AtomicLong(985_000);
+        AtomicLong scannedAtTheCopy = new AtomicLong();
+        try (StandIn node = new StandIn(target -> switch (target.replaceAll("\\?.*", "")) {
+            case "/v1/status" -> reply(target).replace("frozen", "lagging");
+            case "/v1/alert-feed" -> "{'alerts': [], 'scanned_through': " + scanned.addAndGet(5_000) + "}";
+            case "/v1/alert-events" -> "{'events': []}";
+            case "/v1/lists/allow", "/v1/lists/watch" -> {
+                scannedAtTheCopy.set(scanned.get());
+                yield "{'numbers': []}";
+            }
+            default -> reply(target);
+        })) {
+            Run run = Run.tercet("backup", "--url", node.url(), "--to", folder.resolve("place"));
+            assertThat(run.exitCode()).as(run.err()).isZero();
+        }
+        assertThat(scannedAtTheCopy).hasValueGreaterThanOrEqualTo(1_000_000);
     }
 
     @Test
@@ -116,6 +182,7 @@ class BackupCommandTest {
         return switch (target.replaceAll("\\?.*", "")) {
             case "/v1/cluster" -> "{'name': 'one', 'first_stamp': " + firstStamp + "}";
             case "/v1/batches-after/1000000" -> "{'possible': " + hasLaterBatches + "}";
+            case "/v1/retention" -> "{'epoch_ms': 250, 'parts': 1, 'eras': []}";
             case "/v1/erasures" -> "{'salt': 's', 'complete': true, 'erasures': []}";
             case "/v1/status" ->
                 "{'watermark': 1000000, 'now': 1060000, 'state': 'frozen', 'held_back_by': [],"

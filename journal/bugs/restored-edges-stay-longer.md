@@ -1,0 +1,15 @@
+# After a restore, edges stay longer than in the original
+
+With retention on, a restored edge may outstay a long window by 7.4%. If retention is off for the restore and turned on afterwards, it stays for one more window. No edge leaves early.
+
+**Found by** a reviewer, in the manual. It was then shown on the simulated runtime.
+
+**Cause.** A cluster knows an edge's last record only to within one period of its sweep, and the backup must take the end of that period. The new cluster has another seed, so its sweep reaches the edge at another point of the period, which adds up to one more. The backup's own rounding adds a 128th of the window.
+
+**Still open.** No fix has been built.
+
+- Rounding down would let edges leave early, which is a loss.
+- The second slack would vanish if the sweep kept its phases. That takes the old seed, which is a secret that backups do not hold, and the same number of parts.
+- While retention is off, repeats leave no trace, so ages that were kept through that time would be too early. The reason to turn it off is that T goes through the missed time step by step, so that is what has to be mended.
+
+**Test.** `RestoreTest.restoredEdgesLeaveWithinOneSlackOfTheirWindow` is expected to fail.

@@ -1,0 +1,13 @@
+# Rings that formed just before a backup were never reported after a restore
+
+The restored cluster had every edge of nine rings, and no alert for them.
+
+**Found by** a tester, on real processes.
+
+**Cause.** The alerts were copied as soon as the graph had been read, while the scans trail T by some seconds. Restored edges raise nothing.
+
+**Fix.** The feed of alerts says how far the scans have got, and the backup waits until they have passed its watermark. They never reach a frozen T, so there the rings of the last seconds still get no alert, and the command says so.
+
+**Test.** `BackupCommandTest.theAlertsAreCopiedOnlyOnceTheScansHavePassedTheWatermark`.
+
+**Cost.** The backup of a small graph takes up to eight seconds longer, or as long as the scans are behind.

@@ -1,0 +1,15 @@
+# After an upgrade or a restore, a verdict hid the new members of its ring
+
+An alert on 8 numbers was closed as benign, and the cluster was upgraded from format 8. The ring then gained 4 members, and the alert stayed closed.
+
+**Found by** a tester, on real processes.
+
+**Cause.** Edges of format 8 have no dates, and restored ones are not live. Such links count as old friendships, so the group was not one of strangers.
+
+**Fix.** `InheritedDates` gives a scan the live dates of such links from the alert's own evidence. A ring that had no alert yet has no evidence, so its earlier links still count as old, and it may be missed.
+
+**Not chosen.** Making all restored edges live would raise alerts for the edges of backfills.
+
+**Test.** `RestoreTest.aRingThatGainsMembersAfterARestoreOutgrowsItsVerdict`.
+
+**Cost.** While inherited alerts are recent, each dating of links reads the manifest of the alerts.
