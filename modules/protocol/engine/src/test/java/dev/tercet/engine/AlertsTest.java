@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.fakes.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -1047,6 +1048,21 @@ class AlertsTest {
         world.runFor(tuning.alerts().keepMillis + SCANNED_MILLIS);
         assertThat(list("b-1")).isEmpty();
         assertThat(engines.keySet()).allSatisfy(node -> assertThat(pages(node)).isEmpty());
+    }
+
+    @Test
+    @KnownBug(page = "full-store-drops-alerts", failsWith = "the alerts of all rings")
+    void aFullStoreKeepsEveryAlertForItsTime() {
+        tuning = CRAMPED;
+        start(11);
+        int rings = tuning.alerts().maxAlerts + 1;
+        for (int ring = 0; ring < rings; ring++) {
+            save(clique(ring(ring, 8 + ring)));
+            world.runFor(5_000);
+        }
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(ask("b-1", alerts -> alerts.feed(0, 100)).alerts()).as("the alerts of all rings").hasSize(rings);
     }
 
     /** The store holds four pages of two alerts, and an analyst has worked on one alert of each. */
