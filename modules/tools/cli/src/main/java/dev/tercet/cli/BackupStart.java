@@ -22,7 +22,10 @@ record BackupStart(Moment moment, long dueStamp) {
     /** Status calls T late much sooner, but up to this age it is as fresh as promised. */
     private static final long FRESH_MILLIS = 15_000;
 
-    /** Waits for T to reach the stamp that is due, for as long as T is fresh. */
+    /** A T that is hours behind must not keep a cluster from having any backup. */
+    private static final long PATIENCE_MILLIS = 600_000;
+
+    /** Waits for T to reach the stamp that is due, for as long as T moves. */
     static BackupStart await(TercetClient cluster, Consumer<String> note) {
         long lastDone = cluster.allErasures().erasures().stream()
                 .mapToLong(Privacy.Order::done)
@@ -52,14 +55,18 @@ record BackupStart(Moment moment, long dueStamp) {
         if (due - began >= 1_000) {
             note.accept("Waiting about " + (due - began) / 1_000 + " s for an erasure that is under way.");
         }
+        long stillMillis = 0;
         for (long waited = 0; status.watermark() < due; waited += POLL_MILLIS) {
-            if (status.now() - status.watermark() > FRESH_MILLIS || waited > due - began + FRESH_MILLIS) {
+            boolean isFrozen = status.state() == Status.State.FROZEN && status.now() - status.watermark() > FRESH_MILLIS;
+            if (isFrozen || stillMillis > FRESH_MILLIS || waited > due - began + PATIENCE_MILLIS) {
                 long frozen = status.watermark();
                 return new BackupStart(
                         heldBack(status, note), mayHaveSavedAfter.test(frozen) ? due : Math.max(frozen, lastDone));
             }
             pause.run();
+            long before = status.watermark();
             status = cluster.get();
+            stillMillis = status.watermark() > before ? 0 : stillMillis + POLL_MILLIS;
         }
         return new BackupStart(Moment.atLeast(due), due);
     }

@@ -88,7 +88,7 @@ class BackupCommandTest {
         AtomicLong scanned = new AtomicLong(985_000);
         AtomicLong scannedAtTheCopy = new AtomicLong();
         try (StandIn node = new StandIn(target -> switch (target.replaceAll("\\?.*", "")) {
-            case "/v1/status" -> reply(target).replace("frozen", "lagging");
+            case "/v1/status" -> reply(target).replace("frozen", "fresh").replace("1060000", "1000000");
             case "/v1/alert-feed" -> "{'alerts': [], 'scanned_through': " + scanned.addAndGet(5_000) + "}";
             case "/v1/alert-events" -> "{'events': []}";
             case "/v1/lists/allow", "/v1/lists/watch" -> {

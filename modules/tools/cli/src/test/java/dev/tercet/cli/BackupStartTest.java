@@ -25,6 +25,12 @@ class BackupStartTest {
     }
 
     @Test
+    void itWaitsForALaterTWhileThatMovesButNotForHours() {
+        assertThat(choose(Status.State.LAGGING, at -> at - 60_000).moment()).isEqualTo(Moment.atLeast(BEGAN));
+        assertThat(choose(Status.State.LAGGING, at -> at - 900_000).moment()).isEqualTo(Moment.LATEST);
+    }
+
+    @Test
     void itWaitsForTheEndOfAnErasureThatHasBeenAcknowledged() {
         lastDone = BEGAN + 100_000;
         assertThat(choose(Status.State.FRESH, at -> at - 500).moment()).isEqualTo(Moment.atLeast(lastDone));
