@@ -179,15 +179,18 @@ public final class Answerer implements Answers {
         Mark exact = watermarks.resolve(moment);
         Mark mark = number == 0 ? roundedForGlobalCounts(exact) : exact;
         Retention retention = retention();
+        long firstStamp = watermarks.firstStamp();
         List<Long> stamps = IntStream.range(0, points)
                 .mapToObj(i -> mark.stamp() - windowS * 1000L * (points - 1 - i) / Math.max(1, points - 1))
+                .filter(stamp -> stamp >= firstStamp)
                 .map(stamp -> number == 0 ? retention.roundDown(stamp) : stamp)
+                .map(stamp -> Math.max(stamp, firstStamp))
                 .toList();
         List<Long> epochs = stamps.stream().map(settings()::epochAt).toList();
         List<Counts> counts = number == 0 ? global(epochs) : ofSubscriber(number, epochs);
         return new History(
                 mark.stamp(),
-                IntStream.range(0, points)
+                IntStream.range(0, stamps.size())
                         .mapToObj(i -> new Point(
                                 stamps.get(i),
                                 counts.get(i).triangles(),

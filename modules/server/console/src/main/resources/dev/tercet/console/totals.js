@@ -38,6 +38,11 @@ export function showRates({points}) {
     return {stamp: after.stamp, triangles: (after.triangles - before.triangles) / seconds, edges: (after.edges - before.edges) / seconds};
   });
   chart.show(rates);
+  // A cluster that has just been restored has only one point.
+  if (!rates.length) {
+    showRatesProblem();
+    return;
+  }
   byId('triangle-rate').textContent = `${signed(rates.at(-1).triangles)} a second`;
   byId('edge-rate').textContent = `${signed(rates.at(-1).edges)} a second`;
 }
