@@ -44,11 +44,13 @@ final class CountedGraph implements Graph {
 
     @Override
     public List<Answers.Point> growth(long stamp, int seconds) {
-        List<Answers.Point> known = answerer.history(0, seconds, Math.min(seconds, tuning.lookBackS) + 1, Moment.asOf(stamp))
+        List<Answers.Point> known = answerer.history(
+                        0, seconds, Math.min(seconds, tuning.lookBackS) + 1, Moment.asOf(stamp))
                 .points();
         // A restored cluster's history begins with its backup, whose edges must not seem to have come all at once.
         Answers.Point first = known.getFirst();
-        Answers.Point start = new Answers.Point(Math.min(first.stamp(), stamp - seconds * 1000L), first.triangles(), first.edges());
+        Answers.Point start =
+                new Answers.Point(Math.min(first.stamp(), stamp - seconds * 1000L), first.triangles(), first.edges());
         return Stream.concat(Stream.of(start), known.stream()).distinct().toList();
     }
 

@@ -1,6 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.fakes.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -1062,7 +1062,9 @@ class AlertsTest {
         }
         world.runFor(SCANNED_MILLIS);
 
-        assertThat(ask("b-1", alerts -> alerts.feed(0, 100)).alerts()).as("the alerts of all rings").hasSize(rings);
+        assertThat(ask("b-1", alerts -> alerts.feed(0, 100)).alerts())
+                .as("the alerts of all rings")
+                .hasSize(rings);
     }
 
     /** The store holds four pages of two alerts, and an analyst has worked on one alert of each. */

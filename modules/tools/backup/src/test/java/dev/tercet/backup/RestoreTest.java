@@ -1024,7 +1024,9 @@ class RestoreTest {
     void aRestoredClustersHistoryBeginsWithItsBackup() {
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
-        long first = world.machine("b-2").call(engines.get("b-2").operations()::identity).firstStamp();
+        long first = world.machine("b-2")
+                .call(engines.get("b-2").operations()::identity)
+                .firstStamp();
         for (long number : List.of(0L, Model.number(1))) {
             for (Moment at : List.of(Moment.LATEST, Moment.asOf(watermark))) {
                 assertThat(ask(answers -> answers.history(number, 50, 11, at)).points())

@@ -281,7 +281,8 @@ final class BackupCommand implements Callable<Void> {
             throw new TercetException(
                     ErrorCode.NOT_READY,
                     "T is held back, so the backup may lack batches or erasures that were acknowledged with stamps after "
-                            + result.watermark + ". It is stored, and a restore with that --watermark gives the graph as it was then."
+                            + result.watermark
+                            + ". It is stored, and a restore with that --watermark gives the graph as it was then."
                             + " Take another once T moves; `tercet status` says what holds it back");
         }
         output.print(result, () -> "The " + result.text());

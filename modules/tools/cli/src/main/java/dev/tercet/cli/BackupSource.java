@@ -89,7 +89,7 @@ final class BackupSource implements BackupWorker.Source {
     private void awaitScans(long watermark) {
         Long scanned = scannedThrough();
         for (int stillSeconds = 0; scanned != null && scanned < watermark; ) {
-            if (stillSeconds >= SCANS_PATIENCE_S || watcher.status().state() == Status.State.FROZEN) {
+            if (stillSeconds >= SCANS_PATIENCE_S || isLongFrozen(watcher.status())) {
                 output.note(
                         "The scans for rings stand still at " + scanned
                                 + ". A ring that formed after that has no alert in this backup, and gets none after a restore.");
@@ -100,6 +100,11 @@ final class BackupSource implements BackupWorker.Source {
             stillSeconds = scanned.equals(latest) ? stillSeconds + 1 : 0;
             scanned = latest;
         }
+    }
+
+    /** A failover freezes T too, but only for some seconds. */
+    private static boolean isLongFrozen(Status status) {
+        return status.state() == Status.State.FROZEN && status.now() - status.watermark() > 30_000;
     }
 
     private @Nullable Long scannedThrough() {

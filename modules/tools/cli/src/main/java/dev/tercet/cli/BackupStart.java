@@ -57,7 +57,8 @@ record BackupStart(Moment moment, long dueStamp) {
         }
         long stillMillis = 0;
         for (long waited = 0; status.watermark() < due; waited += POLL_MILLIS) {
-            boolean isFrozen = status.state() == Status.State.FROZEN && status.now() - status.watermark() > FRESH_MILLIS;
+            boolean isFrozen =
+                    status.state() == Status.State.FROZEN && status.now() - status.watermark() > FRESH_MILLIS;
             if (isFrozen || stillMillis > FRESH_MILLIS || waited > due - began + PATIENCE_MILLIS) {
                 long frozen = status.watermark();
                 return new BackupStart(
