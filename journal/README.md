@@ -36,6 +36,7 @@ The testers, reviewers and developers in these pages were language models. The c
 - [encoding](encoding.md): packing edges to fit the budget of the long links.
 - [log](log.md): a lane's log as a list of ledgers, and how a new writer ends the last one.
 - [old-disks](old-disks.md): voters and bookies that come back with an old disk and cannot tell.
+- [finding-the-cluster](finding-the-cluster.md): how a starting node finds the present voters, and when it may found a cluster.
 - [digest-mismatch](digest-mismatch.md): why a sound voter can log that error of ZooKeeper.
 - [disk-errors](disk-errors.md): what a node does about an I/O error.
 - [file-labels](file-labels.md): how every file names its cluster, owner and format.
@@ -85,7 +86,8 @@ The testers, reviewers and developers in these pages were language models. The c
 - [alert-ranking](alert-ranking.md): ranking groups by surprise, and how many rings that finds.
 - [dated-alerts](dated-alerts.md): rings of an hour or a day at the full rate, by clues from the passes and the dates of calls.
 - [scans-at-the-real-rate](scans-at-the-real-rate.md): ranked leads, resting groups and few dates, so that a scan gets through 500,000 new edges.
-- [call-times](call-times.md): reading the time of a call from files and Kafka, and sending it in order.
+- [call-times](call-times.md): reading the time of a call from files and Kafka, and the sorting that it once needed.
+- [first-calls](first-calls.md): an edge gets the date of its earliest call, in whatever order the records come.
 - [alert-store](alert-store.md): keeping alerts at two sites with no leader, and knowing a backfill.
 - [console](console.md): a console built round the inbox, and how forty analysts share it.
 - [capacity](capacity.md): what an overload, a restart and a site's return cost, and why.

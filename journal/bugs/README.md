@@ -4,7 +4,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Lanes, their logs and receipts
 
-- [A handover leaves batches without a producer in doubt](handover-leaves-batches-in-doubt.md)
+- [A handover leaves batches without a producer in doubt](handover-leaves-batches-in-doubt.md) (**open**)
 - [After a loss of power, a lane waits for a machine that held only its spare](absent-spare-stops-a-lane.md) (**open**)
 - [Accepting a lane's loss halted the nodes, or did nothing](accepted-loss-halted-nodes.md)
 - [Batches hung at a stuck lane and at a paused node](batches-that-hung.md)
@@ -17,7 +17,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A bookie went on confirming entries into a folder that had been deleted](folder-replaced-under-a-bookie.md)
 - [A look-up said 404 for a batch that its site had forgotten](forgotten-batch-is-denied.md)
 - [A full disk made a bookie drop acknowledged entries](full-disk-flush.md)
-- [A node took a lane whose receipts it could not reach](lane-taken-from-a-relayed-leader.md)
+- [A node took a lane whose receipts it could not reach](lane-taken-from-a-relayed-leader.md) (**open**)
 - [A lane waited for ever for a node of a retired site](lane-waited-for-a-retired-node.md)
 - [One node's death can close every lane while T is fresh](lanes-filled-behind-a-dead-shadow.md)
 - [A lane's log was ended without its one intact copy](log-ended-without-its-intact-copy.md)
@@ -33,16 +33,16 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A batch with another request behind it was saved after its denial](pipelined-batch-saved-after-its-denial.md)
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
 - [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
-- [The copy of a lane's receipts flooded a narrow link](receipts-flooded-a-narrow-link.md) (**open**)
+- [The copy of a lane's receipts flooded a narrow link](receipts-flooded-a-narrow-link.md)
 - [After one restart, two nodes' deaths stopped a site's named batches](receipts-kept-two-copies.md)
 - [A lane's receipts stayed at the site that had stood in for it](receipts-left-at-a-stand-in.md)
-- [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md)
+- [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md) (**open**)
 - [A dead node could not be removed while a lane waited for it](removal-waited-for-a-dead-leader.md)
 - [A repair made a reader believe that receipts were lost](repair-under-a-reader.md)
 - [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
 - [A site that returned took the lanes of a healthy one](returning-site-took-a-lane.md)
 - [A batch was saved after a look-up had denied it](saved-after-its-denial.md)
-- [A slow disk was blamed on a sound machine at another site](slow-disk-blamed-on-the-partner.md)
+- [A slow disk was blamed on a sound machine at another site](slow-disk-blamed-on-the-partner.md) (**open**)
 - [Slow neighbours kept taking a lane from each other](slow-neighbours-fenced-each-other.md) (**open**)
 - [Without a quorum, the death of a spare's node stops its lane](spare-dies-without-a-quorum.md) (**open**)
 - [A takeover stopped reading the spare that it had waited for, and acknowledged batches vanished](takeover-left-the-returning-spare.md)
@@ -51,6 +51,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A look-up cannot always tell that a batch is unsaved](unsaved-batch-gets-410.md) (**open**)
 - [Acknowledged edges vanished while status said fresh and redundant](vanished-ledger.md)
 - [A slow node replied to a large batch after 5.8 s](weighing-had-no-deadline.md)
+- [A dated Kafka source sent more batches than a site keeps receipts for](dated-source-used-up-the-receipts.md)
+- [A returning site read its receipts one ledger at a time](receipts-read-one-ledger-at-a-time.md)
+- [Two nodes that swapped addresses got each other's copies](swapped-addresses.md)
 
 ## Voters and the registry
 
@@ -100,6 +103,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Status said redundant before a new voter knew that it was one](voter-that-did-not-know.md)
 - [A voter that had missed a site's restore kept a bare majority without a quorum](voter-that-missed-a-restore.md)
 - [A voter that was asked while it waited later spoke for an old disk](waiting-voter-forgot-a-move.md)
+- [A node waited for voters that only its file named](file-names-the-wrong-voters.md)
+- [New machines founded an empty cluster of their own](new-machines-found-their-own-cluster.md)
 
 ## The graph, the tallies and their files
 
@@ -126,7 +131,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Four seconds without a file descriptor deleted the graph](io-error-taken-for-damage.md)
 - [The command never tried its later URLs](later-urls-were-never-tried.md)
 - [With retention on, a site that stayed away filled the other sites' heaps](leavers-filled-the-heap.md)
-- [A long rewind took a node past its memory budget](long-rewind-passes-the-budget.md)
+- [A long rewind took a node past its memory budget](long-rewind-passes-the-budget.md) (**open**)
 - [An erasure that was lost with its lane stayed listed as done](lost-erasure-stays-listed.md)
 - [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
 - [One refusal just before a site's loss was noticed shut a lane for 15 s](one-refusal-hid-an-outage.md)
@@ -160,6 +165,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A tally that had lost its oldest file halted its node](tally-lost-its-oldest-file.md)
 - [A replica never caught up after its log was trimmed under a rewind](trimmed-under-a-rewind.md)
 - [With an unlucky seed, blocks of consecutive numbers were counted many times more slowly](unlucky-seed.md)
+- [A check from before a restart counted as a good copy](check-from-before-a-restart.md)
+- [One acknowledged batch ended both sites of a duty, again at every start](credits-filled-the-heap.md)
+- [No erasure was ever reported as gone](erasures-never-reported-gone.md)
+- ["First call" was a later call, or an erased one](first-call-was-a-later-call.md)
+- [A sweep halved the same pages again for every row](pages-halved-again-and-again.md)
+- [Searches for rings, or pages of an export, filled the heap side by side](reads-side-by-side-filled-the-heap.md)
+- [A hub's edited row, and a neighbour's epochs, were on the heap whole](whole-rows-and-epochs-on-the-heap.md)
 
 ## Admission, overload and expiry
 
@@ -183,7 +195,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A paused node's old request undid a later setting](late-setting-undid-a-later-one.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
 - [The least backlog is too much for machines that count very slowly](least-backlog-on-slow-machines.md) (**open**)
-- [A flood of costly records made an idle cluster stale](first-allowance-too-large.md)
+- [A flood of costly records made an idle cluster stale](first-allowance-too-large.md) (**open**)
 - [A lane that moved during an overload was taken for idle](moved-lane-taken-for-idle.md)
 - [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
 - [After an overload during an outage, a retirement left T stale for minutes](overload-during-an-outage.md)
@@ -212,7 +224,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node halted when another site lost a node](index-into-a-shrunk-site.md)
 - [The least pace of a copy is too much for very slow machines](least-pace-of-a-copy-on-slow-machines.md) (**open**)
 - [A node removed itself and told nobody](leaver-told-nobody.md)
-- [After a retirement under load, moves showed nothing left and did not end](moves-with-nothing-left.md)
+- [After a retirement under load, moves showed nothing left and did not end](moves-with-nothing-left.md) (**open**)
 - [A node deleted every folder that the registry did not name](old-generation-deleted-on-sight.md)
 - [One full disk kept T frozen after a retirement](one-twin-holds-up-a-recount.md)
 - [An order for other triples always came second](order-that-always-came-second.md)
@@ -232,7 +244,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Links and gossip
 
-- [A returning site leader calls every link dead](returning-leader-called-links-dead.md)
+- [A returning site leader calls every link dead](returning-leader-called-links-dead.md) (**open**)
 - [While catching up, gateways fetched the same feeds again and again](gateway-fetched-again.md)
 - [T waited for a home that its shadow had long passed](home-behind-narrow-links.md)
 - [One large epoch looked like a dead link](large-epoch-looks-like-silence.md)
@@ -295,7 +307,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Questions got `site_unreachable` while all sites were up](unreachable-while-all-were-up.md)
 - [A verdict spread to numbers that no analyst had seen](verdict-spread-to-others.md)
 - [One ring raised several alerts](one-ring-raised-several-alerts.md)
-- [A watched number closed thirty triangles and raised nothing](watched-number-raised-nothing.md)
+- [A watched number closed thirty triangles and raised nothing](watched-number-raised-nothing.md) (**open**)
 - [A local question ignored its timeout](local-question-ignored-its-timeout.md)
 - [A double-click closed an unread alert](double-click-closed-an-unread-alert.md)
 - [The console's exports and listings were cut short in silence](console-exports-were-cut-short.md)
@@ -304,6 +316,20 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The console cut long notes and lost drafts](console-cut-notes-and-lost-drafts.md)
 - [The console showed the past as the present](console-showed-the-past-as-present.md)
 - [The console misread pasted numbers](console-misread-pasted-numbers.md)
+- [An alert that an analyst had worked on was in no folder](alert-in-no-folder.md)
+- [A new node took a page of alerts for lost](alerts-taken-for-lost.md)
+- [A backfill raised an alert for a watched number](backfill-raised-an-alert.md)
+- [A watched number with 2,000 contacts passed its threshold unseen](busy-watched-number-raised-nothing.md)
+- [The console showed what was not so](console-showed-what-was-not-so.md)
+- [A site whose links flapped gave no local answers](flapping-links-end-local-answers.md)
+- [A key closed an alert that the filter had taken out of the list](key-closed-a-filtered-out-alert.md)
+- [A later page ignored `min_watermark` and `at`](later-page-ignored-its-moment.md)
+- [After a lost reply, a note was saved twice, or a verdict not at all](lost-reply-doubled-a-note.md)
+- [A moved export lost a new hub's edges, and one page of it could end a node](moved-export-lost-a-new-hubs-edges.md)
+- [Two keys wiped a colleague's verdicts](two-keys-wiped-verdicts.md)
+- [Letters that were typed while a note was saving closed other alerts](typing-closed-other-alerts.md)
+- [A verdict with `if_edges` covered a member that its author never saw](verdict-covered-an-unseen-member.md)
+- [The webhook never got some verdicts](webhook-lost-a-verdict.md)
 
 ## Clients, files and Kafka
 
@@ -356,11 +382,24 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Ordinary files were refused, for reasons that misled](ordinary-files-were-refused.md)
 - [The launcher accepted JDKs on which reading Parquet can hang](jdk-on-which-parquet-hangs.md)
 - [Digits were taken for another time than they meant](digits-taken-for-another-time.md)
+- [The clients left things unsaid](clients-left-things-unsaid.md)
+- [The clients called a lost batch saved, and a saved one lost](clients-misstated-a-batch.md)
+- [`count` took more kinds of file for edge lists](count-took-more-files-for-edge-lists.md)
+- [A file that was cut short gave a false number and exit code 0](cut-file-gave-a-false-number.md)
+- [Parquet from fastparquet was refused](fastparquet-was-refused.md)
+- [Joined files were read by the first one's columns](joined-files-gave-false-edges.md)
+- [The Kafka source committed past messages that it never sent](kafka-source-trusted-offsets.md)
+- [A number's spelling decided whose it was](one-number-had-two-readings.md)
+- [A Kafka replay that was read differently undid an erasure](replay-that-was-read-differently-undid-an-erasure.md)
+- [An ingest that was stopped by a signal did not say what it had saved](stopped-ingest-said-nothing.md)
+- [Text from a file reached a spreadsheet as a formula](text-reached-a-spreadsheet-as-a-formula.md)
+- [Calls were saved hours or months off](times-were-guessed.md)
+- [A watermark in Kafka vouched for rows that were not there](topic-of-changes-differed-from-the-export.md)
 
 ## Backups, restores and upgrades
 
 - [A stopping node said that it was ready, and dropped its requests](stopping-node-said-it-was-ready.md)
-- [A restored cluster took the old cluster's watermarks and cursors for its own](old-watermark-after-a-restore.md)
+- [A restored cluster took the old cluster's watermarks and cursors for its own](old-watermark-after-a-restore.md) (**open**)
 - [A backup filled the disks of nodes](backup-filled-a-nodes-disk.md)
 - [A backup with retention failed on numbers of 13 digits](backup-failed-on-long-numbers.md)
 - [Backups to S3 failed in ordinary setups](backups-to-s3-failed-in-ordinary-setups.md)
@@ -385,6 +424,18 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Two builds of format 5 could not be upgraded one node at a time](two-builds-of-one-format.md)
 - [`upgrade check` found no node of an old local cluster](upgrade-check-found-no-local-node.md)
 - [A backup copied over a data folder mixed two snapshots](two-snapshots-mixed.md)
+- [A backup that began just after a hub's erasure still had the hub](backup-kept-an-erased-hub.md)
+- [A backup that lacked acknowledged batches looked like any other](backup-that-lacked-batches-looked-whole.md)
+- [A backup to `gs://bucket` was stored in the working directory](backup-to-an-address-stayed-local.md)
+- [At a frozen T, a backup by parts named files that were gone](backup-trusted-old-notes.md)
+- [`erase --again` with too late a stamp left an erased number in the graph](erase-again-trusted-its-stamp.md)
+- [After a restore, a reader of events skipped alerts](events-skipped-after-a-restore.md)
+- [`--keep 6m` deleted all backups but those of the last minutes](keep-in-months.md)
+- [The command of a machine without parts never saw a backup end](machine-without-parts-never-ended.md)
+- [At a frozen T, the replacement of a damaged full backup was still the damaged one](replacement-was-the-damaged-backup.md)
+- [Edges left a restored cluster early if retention was first turned on during the backup](retention-on-during-a-backup.md)
+- [A stalled upload hung a backup, and a broken listing ended a command](s3-requests-that-broke-halfway.md)
+- [A node that started before its folder was ready founded an empty cluster](start-during-a-restore.md)
 
 ## Security and the audit log
 
@@ -415,8 +466,16 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Strangers at several addresses could make a node refuse scrapes](strangers-block-scrapes-together.md)
 - ["Token nils is revoked", and it still worked](tokens-that-could-not-be-revoked.md)
 - [Replies that nobody read could fill the heap](unread-replies.md)
-- [Hundreds of large calls filled a node's heap](large-calls-filled-the-heap.md)
+- [Hundreds of large calls filled a node's heap](large-calls-filled-the-heap.md) (**open**)
 - [The warm-up's ports took anybody on the machine](warm-up-took-anybody.md)
+- [Another application's token exported the graph and erased a number](another-applications-token.md)
+- [A refused batch keeps its token's quota at one node](refused-batch-keeps-the-quota.md) (**open**)
+- [A verdict was refused with 429, and was saved](refused-edit-was-saved.md)
+- [After one `revoke-older`, every renewed sign-in was refused](renewal-lost-its-date.md)
+- [A revoked sign-in went on](revoked-sign-in-went-on.md)
+- [A service read and exported while nothing was audited](service-read-without-an-audit-log.md)
+- [A token from a clock that is ahead outlives `revoke-older` or a restore](token-from-ahead-outlives-revoke-older.md) (**open**)
+- [Producers with a token each starved the far sites](tokens-starved-far-sites.md)
 
 ## Status, local clusters and the tests
 
@@ -437,3 +496,4 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Two quotas shared one gauge](two-quotas-shared-a-gauge.md)
 - [Settings that passed validation stopped every node](valid-settings-could-not-be-founded.md)
 - [Status did not say what it was waiting for](waits-without-a-name.md)
+- [Status does not say that an overload is being refused](status-hides-an-overloads-refusals.md) (**open**)
