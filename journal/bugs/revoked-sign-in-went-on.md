@@ -4,7 +4,7 @@
 
 **Cause.** A sign-in's name has such letters written as codes, and the revocation stored the name as it was typed. And a sign-in was dated by the provider's clock, while a revocation is dated by the cluster's.
 
-**Fix.** One function now writes a name for both, and makes the two Unicode spellings of a letter such as `å` the same. A sign-in's name matches in any case. A text that no token can have is refused.
+**Fix.** One function now writes a name for both, and makes the two Unicode spellings of a letter such as `å` the same. A sign-in's name matches in any case. At first that missed `Åse` for `åse`, whose codes differ, which a tester found. A text that no token can have is refused.
 
 The node that begins a sign-in puts its own time into the nonce, which the provider signs. The sign-in's date is the earlier of that and the provider's `auth_time`. A token without such a nonce is dated a minute before its `auth_time`, which is as far as the clocks may differ.
 

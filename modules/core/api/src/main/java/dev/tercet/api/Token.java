@@ -1,5 +1,7 @@
 package dev.tercet.api;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ public record Token(
     /** The id of a sign-in with the company's provider begins so. */
     public static final String SIGN_IN_PREFIX = "sso-";
 
+    /** How a sign-in's name has a letter outside ASCII. */
+    private static final Pattern LETTER_CODE = Pattern.compile("u([01][0-9a-f]{3})");
+
     /** A token whose issuer knew of no revocation of its name. */
     public Token(String id, String name, Role role, long issued, @Nullable Long expires, @Nullable Long recordsPerDay) {
         this(id, name, role, issued, expires, recordsPerDay, null);
@@ -34,6 +39,12 @@ public record Token(
 
     /** Providers take a name in any case, so an operator cannot know how a sign-in spells it. */
     public boolean hasName(String text) {
-        return comesFromSignIn() ? name.equalsIgnoreCase(text) : name.equals(text);
+        return comesFromSignIn() ? spelt(name).equalsIgnoreCase(spelt(text)) : name.equals(text);
+    }
+
+    private static String spelt(String written) {
+        return LETTER_CODE
+                .matcher(written)
+                .replaceAll(code -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(code.group(1), 16))));
     }
 }

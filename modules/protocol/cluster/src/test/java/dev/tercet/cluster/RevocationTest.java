@@ -57,6 +57,9 @@ class RevocationTest {
 
     @Test
     void aSignInIsRevokedByItsNameInAnyCase() {
+        assertThat(Revocation.ofName("u00e5se", 9, List.of())
+                        .covers(new Token("sso-1", "u00c5se", Role.ANALYST, 5, null, null, 5L)))
+                .isTrue();
         Revocation revocation = Revocation.ofName("nils@example.com", 9, List.of());
         assertThat(revocation.covers(new Token("sso-1", "Nils@example.com", Role.ANALYST, 5, null, null, 5L)))
                 .isTrue();
