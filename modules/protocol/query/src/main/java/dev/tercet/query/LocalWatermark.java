@@ -29,13 +29,18 @@ final class LocalWatermark {
     /** Returns the epoch of an answer, which is before the needed one if the time has run out. */
     long await(long needed, long timeoutMillis) {
         Caller caller = scheduler.caller();
-        state.changed().await(() -> latest() >= needed || caller.hasGone(), timeoutMillis);
-        // While other sites can be asked, a client need not wait any longer for this one's tallies.
-        long epoch = latest() < needed && !isCutOff() ? state.progress().watermark() : latest();
+        state.changed().await(() -> epochFor(needed) >= needed || caller.hasGone(), timeoutMillis);
+        long epoch = epochFor(needed);
         if (epoch >= needed) {
             given = epoch;
         }
         return epoch;
+    }
+
+    /** A client that has seen a later T elsewhere is not kept waiting. One that only follows this node's answers is. */
+    private long epochFor(long needed) {
+        long latest = latest();
+        return needed > latest + 1 && !isCutOff() ? state.progress().watermark() : latest;
     }
 
     long latest() {
