@@ -2,9 +2,13 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Status;
 import dev.tercet.fakes.DiskFaults;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Part;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -27,6 +31,38 @@ class ScrubTest {
             assertThat(cluster.node("b-2").scrubs())
                     .filteredOn(scrub -> scrub.timesDamaged() > 0)
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    void aRestartDoesNotHideDamage() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS))
+                .withLittleMemory()
+                .startAll()) {
+            cluster.grow(100);
+            cluster.world.runFor(30_000);
+            cluster.awaitWhole();
+            PermanentRecord record =
+                    new PermanentRecord(cluster.world.machine("b-2"), new Part(1, 0), PermanentRecord.Kind.SHARD_FILE);
+            record.machine().kill();
+            DiskFaults disk = record.machine().disk();
+            disk.flipBit(record.mainFile(), disk.read(record.mainFile()).length / 2);
+            cluster.world.runFor(5_000);
+
+            cluster.start(record.machine());
+            List<Status.Scrub> shown = new ArrayList<>();
+            for (int tick = 0; tick < 600; tick++) {
+                cluster.world.runFor(100);
+                Status.Node node = cluster.node("b-2");
+                node.scrubs().stream()
+                        .filter(scrub -> node.up() && scrub.name().equals("graphs/1-0"))
+                        .forEach(shown::add);
+            }
+
+            assertThat(shown)
+                    .filteredOn(scrub -> scrub.problem() == null)
+                    .isNotEmpty()
+                    .allMatch(scrub -> scrub.timesDamaged() > 0);
         }
     }
 }
