@@ -5,6 +5,7 @@ import dev.tercet.model.Crc;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.FolderCheck;
@@ -60,7 +61,9 @@ public final class Witness {
      *
      * @param unlabelled is read at once
      */
-    public static Function<Registry, CompletableFuture<?>> checkFor(String name, Disk unlabelled, Scheduler scheduler) {
+    public static Function<Registry, CompletableFuture<?>> checkFor(
+            Topology.Node self, Disk unlabelled, Scheduler scheduler) {
+        String name = self.name();
         Optional<Owner> owner = FolderCheck.ownerOf(unlabelled, name);
         Optional<Registry.Document> stored =
                 owner.flatMap(known -> load(new LabelledDisk(unlabelled, scheduler, new Counters(), known)));
@@ -72,9 +75,34 @@ public final class Witness {
             return registry.read(ClusterRecord.KEY)
                     .thenCompose(record ->
                             record.version() != Registry.ABSENT && owner.get().equals(ownerIn(record, name))
-                                    ? own.thenCompose(found -> compare(registry, name, stored.get(), found, true))
+                                    ? own.thenCompose(found -> compare(registry, name, stored.get(), found, true)
+                                            .thenApply(fits -> {
+                                                requireNotReplaced(self, record, stored.get(), found);
+                                                return fits;
+                                            }))
                                     : CompletableFuture.completedFuture(true));
         };
+    }
+
+    /**
+     * A node may start on an old disk, or at an address that the cluster has yet to adopt. With both, it is a machine that
+     * has been replaced, and its start would make the others ignore its successor.
+     */
+    private static void requireNotReplaced(
+            Topology.Node self, Registry.Document record, Registry.Document seen, Registry.Document own) {
+        Topology.Node listed = Json.read(record.bytes(), ClusterRecord.class)
+                .topology()
+                .node(self.name())
+                .orElse(self);
+        boolean isElsewhere = !listed.host().equals(self.host()) || listed.port() != self.port();
+        if (isElsewhere && !Arrays.equals(seen.bytes(), own.bytes())) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "this machine has been replaced: " + self.name()
+                            + " has since run on another disk, and its address is " + listed.host() + ":"
+                            + listed.port()
+                            + ". Disable this one. To move the node back here, first run `tercet replan --config FILE`");
+        }
     }
 
     private static Owner ownerIn(Registry.Document record, String name) {

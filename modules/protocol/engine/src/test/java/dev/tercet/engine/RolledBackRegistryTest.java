@@ -54,7 +54,8 @@ class RolledBackRegistryTest {
 
         world.bootAll();
         Platform platform = world.machine("a-2").platform();
-        var forStorage = Witness.checkFor("a-2", platform.disk(), platform.scheduler());
+        var forStorage =
+                Witness.checkFor(world.topology().node("a-2").orElseThrow(), platform.disk(), platform.scheduler());
         assertThatThrownBy(() -> world.await(forStorage.apply(platform.registry())))
                 .hasMessageContaining(REASON);
 

@@ -5,6 +5,7 @@ import dev.tercet.http.Backend;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.model.TopologyFile;
 import dev.tercet.platform.Caller;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
@@ -31,10 +32,15 @@ final class Bridge {
 
     private record Engine(Scheduler scheduler, Scope scope, Backend backend) {}
 
+    /** Is given each configuration, in a task, before the engine is. It may refuse it. */
+    interface Vetting {
+        void check(Topology wanted, boolean isDryRun);
+    }
+
     private final UnaryOperator<Status> amendStatus;
     private final AtomicInteger pauses = new AtomicInteger();
     private volatile @Nullable Engine engine;
-    private volatile Consumer<Topology> vetting = _ -> {};
+    private volatile Vetting vetting = (_, _) -> {};
 
     Bridge(UnaryOperator<Status> amendStatus) {
         this.amendStatus = amendStatus;
@@ -61,13 +67,13 @@ final class Bridge {
         return pauses.get() > 0;
     }
 
-    /** The check is given each configuration, in a task, before the engine adopts it. It may refuse it. */
-    void vetWith(Consumer<Topology> check) {
+    void vetWith(Vetting check) {
         vetting = check;
     }
 
-    void vet(Topology wanted) {
-        run(_ -> vetting.accept(wanted));
+    void vet(Topology wanted, boolean isDryRun) {
+        TopologyFile.validate(wanted);
+        run(_ -> vetting.check(wanted, isDryRun));
     }
 
     /** What the HTTP server calls. */

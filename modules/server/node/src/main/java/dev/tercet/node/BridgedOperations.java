@@ -50,7 +50,7 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
     @Override
     public int replan(@Nullable Topology topology) {
         if (topology != null) {
-            bridge.vet(topology);
+            bridge.vet(topology, false);
         }
         return bridge.call(
                 backend -> backend.operations().havingSeen(seenVersion).replan(topology));
@@ -134,6 +134,9 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
 
     @Override
     public Replan.Preview preview(Replan change) {
+        if (change.topology() != null) {
+            bridge.vet(change.topology(), true);
+        }
         return bridge.call(backend -> backend.operations().preview(change));
     }
 }

@@ -2,13 +2,13 @@ package dev.tercet.node;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tercet.api.Alerts.ListName;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Replan;
 import dev.tercet.engine.Engine;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
-import dev.tercet.model.TopologyFile;
 import dev.tercet.node.Discovery.Card;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
@@ -22,10 +22,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Checks who answers for the nodes of a new configuration, before it is adopted. Empty machines whose file names only each
- * other cannot tell that they are meant for a running cluster, and found one of their own. If that has no edge, it is
+ * other cannot tell that they are meant for a running cluster, and found one of their own. If that is still empty, it is
  * disbanded, and its nodes join this one. Otherwise the change is refused.
  */
 final class Newcomers {
@@ -35,7 +36,7 @@ final class Newcomers {
      */
     record Order(long cluster, Roster successor) {}
 
-    /** Counts the edges, with all that have been acknowledged. */
+    /** Counts the edges, with all that have been acknowledged. Fails if anything else has been. */
     private static final Rpc<Order, Long> COUNT = new Rpc<>("node.count", Order.class, Long.class);
     /** The node refuses its clients for a while, and replies once it can acknowledge nothing more. */
     private static final Rpc<Order, Boolean> PAUSE = new Rpc<>("node.pause", Order.class, Boolean.class);
@@ -66,6 +67,7 @@ final class Newcomers {
     /** @param disband makes this node start afresh, to join the given cluster */
     void serve(Bridge bridge, Consumer<Roster> disband) {
         serve(COUNT, _ -> {
+            requireNoOrders();
             // A batch has the stamp of its epoch's end, and a lane may fill only every other epoch.
             long latestStamp = engine.membership().clock().nowMillis()
                     + 2L * engine.membership().state().record().settings().epochMs();
@@ -98,6 +100,16 @@ final class Newcomers {
         });
     }
 
+    private void requireNoOrders() {
+        if (!engine.privacy().erasures(0, null).erasures().isEmpty()
+                || !engine.membership().state().record().revocations().isEmpty()
+                || Stream.of(ListName.values())
+                        .anyMatch(
+                                list -> !engine.alerts().numbers(list).numbers().isEmpty())) {
+            throw new TercetException(ErrorCode.CONFLICT, "it has erasures, revoked tokens or listed numbers");
+        }
+    }
+
     private void after(long millis, Runnable step) {
         platform.scope().spawn("disbanding", () -> {
             scheduler.sleep(millis);
@@ -107,11 +119,12 @@ final class Newcomers {
 
     /** Fails with CONFLICT if one of the wanted nodes is in another cluster, and must stay there. */
     void enlist(Topology wanted) {
-        TopologyFile.validate(wanted);
         Topology present = engine.membership().state().record().topology();
+        // A node that has moved is left out, since whoever has its old address would answer.
         List<String> absent = wanted.nodeNames().stream()
                 .filter(node -> present.node(node).isEmpty()
-                        || !engine.membership().peers().isAlive(node))
+                        || (present.node(node).equals(wanted.node(node))
+                                && !engine.membership().peers().isAlive(node)))
                 .toList();
         if (absent.isEmpty()) {
             return;

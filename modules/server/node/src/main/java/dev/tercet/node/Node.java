@@ -167,7 +167,7 @@ public final class Node {
                 DirectMemoryWatch _ = DirectMemoryWatch.start(scheduler::halt);
                 Tunnels tunnels = Tunnels.listen(topology, self.name(), counters);
                 HostNetwork network = HostNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
-                Discovery discovery = discover(network, cluster, standing);
+                Discovery discovery = discover(network, cluster, standing, warmUp);
                 Storage storage = Storage.start(
                         topology,
                         discovery,
@@ -177,7 +177,7 @@ public final class Node {
                         network,
                         tunnels,
                         counters,
-                        Witness.checkFor(self.name(), data.disk(), scheduler));
+                        Witness.checkFor(self, data.disk(), scheduler));
                 // Closed first, so that no task finds its storage or network gone.
                 HostScheduler _ = scheduler) {
             storage.failure().thenAccept(scheduler::halt);
@@ -221,8 +221,14 @@ public final class Node {
         }
     }
 
-    private Discovery discover(HostNetwork network, Optional<Long> cluster, Disk standing)
+    private Discovery discover(
+            HostNetwork network, Optional<Long> cluster, Disk standing, CompletableFuture<Void> warmUp)
             throws InterruptedException, ExecutionException {
+        if (cluster.isEmpty()) {
+            // Otherwise it would come between a new registry and its first record, when no replan can take the node
+            // over.
+            warmUp.get();
+        }
         Discovery discovery = new Discovery(network, topology, self.name(), cluster.orElse(null), options.onlyJoins());
         discovery.hear(cluster.isPresent() ? Roster.load(standing).orElse(null) : successor);
         successor = null;
@@ -234,7 +240,15 @@ public final class Node {
             Platform platform, HostNetwork network, Engine engine, Discovery discovery, Disk standing) {
         new RosterKeeper(platform, engine.membership(), engine.cluster(), discovery, standing).start();
         Newcomers newcomers = new Newcomers(platform, network, engine, discovery);
-        bridge.vetWith(newcomers::enlist);
+        bridge.vetWith((wanted, isDryRun) -> {
+            HeapCheck.require(
+                    engine.membership().state().record().topology(),
+                    wanted,
+                    () -> engine.operations().releases().nodes());
+            if (!isDryRun) {
+                newcomers.enlist(wanted);
+            }
+        });
         newcomers.serve(bridge, roster -> {
             successor = roster;
             engine.leave("its cluster has been disbanded");

@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import dev.tercet.backup.Progress;
 import dev.tercet.jvm.HostScheduler;
+import dev.tercet.model.TercetException;
 import dev.tercet.node.DataFolder;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Scheduler;
@@ -49,6 +50,9 @@ final class NewFolders {
             }
             BackupCommand.showing(output, progress -> filling.onto(disks, scheduler, progress));
             locked.forEach(DataFolder::endFilling);
+        } catch (TercetException refusal) {
+            locked.stream().filter(folder -> folder.disk().paths().isEmpty()).forEach(DataFolder::endFilling);
+            throw refusal;
         } finally {
             for (DataFolder folder : locked) {
                 folder.close();
