@@ -28,6 +28,7 @@ The testers, reviewers and developers in these pages were language models. The c
 - [local-password](local-password.md): keeping a machine's other users out of a local cluster.
 - [admission](admission.md): refusing by work in flight, and only when refusing helps.
 - [admission-by-debt](admission-by-debt.md): admission as one debt against a measured capacity, which was merged and taken out again.
+- [seen-counted](seen-counted.md): letting a lane take only what it has seen counted, which is not merged yet.
 - [files-as-they-come](files-as-they-come.md): reading real call-record files without misreading a number.
 - [kafka-topics-as-they-come](kafka-topics-as-they-come.md): finding a message's schema, and telling a bad message from a misread topic.
 - [kafka-quiet-partitions](kafka-quiet-partitions.md): one batch for many partitions, which any consumer can replay in part.

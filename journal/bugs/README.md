@@ -4,7 +4,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Lanes, their logs and receipts
 
-- [A handover leaves batches without a producer in doubt](handover-leaves-batches-in-doubt.md) (**open**)
+- [A handover leaves batches without a producer in doubt](handover-leaves-batches-in-doubt.md)
 - [After a loss of power, a lane waits for a machine that held only its spare](absent-spare-stops-a-lane.md) (**open**)
 - [Accepting a lane's loss halted the nodes, or did nothing](accepted-loss-halted-nodes.md)
 - [Batches hung at a stuck lane and at a paused node](batches-that-hung.md)
@@ -33,10 +33,10 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A batch with another request behind it was saved after its denial](pipelined-batch-saved-after-its-denial.md)
 - [A raised `backlog_mb` was shown, but ignored](raised-backlog-was-ignored.md)
 - [A look-up denied a batch that was counted](receipts-aged-during-a-stop.md)
-- [The copy of a lane's receipts flooded a narrow link](receipts-flooded-a-narrow-link.md)
+- [The copy of a lane's receipts flooded a narrow link](receipts-flooded-a-narrow-link.md) (**open**)
 - [After one restart, two nodes' deaths stopped a site's named batches](receipts-kept-two-copies.md)
 - [A lane's receipts stayed at the site that had stood in for it](receipts-left-at-a-stand-in.md)
-- [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md) (**open**)
+- [Receipts could block all of a lane's producers](receipts-that-blocked-a-lane.md)
 - [A dead node could not be removed while a lane waited for it](removal-waited-for-a-dead-leader.md)
 - [A repair made a reader believe that receipts were lost](repair-under-a-reader.md)
 - [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
@@ -54,6 +54,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A dated Kafka source sent more batches than a site keeps receipts for](dated-source-used-up-the-receipts.md)
 - [A returning site read its receipts one ledger at a time](receipts-read-one-ledger-at-a-time.md)
 - [Two nodes that swapped addresses got each other's copies](swapped-addresses.md)
+- [A removal left a node that could not start again](removal-leaves-too-small-a-heap.md)
 
 ## Voters and the registry
 
@@ -105,6 +106,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A voter that was asked while it waited later spoke for an old disk](waiting-voter-forgot-a-move.md)
 - [A node waited for voters that only its file named](file-names-the-wrong-voters.md)
 - [New machines founded an empty cluster of their own](new-machines-found-their-own-cluster.md)
+- [Replacing all machines still has three faults](new-machines-before-their-replan.md) (**open**)
+- [A replaced machine that booted shut its successor out](replaced-machine-returns.md)
 
 ## The graph, the tallies and their files
 
@@ -172,6 +175,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A sweep halved the same pages again for every row](pages-halved-again-and-again.md)
 - [Searches for rings, or pages of an export, filled the heap side by side](reads-side-by-side-filled-the-heap.md)
 - [A hub's edited row, and a neighbour's epochs, were on the heap whole](whole-rows-and-epochs-on-the-heap.md)
+- [Earlier calls change no date until 10 s after finalizing](dates-around-finalizing.md) (**open**)
+- [Dates fade behind a T that stands still for over 12 hours](dates-fade-behind-a-frozen-t.md) (**open**)
+- [Replicas could differ in their dates, and nobody would notice](replicas-did-not-compare-dates.md) (**open**)
 
 ## Admission, overload and expiry
 
@@ -241,6 +247,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Readers stayed with a stalled replica that was less than a second behind](stalled-twin-just-behind.md)
 - [T stood still when one replica was down and the other had lost its totals](stuck-beside-a-dead-twin.md)
 - [Status was redundant while a replica synced nothing](unsynced-shadow-passed.md)
+- [A cluster that has grown from two sites to three cannot retire a founding site](third-site-allows-no-retirement.md) (**open**)
 
 ## Links and gossip
 
@@ -330,6 +337,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Letters that were typed while a note was saving closed other alerts](typing-closed-other-alerts.md)
 - [A verdict with `if_edges` covered a member that its author never saw](verdict-covered-an-unseen-member.md)
 - [The webhook never got some verdicts](webhook-lost-a-verdict.md)
+- [A full store drops alerts before their 90 days](full-store-drops-alerts.md) (**open**)
 
 ## Clients, files and Kafka
 
@@ -384,17 +392,17 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Digits were taken for another time than they meant](digits-taken-for-another-time.md)
 - [The clients left things unsaid](clients-left-things-unsaid.md)
 - [The clients called a lost batch saved, and a saved one lost](clients-misstated-a-batch.md)
-- [`count` took more kinds of file for edge lists](count-took-more-files-for-edge-lists.md)
+- [`count` took more kinds of file for edge lists](count-took-more-files-for-edge-lists.md) (**open**)
 - [A file that was cut short gave a false number and exit code 0](cut-file-gave-a-false-number.md)
 - [Parquet from fastparquet was refused](fastparquet-was-refused.md)
 - [Joined files were read by the first one's columns](joined-files-gave-false-edges.md)
 - [The Kafka source committed past messages that it never sent](kafka-source-trusted-offsets.md)
 - [A number's spelling decided whose it was](one-number-had-two-readings.md)
-- [A Kafka replay that was read differently undid an erasure](replay-that-was-read-differently-undid-an-erasure.md)
+- [A Kafka replay that was read differently undid an erasure](replay-that-was-read-differently-undid-an-erasure.md) (**open**)
 - [An ingest that was stopped by a signal did not say what it had saved](stopped-ingest-said-nothing.md)
 - [Text from a file reached a spreadsheet as a formula](text-reached-a-spreadsheet-as-a-formula.md)
 - [Calls were saved hours or months off](times-were-guessed.md)
-- [A watermark in Kafka vouched for rows that were not there](topic-of-changes-differed-from-the-export.md)
+- [A watermark in Kafka vouched for rows that were not there](topic-of-changes-differed-from-the-export.md) (**open**)
 
 ## Backups, restores and upgrades
 
@@ -436,6 +444,11 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Edges left a restored cluster early if retention was first turned on during the backup](retention-on-during-a-backup.md)
 - [A stalled upload hung a backup, and a broken listing ended a command](s3-requests-that-broke-halfway.md)
 - [A node that started before its folder was ready founded an empty cluster](start-during-a-restore.md)
+- [A restored cluster invented the history before its backup](history-before-a-restore.md)
+- [A restored cluster denies a batch that it counts](restored-cluster-denies-a-batch.md) (**open**)
+- [After a restore, edges stay longer than in the original](restored-edges-stay-longer.md) (**open**)
+- [Rings that formed just before a backup were never reported after a restore](ring-before-a-backup-had-no-alert.md) (**open**)
+- [After an upgrade or a restore, a verdict hid the new members of its ring](verdict-hid-a-ring-after-a-restore.md) (**open**)
 
 ## Security and the audit log
 
@@ -452,7 +465,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Giving up on a bookie's TLS greeting could lock a client up for good](failed-tls-greeting-deadlocks.md)
 - [A stranger ended a node with unfinished heads of requests](heads-of-many-pieces.md)
 - [A relay overwrote a saved ledger entry in spite of TLS](plain-bytes-under-tls.md)
-- [One token could block a lane's named batches for two hours](receipts-under-many-names.md)
+- [One token could block a lane's named batches for two hours](receipts-under-many-names.md) (**open**)
 - [A renewed sign-in escaped `revoke-older`](renewal-escaped-revoke-older.md)
 - [A full list of revocations stayed full for good](revocations-stayed-full.md)
 - [Revocations made the cluster's record grow without a bound](revocations-without-a-bound.md)
@@ -490,10 +503,12 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`tercet plan` promised rates that no run had given](plan-promised-too-much.md)
 - [A killed node could not start again: its port was taken](port-taken-while-down.md)
 - [A node that woke from a pause said `redundant` while another was dead](redundant-after-a-pause.md)
-- [Status said redundant just after a heal](redundant-just-after-a-heal.md)
+- [Status said redundant just after a heal](redundant-just-after-a-heal.md) (**open**)
 - [The nodes of a local cluster ran out of a small heap for no good reason](small-heap-without-old-generation.md)
 - [Local clusters that started together could choose the same ports](two-clusters-one-block.md)
 - [Two quotas shared one gauge](two-quotas-shared-a-gauge.md)
 - [Settings that passed validation stopped every node](valid-settings-could-not-be-founded.md)
 - [Status did not say what it was waiting for](waits-without-a-name.md)
 - [Status does not say that an overload is being refused](status-hides-an-overloads-refusals.md) (**open**)
+- [A failed backup or restore leaves numbers where no erasure reaches](copies-that-no-erasure-reaches.md) (**open**)
+- [Scheduled backups stopped once the authority was replaced](schedule-kept-the-old-authority.md)
