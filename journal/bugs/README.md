@@ -55,6 +55,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A returning site read its receipts one ledger at a time](receipts-read-one-ledger-at-a-time.md)
 - [Two nodes that swapped addresses got each other's copies](swapped-addresses.md)
 - [A removal left a node that could not start again](removal-leaves-too-small-a-heap.md)
+- [T freezes while a site's only live node is one that is leaving](leaving-node-takes-no-lane.md) (**open**)
 
 ## Voters and the registry
 
@@ -178,6 +179,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Earlier calls change no date until 10 s after finalizing](dates-around-finalizing.md) (**open**)
 - [Dates fade behind a T that stands still for over 12 hours](dates-fade-behind-a-frozen-t.md) (**open**)
 - [Replicas could differ in their dates, and nobody would notice](replicas-did-not-compare-dates.md) (**open**)
+- [A retired site begins a dispute after its loss was accepted](retired-site-disputes-an-accepted-loss.md) (**open**)
 
 ## Admission, overload and expiry
 
@@ -512,3 +514,4 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Status does not say that an overload is being refused](status-hides-an-overloads-refusals.md) (**open**)
 - [A failed backup or restore leaves numbers where no erasure reaches](copies-that-no-erasure-reaches.md) (**open**)
 - [Scheduled backups stopped once the authority was replaced](schedule-kept-the-old-authority.md)
+- [Status advises `accept-loss`, which then refuses](loss-that-cannot-be-accepted.md) (**open**)

@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -40,6 +41,7 @@ class LostLaneEndTest {
     }
 
     @Test
+    @KnownBug(page = "loss-that-cannot-be-accepted", failsWith = "have been counted elsewhere")
     void statusNamesTheNodesAndAcceptingTheLossEndsTheWait() {
         // The lanes move to site c, so that the three disks do not hold all the replicas of a part as well.
         world.cutLink(0, 1);

@@ -10,7 +10,6 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
-import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
