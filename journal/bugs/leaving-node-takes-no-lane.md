@@ -6,4 +6,4 @@
 
 **Cause,** by reading. `Assignment.canWrite` forbids a leaving node to take a lane. It still gossips, so its site is not away, and no other site takes the lane.
 
-**A fix to try.** Let a leaving node lead and store while its site has no other.
+**A fix to try.** Let a leaving node lead and store while its site has no other. [A patch](../../experiments/unmerged-fixes/README.md) lets it lead.

@@ -1,10 +1,10 @@
-# Replacing all machines still has four faults
+# Four faults in replacing all machines
 
-**These bugs are open, and have no test yet.** They are what [the fix for a second cluster](new-machines-found-their-own-cluster.md) leaves.
+**The last one is open, and so is the second for about a second of each founding.** The other fixes in the table are made, but have no tests of their own, and only the first was seen to work on real processes. The faults are what [the fix for a second cluster](new-machines-found-their-own-cluster.md) left.
 
 **Found by** a tester, on real processes. The causes come from reading.
 
-| What happens | Cause | A fix to try |
+| What happens | Cause | The fix |
 |---|---|---|
 | New machines without `--join` found an empty cluster, and acknowledge an erasure or a list entry. `replan` takes them over with exit code 0, and both are gone. | `Newcomers.requireEmpty` counts only edges. | Refuse also if that cluster has an erasure, a list entry or a revocation. |
 | `replan` comes while such machines are founding. It says that it has adopted them, and they halt until their folders are emptied. | A node's card takes its cluster from its files, while its storage is labelled earlier. So it is invited, and not disbanded. | Let the card say that it is founding, and `replan` wait. |

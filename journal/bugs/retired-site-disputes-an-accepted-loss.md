@@ -8,4 +8,4 @@ It showed in both runs with `epoch_ms` 50, and in none of three with 250. There 
 
 **Likely cause.** `LossAcceptance` skips retired nodes, which may have counted an epoch that is now empty, and `Stores` takes a comparison of checksums from anybody.
 
-**A fix to try.** Take comparisons only from present replicas.
+**A fix to try.** Take comparisons only from present replicas, as [a patch](../../experiments/unmerged-fixes/README.md) does.
