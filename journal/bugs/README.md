@@ -106,7 +106,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A voter that had missed a site's restore kept a bare majority without a quorum](voter-that-missed-a-restore.md)
 - [A voter that was asked while it waited later spoke for an old disk](waiting-voter-forgot-a-move.md)
 - [A node waited for voters that only its file named](file-names-the-wrong-voters.md)
-- [New machines founded an empty cluster of their own](new-machines-found-their-own-cluster.md)
+- [New machines founded an empty cluster of their own](new-machines-found-their-own-cluster.md) (**open**)
 - [Replacing all machines still has three faults](new-machines-before-their-replan.md) (**open**)
 - [A replaced machine that booted shut its successor out](replaced-machine-returns.md)
 
@@ -515,3 +515,4 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A failed backup or restore leaves numbers where no erasure reaches](copies-that-no-erasure-reaches.md) (**open**)
 - [Scheduled backups stopped once the authority was replaced](schedule-kept-the-old-authority.md)
 - [Status advises `accept-loss`, which then refuses](loss-that-cannot-be-accepted.md) (**open**)
+- [Redundancy is not back two minutes after slow syncs and a lost site](redundancy-late-after-slow-syncs.md) (**open**)
