@@ -56,3 +56,41 @@ tests:
           - exp_labels: {severity: ticket, instance: drill-1}
             exp_annotations:
               summary: "drill-1 has found no backup of its cluster for six hours; its output says why."
+
+  - name: a feed that is restarted again and again, and never ends a round, is noticed
+    interval: 1m
+    input_series:
+      - {series: 'tercet_changes_watermark_timestamp_seconds{instance="feed"}', values: 0 0 stale 0 0 stale 0 0 stale 0 0 stale 0 780}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: TercetChangesMissing}
+      - eval_time: 11m
+        alertname: TercetChangesMissing
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: feed}
+            exp_annotations:
+              summary: "The feed of changes at feed has ended no round for 10 minutes; its output says why."
+      - {eval_time: 13m, alertname: TercetChangesMissing}
+
+  - name: the token of a source with call times is about to expire
+    input_series:
+      - {series: 'tercet_token_expiry_timestamp_seconds{instance="oslo-1", role="backfill"}', values: "864000"}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: TercetTokenExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, role: backfill}
+            exp_annotations:
+              summary: "A token in use with the role backfill expires in 10d 0h 0m 0s; `tercet token list` says whose."
+
+  - name: a node's very first internal error is noticed
+    interval: 1m
+    input_series:
+      - {series: 'tercet_http_internal_errors_total{instance="oslo-1"}', values: 0x5 1x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: TercetInternalErrors}
+      - eval_time: 7m
+        alertname: TercetInternalErrors
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: oslo-1}
+            exp_annotations:
+              summary: "oslo-1 fails requests unexpectedly; its log says why."

@@ -112,7 +112,7 @@ groups:
           summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."
 
       - alert: TercetInternalErrors
-        expr: sum by (instance) (increase(tercet_http_request_seconds_count{status="500"}[5m])) > 0
+        expr: increase(tercet_http_internal_errors_total[5m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} fails requests unexpectedly; its log says why."
@@ -130,7 +130,7 @@ groups:
           summary: "The {{ $labels.name }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Other nodes will then refuse it."
 
       - alert: TercetTokenExpiring
-        expr: min by (role) (tercet_token_expiry_timestamp_seconds{role=~"ingest|service|operator"}) - time() < 14 * 86400
+        expr: min by (role) (tercet_token_expiry_timestamp_seconds{role=~"ingest|backfill|service|operator"}) - time() < 14 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "A token in use with the role {{ $labels.role }} expires in {{ $value | humanizeDuration }}; `tercet token list` says whose."

@@ -36,6 +36,14 @@ groups:
         annotations:
           summary: "The feed of changes at {{ $labels.instance }} is {{ $value | humanizeDuration }} behind. Beyond history_s it needs a new snapshot."
 
+      # A tool that keeps ending and being restarted leaves gaps in its series, which the range bridges.
+      - alert: TercetChangesMissing
+        expr: last_over_time(tercet_changes_watermark_timestamp_seconds[5m]) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The feed of changes at {{ $labels.instance }} has ended no round for 10 minutes; its output says why."
+
       - alert: TercetBackupOld
         expr: time() - (tercet_backup_watermark_timestamp_seconds > 0) > 2 * tercet_backup_period_seconds
         for: 5m
@@ -44,7 +52,7 @@ groups:
           summary: "The newest backup that {{ $labels.instance }} knows is {{ $value | humanizeDuration }} old; its output says why."
 
       - alert: TercetBackupMissing
-        expr: tercet_backup_watermark_timestamp_seconds == 0
+        expr: last_over_time(tercet_backup_watermark_timestamp_seconds[5m]) == 0
         for: 6h
         labels: {severity: ticket}
         annotations:

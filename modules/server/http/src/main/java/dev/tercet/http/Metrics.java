@@ -38,6 +38,9 @@ final class Metrics {
     private final Counter records = Counter.builder("tercet.records")
             .description("Records acknowledged through this node")
             .register(registry);
+    private final Counter internalErrors = Counter.builder("tercet.http.internal.errors")
+            .description("Requests that got a 500. Unlike each route's series, this one exists before the first")
+            .register(registry);
     private final StatusGauges gauges = new StatusGauges(registry);
     private final RecentStatus status;
 
@@ -116,6 +119,9 @@ final class Metrics {
     }
 
     void served(String route, int status, long nanos) {
+        if (status == 500) {
+            internalErrors.increment();
+        }
         timers.computeIfAbsent(
                         new Served(route, status),
                         _ -> Timer.builder("tercet.http.request")

@@ -17,6 +17,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class IngestTest extends Served {
     @Test
+    void theFirstInternalErrorRaisesASeriesThatAlreadyExists() throws IOException {
+        assertThat(metric("tercet_http_internal_errors_total")).isZero();
+        cluster.onSave = () -> {
+            throw new IllegalStateException("planted");
+        };
+        try (Wiretap wire = connect()) {
+            assertThat(wire.post("/v1/edges", operator, BINARY, binary(1)).status())
+                    .isEqualTo(500);
+            // A request is counted just after its reply, and so before the next one on its connection is read.
+            cluster.onSave = () -> {};
+            assertThat(wire.post("/v1/edges", operator, BINARY, binary(1)).status())
+                    .isEqualTo(200);
+        }
+        assertThat(metric("tercet_http_internal_errors_total")).isOne();
+    }
+
+    @Test
     void acknowledgesABatchAndFindsItAgain() throws IOException {
         assertThat(post("/v1/edges?producer=a%2Fb+%25%2Bc&sequence=9", "Text/CSV; charset=utf-8", "1,2\r\n3,4\r\n")
                         .text())
