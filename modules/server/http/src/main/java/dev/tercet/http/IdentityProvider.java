@@ -6,6 +6,7 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
@@ -33,6 +34,7 @@ import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.Nonce;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.Prompt;
+import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
@@ -156,10 +158,8 @@ final class IdentityProvider {
     private Token validate(String bearer, @Nullable Nonce nonce) {
         try {
             Chain chain = Chain.of(bearer);
-            Token token = new SignInClaims(settings)
-                    .tokenOf(
-                            discover().ofFirst.validate(SignedJWT.parse(chain.first), nonce),
-                            discover().ofLatest.validate(SignedJWT.parse(chain.latest), null));
+            IDTokenClaimsSet latest = discover().ofLatest.validate(SignedJWT.parse(chain.latest), null);
+            Token token = new SignInClaims(settings).tokenOf(validateFirst(chain.first, nonce), latest);
             if (verified.size() >= MAX_CACHED) {
                 verified.clear();
             }
@@ -169,6 +169,16 @@ final class IdentityProvider {
             throw unreachable(e);
         } catch (BadJOSEException | JOSEException | ParseException e) {
             throw refused("the sign-in is not valid: " + e.getMessage());
+        }
+    }
+
+    /** The keys at hand have verified a later token, so one that they lack has been withdrawn, and waiting will not help. */
+    private IDTokenClaimsSet validateFirst(String first, @Nullable Nonce nonce)
+            throws BadJOSEException, JOSEException, ParseException {
+        try {
+            return discover().ofFirst.validate(SignedJWT.parse(first), nonce);
+        } catch (RateLimitReachedException e) {
+            throw refused("the provider has withdrawn the key of this sign-in, so sign in again");
         }
     }
 

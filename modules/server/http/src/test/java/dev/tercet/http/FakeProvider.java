@@ -26,11 +26,10 @@ final class FakeProvider implements AutoCloseable {
     volatile long clockAheadS;
     volatile Map<String, Object> nextClaims = Map.of();
 
-    private final ECKey key;
+    private volatile ECKey key = newKey();
     private final HttpServer server;
 
-    FakeProvider() throws IOException, JOSEException {
-        key = new ECKeyGenerator(Curve.P_256).generate();
+    FakeProvider() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         issuer = "http://127.0.0.1:" + server.getAddress().getPort();
         serve("/keys", () -> new JWKSet(key).toJSONObject());
@@ -61,6 +60,18 @@ final class FakeProvider implements AutoCloseable {
         server.start();
     }
 
+    void replaceKey() {
+        key = newKey();
+    }
+
+    private static ECKey newKey() {
+        try {
+            return new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate();
+        } catch (JOSEException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     long clockS() {
         return System.currentTimeMillis() / 1_000 + clockAheadS;
     }
@@ -69,7 +80,11 @@ final class FakeProvider implements AutoCloseable {
         Map<String, Object> all = new HashMap<>(Map.of("iss", issuer, "iat", clockS(), "exp", clockS() + 300));
         all.putAll(claims);
         try {
-            JWSObject token = new JWSObject(new JWSHeader(JWSAlgorithm.ES256), new Payload(all));
+            JWSObject token = new JWSObject(
+                    new JWSHeader.Builder(JWSAlgorithm.ES256)
+                            .keyID(key.getKeyID())
+                            .build(),
+                    new Payload(all));
             token.sign(new ECDSASigner(key));
             return token.serialize();
         } catch (JOSEException e) {

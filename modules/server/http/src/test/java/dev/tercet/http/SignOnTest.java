@@ -94,6 +94,16 @@ class SignOnTest extends Served {
     }
 
     @Test
+    void aSignInWhoseKeyIsWithdrawnIsToldAtOnceToBeginAgain() throws IOException {
+        JsonNode session = signIn();
+        provider.replaceKey();
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(renew(session, Map.of()).status()).isEqualTo(401);
+        }
+        assertThat(statusWith(signIn().get("token").asText())).isEqualTo(200);
+    }
+
+    @Test
     void aRevokedSignInIsNotRenewed() throws IOException {
         JsonNode session = signIn();
         cluster.revoked.add(tokenOf(session).id());
