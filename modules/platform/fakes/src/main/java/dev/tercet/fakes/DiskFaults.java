@@ -22,6 +22,7 @@ public final class DiskFaults {
     private long reads;
     private long syncMillis;
     private long journalSyncMillis;
+    private long syncsEndMicros;
 
     DiskFaults(Machine machine, Loop loop) {
         this.machine = machine;
@@ -45,10 +46,15 @@ public final class DiskFaults {
         syncMillis = maxMillis;
     }
 
-    /** Ends the errors and the slowness. Damage stays. */
+    /** Ends the errors and the slowness. Damage stays, and a sync that has begun takes its time. */
     public void heal() {
         failing = Set.of();
         slowSyncs(0);
+    }
+
+    /** How long the syncs of files that have begun will still take. */
+    public long syncingMillis() {
+        return Math.max(0, syncsEndMicros - loop.nowMicros()) / 1_000;
     }
 
     /** How many calls have been made to fail so far. */
@@ -130,7 +136,9 @@ public final class DiskFaults {
     }
 
     long nextSyncMicros() {
-        return microsUpTo(syncMillis);
+        long micros = microsUpTo(syncMillis);
+        syncsEndMicros = Math.max(syncsEndMicros, loop.nowMicros() + micros);
+        return micros;
     }
 
     long nextJournalSyncMicros() {

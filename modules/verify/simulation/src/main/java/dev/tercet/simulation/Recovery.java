@@ -13,6 +13,7 @@ final class Recovery {
 
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final long TIMEOUT_MILLIS = 120_000;
+    private static final long AFTER_A_SYNC_MILLIS = 15_000;
 
     /** Status comes from gossip, so for a moment it may still describe the time before the heal. */
     private static final long GOSSIP_MILLIS = 3_000;
@@ -27,15 +28,24 @@ final class Recovery {
         LOG.info("Healing");
         cluster.heal();
         long healedMillis = cluster.now();
+        long limitMillis = Math.max(TIMEOUT_MILLIS, syncingMillis() + AFTER_A_SYNC_MILLIS);
         cluster.orderChanges();
         cluster.sleep(GOSSIP_MILLIS);
         for (Optional<String> lack = lack(healedMillis); lack.isPresent(); lack = lack(healedMillis)) {
-            if (cluster.now() - healedMillis > TIMEOUT_MILLIS) {
+            if (cluster.now() - healedMillis > limitMillis) {
                 throw new Violation(PROMISE, lack.get());
             }
             cluster.sleep(500);
         }
         LOG.info("Recovered after {} ms", cluster.now() - healedMillis);
+    }
+
+    /** A slow sync that began before the heal can last as long as the timeout, and its file is no copy until it ends. */
+    private long syncingMillis() {
+        return cluster.liveMachines().stream()
+                .mapToLong(machine -> machine.disk().syncingMillis())
+                .max()
+                .orElse(0);
     }
 
     /** Until the analysts of every site have seen a fresh T that has passed the moment. */

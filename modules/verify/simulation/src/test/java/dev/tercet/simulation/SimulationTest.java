@@ -2,7 +2,6 @@ package dev.tercet.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.platform.Counter;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -50,9 +49,6 @@ class SimulationTest {
 
     private static final int LEAST_SEEDS = 20;
 
-    /** It shows an open bug, and so runs in a test of its own. */
-    private static final long SEED_WITHOUT_REDUNDANCY = 1_000_033;
-
     @Test
     @DisabledIfSystemProperty(named = "seed", matches = ".+")
     void everyPromiseHoldsUnderEverySeed() {
@@ -61,9 +57,7 @@ class SimulationTest {
         long first = Long.getLong("firstSeed", 0);
         Long count = Long.getLong("seeds");
         LongStream seeds = count == null
-                ? Stream.of(Family.values())
-                        .flatMapToLong(family -> family.seeds(QUICK))
-                        .filter(seed -> seed != SEED_WITHOUT_REDUNDANCY)
+                ? Stream.of(Family.values()).flatMapToLong(family -> family.seeds(QUICK))
                 : LongStream.range(first, first + count);
         List<Simulation.Outcome> outcomes = Seeds.run(seeds, CORES);
         System.out.println(Seeds.summary(outcomes));
@@ -84,16 +78,6 @@ class SimulationTest {
     @DisabledIfSystemProperty(named = "seed", matches = ".+")
     void aSeedRunTwiceLeavesTheSameTrace() {
         assertThat(traces()).isEqualTo(traces()).doesNotHaveDuplicates();
-    }
-
-    @Test
-    @DisabledIfSystemProperty(named = "seed", matches = ".+")
-    @KnownBug(page = "redundancy-late-after-slow-syncs", failsWith = "has not got on its disk all of part")
-    void redundancyReturnsAfterSlowSyncsAndALostSite() {
-        assertThat(Seeds.run(LongStream.of(SEED_WITHOUT_REDUNDANCY), 1)
-                        .getFirst()
-                        .violations())
-                .isEmpty();
     }
 
     private static List<Long> traces() {
