@@ -80,6 +80,9 @@ class TallyFaultsTest {
                             .flatMap(node -> rig.reports(node).stream())
                             .anyMatch(here -> here.part().equals(own.part())
                                     && here.applied() >= rig.progress().watermark()));
+            long due = rig.progress().watermark();
+            rig.world.runFor(1_500);
+            assertThat(rig.reports("b-2")).allMatch(report -> report.applied() >= due);
         }
     }
 

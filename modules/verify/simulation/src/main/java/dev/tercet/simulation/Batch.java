@@ -54,11 +54,8 @@ final class Batch {
     @Nullable
     Long countedFrom;
 
-    /** The latest stamp that its next attempts will allow. */
+    /** The latest stamp that its attempts allow. */
     long notAfter = Long.MAX_VALUE;
-
-    /** Whether an attempt has allowed any stamp. A resend can begin before the first attempt has chosen its limit. */
-    boolean wasSentWithoutLimit;
 
     /** The longest wait for a reply from a node that was running all the while. */
     long longestWaitMillis;

@@ -23,9 +23,7 @@ final class BatchChecks {
     static Stream<String> refusedNeverCounts(History history) {
         return breaches(
                 history,
-                batch -> batch.countedFrom != null
-                        && (batch.wasOnlyRefused()
-                                || (!batch.wasSentWithoutLimit && batch.countedFrom > batch.notAfter)));
+                batch -> batch.countedFrom != null && (batch.wasOnlyRefused() || batch.countedFrom > batch.notAfter));
     }
 
     /** A retry gets the original stamp, and other content under a saved sequence is never accepted. */

@@ -74,6 +74,9 @@ final class Producers {
             if (cluster.scenario.forgets() && cluster.oneIn(ERASURE_ONE_IN)) {
                 batch.erasures = traffic.nextErasures();
             }
+            if (!anonymous && batch.erasures.isEmpty() && cluster.oneIn(DELAYED_ONE_IN)) {
+                batch.notAfter = cluster.now() + cluster.random.nextLong(MAX_DELAY_MILLIS);
+            }
             history.batches.add(batch);
             launch(() -> deliver(batch));
             if (cluster.oneIn(2)) {
@@ -93,7 +96,7 @@ final class Producers {
 
     private void deliver(Batch batch) {
         boolean named = batch.producer != null;
-        if (named && batch.erasures.isEmpty() && cluster.oneIn(DELAYED_ONE_IN)) {
+        if (batch.notAfter != Ingest.ANY_TIME) {
             deliverLate(batch);
             return;
         }
@@ -113,7 +116,6 @@ final class Producers {
 
     /** A proxy holds the request until after its producer has looked it up, and perhaps beyond its {@code not_after}. */
     private void deliverLate(Batch batch) {
-        batch.notAfter = cluster.now() + cluster.random.nextLong(MAX_DELAY_MILLIS);
         cluster.sleep(cluster.random.nextLong(MAX_DELAY_MILLIS));
         lookUp(batch);
         send(batch);
@@ -140,7 +142,6 @@ final class Producers {
     private void send(Batch batch) {
         long sentMillis = cluster.now();
         batch.awaited.add(sentMillis);
-        batch.wasSentWithoutLimit |= batch.notAfter == Long.MAX_VALUE;
         Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()))
                 .withCalledAt(batch.calledAt())
                 .withNotAfter(batch.notAfter);
