@@ -135,4 +135,7 @@ public interface Operations {
      * which is fewer than wanted only if no more are left. Fails with QUOTA_EXCEEDED if none are left.
      */
     long reserveRecords(Token token, long wanted);
+
+    /** Gives back reserved records that this node has not spent, and never will. Fails with IN_DOUBT if it may have. */
+    void returnRecords(Token token, long records);
 }

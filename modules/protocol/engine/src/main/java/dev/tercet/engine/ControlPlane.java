@@ -238,6 +238,11 @@ final class ControlPlane implements Operations {
         return tokens.reserveRecords(token, wanted);
     }
 
+    @Override
+    public void returnRecords(Token token, long records) {
+        tokens.returnRecords(token, records);
+    }
+
     /** Earlier releases accepted a lane's loss in this way. Now it would only cost a site that is running. */
     private void refuseToRetireForALoss(int site) {
         Topology topology = state.record().topology();

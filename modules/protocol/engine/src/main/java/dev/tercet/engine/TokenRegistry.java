@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -96,6 +98,33 @@ final class TokenRegistry {
 
     /** See {@link dev.tercet.api.Operations#reserveRecords}. */
     long reserveRecords(Token token, long wanted) {
+        return changeReserved(token, used -> {
+            long granted = Math.min(wanted, Objects.requireNonNullElse(token.recordsPerDay(), Long.MAX_VALUE) - used);
+            if (granted <= 0) {
+                throw new TercetException(
+                        ErrorCode.QUOTA_EXCEEDED,
+                        "the token of " + token.name() + " has used its quota of " + token.recordsPerDay()
+                                + " records a day; the quota starts again at midnight UTC");
+            }
+            return granted;
+        });
+    }
+
+    /** Those that were reserved yesterday could have been spent today as well. */
+    void returnRecords(Token token, long records) {
+        AtomicBoolean mayBeWritten = new AtomicBoolean();
+        try {
+            changeReserved(token, used -> {
+                mayBeWritten.set(true);
+                return -Math.min(records, used);
+            });
+        } catch (TercetException failure) {
+            throw mayBeWritten.get() ? new TercetException(ErrorCode.IN_DOUBT, failure.getMessage()) : failure;
+        }
+    }
+
+    /** @param changeOf gives the change, from what the token has reserved today */
+    private long changeReserved(Token token, LongUnaryOperator changeOf) {
         while (true) {
             // On the day of an upgrade, the token has reservations in both documents.
             boolean isSpread = format.getAsInt() >= SPREAD_FROM_FORMAT;
@@ -106,21 +135,14 @@ final class TokenRegistry {
             List<Reserved> elsewhere = reservedIn(scheduler.await(other));
             long today = agreedMillis.getAsLong() / DAY_MILLIS;
             Reserved before = entryOf(token, today, all);
-            long used = before.records + entryOf(token, today, elsewhere).records;
-            long granted = Math.min(wanted, Objects.requireNonNullElse(token.recordsPerDay(), Long.MAX_VALUE) - used);
-            if (granted <= 0) {
-                throw new TercetException(
-                        ErrorCode.QUOTA_EXCEEDED,
-                        "the token of " + token.name() + " has used its quota of " + token.recordsPerDay()
-                                + " records a day; the quota starts again at midnight UTC");
-            }
+            long change = changeOf.applyAsLong(before.records + entryOf(token, today, elsewhere).records);
             // Yesterday's entries stay, because around midnight another node may still be in that day.
             List<Reserved> next = Stream.concat(
                             all.stream().filter(entry -> entry.day >= today - 1 && !entry.equals(before)),
-                            Stream.of(new Reserved(token.id(), today, before.records + granted)))
+                            Stream.of(new Reserved(token.id(), today, before.records + change)))
                     .toList();
             if (replace(key, document, new Reservations(next))) {
-                return granted;
+                return change;
             }
         }
     }

@@ -229,6 +229,20 @@ class TokensTest {
     }
 
     @Test
+    void returnedRecordsCanBeReservedAgainButNeverRaiseTheQuota() {
+        Token feed = new Token("1", "feed", Role.INGEST, 0, null, 1_000L);
+        var machine = cluster.world.machine("b-2");
+        var registry = new TokenRegistry(
+                machine.platform().scheduler(), machine.platform().registry(), () -> 0, () -> 10);
+        assertThat(List.of(0L, 400L, 5_000L))
+                .map(returned -> machine.call(() -> {
+                    registry.returnRecords(feed, returned);
+                    return reserveOrZero(registry, feed, 9_000);
+                }))
+                .containsExactly(1_000L, 400L, 1_000L);
+    }
+
+    @Test
     void whatWasReservedBeforeAnUpgradeStillCounts() {
         Token feed = new Token("1", "feed", Role.INGEST, 0, null, 1_000L);
         var machine = cluster.world.machine("b-2");

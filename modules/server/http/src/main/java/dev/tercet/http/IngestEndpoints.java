@@ -131,7 +131,7 @@ final class IngestEndpoints {
                 audit.ingested(
                         exchange.token(), exchange.client(), batch.records().size());
             } else if (charged > 0) {
-                quota.giveBack(exchange.token(), charged);
+                quota.giveBack(exchange.token(), charged, spentMillis.getAsLong());
             }
         }
     }

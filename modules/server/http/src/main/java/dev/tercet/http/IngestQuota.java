@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A node reserves a share of the quota in the registry before it accepts records against it, so the nodes together
  * never accept more than was reserved. It reserves the next share in the background when half is spent, so batches do
- * not wait for the registry. What a node has reserved and not spent is lost when it stops.
+ * not wait for the registry. It returns what it had reserved for a large batch that is refused, since that batch may
+ * next be sent to another node. What a node has reserved and not spent is lost when it stops.
  */
 final class IngestQuota {
     /** A share lasts seven minutes at the quota's average rate, which outlasts an election in the registry. */
@@ -60,15 +61,26 @@ final class IngestQuota {
                     throw new TercetException(
                             ErrorCode.NO_QUORUM, "more of this token's quota could not be reserved in time");
                 }
+                if (account.hasExcess()) {
+                    background.execute(account::returnExcess);
+                }
                 throw e.getCause() instanceof TercetException refusal ? refusal : e;
             }
         }
     }
 
-    /** For a batch that was refused after all. */
-    void giveBack(Token token, int records) {
-        if (token.recordsPerDay() != null) {
-            accountOf(token).add(records);
+    /** For a batch that was refused after all. The refusal waits for the registry only as far as its time allows. */
+    void giveBack(Token token, int records, long spentMillis) {
+        if (token.recordsPerDay() == null) {
+            return;
+        }
+        Account account = accountOf(token);
+        account.add(records);
+        if (account.hasExcess()) {
+            CompletableFuture.runAsync(account::returnExcess, background)
+                    .completeOnTimeout(
+                            null, WAIT_NANOS - TimeUnit.MILLISECONDS.toNanos(spentMillis), TimeUnit.NANOSECONDS)
+                    .join();
         }
     }
 
@@ -102,6 +114,33 @@ final class IngestQuota {
 
         synchronized void add(long records) {
             balance += records;
+        }
+
+        /** Reserving ahead never leads to more than a share and a half. */
+        synchronized boolean hasExcess() {
+            return balance > share + share / 2;
+        }
+
+        void returnExcess() {
+            long excess = takeExcess();
+            try {
+                if (excess > 0) {
+                    operations.returnRecords(token, excess);
+                }
+            } catch (TercetException failure) {
+                add(failure.code().mayHaveLanded() ? 0 : excess);
+            }
+        }
+
+        private synchronized long takeExcess() {
+            if (!hasExcess()) {
+                return 0;
+            }
+            long excess = balance - share;
+            balance = share;
+            // A smaller batch may need some of it at once.
+            refillStartNanos -= RETRY_NANOS;
+            return excess;
         }
 
         private void startRefill(long wanted) {

@@ -330,6 +330,14 @@ final class FakeCluster implements Ingest, Answers, Operations {
         return reserve(token, wanted);
     }
 
+    @Override
+    public synchronized void returnRecords(Token token, long records) {
+        if (!quorum) {
+            throw new TercetException(ErrorCode.NO_QUORUM, "nothing is returned");
+        }
+        reservedRecords -= records;
+    }
+
     private synchronized long reserve(Token token, long wanted) {
         long granted = Math.min(wanted, token.recordsPerDay() - reservedRecords);
         if (!quorum || granted == 0) {

@@ -1,9 +1,9 @@
 package dev.tercet.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Role;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
@@ -42,13 +42,34 @@ class IngestQuotaTest extends Served {
     }
 
     @Test
-    @KnownBug(page = "refused-batch-keeps-the-quota", failsWith = "nothing is reserved")
     void aRefusedBatchCanBeSentToAnotherNode() {
         var token = issuer.issue("feed", Role.INGEST, null, 1_000L).claims();
         IngestQuota first = new IngestQuota(cluster, Runnable::run);
         first.take(token, 600);
-        first.giveBack(token, 600);
+        first.giveBack(token, 600, 0);
         new IngestQuota(cluster, Runnable::run).take(token, 600);
+        assertThat(cluster.reservedRecords).isBetween(600L, 620L);
+    }
+
+    @Test
+    void whatIsTooLittleForOneBatchIsLeftForSmallerOnesElsewhere() {
+        var token = issuer.issue("feed", Role.INGEST, null, 1_000L).claims();
+        IngestQuota first = new IngestQuota(cluster, Runnable::run);
+        first.take(token, 600);
+        assertThatThrownBy(() -> first.take(token, 600)).hasMessageContaining("nothing is reserved");
+        new IngestQuota(cluster, Runnable::run).take(token, 200);
+        first.take(token, 150);
+        assertThat(cluster.reservedRecords).isBetween(950L, 970L);
+    }
+
+    @Test
+    void withoutAQuorumARefusedBatchCanBeSentToTheSameNode() {
+        var token = issuer.issue("feed", Role.INGEST, null, 1_000L).claims();
+        IngestQuota node = new IngestQuota(cluster, Runnable::run);
+        node.take(token, 600);
+        cluster.quorum = false;
+        node.giveBack(token, 600, 0);
+        node.take(token, 600);
         assertThat(cluster.reservedRecords).isBetween(600L, 620L);
     }
 

@@ -123,6 +123,11 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
     }
 
     @Override
+    public void returnRecords(Token token, long records) {
+        bridge.run(backend -> backend.operations().returnRecords(token, records));
+    }
+
+    @Override
     public Releases releases() {
         return bridge.call(backend -> backend.operations().releases());
     }
