@@ -6,6 +6,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.HostedParts;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.TercetException;
@@ -82,6 +83,20 @@ class RestartTest {
                 .isNotEmpty()
                 .allMatch(count -> count.equals(before) || count.watermark() > before.watermark());
         assertThat(afterwards).map(Answers.Count::watermark).isSorted();
+    }
+
+    @Test
+    @KnownBug(page = "no-local-answers-after-a-start", failsWith = "a local answer during the cut")
+    void aLoneSiteGivesLocalAnswersAgainAfterALossOfPower() {
+        cluster.grow(5);
+        world.cutSite(1);
+        world.runFor(3_000);
+        Answers.Count before = localCount().orElseThrow();
+        world.machines(1).forEach(Machine::losePower);
+        world.machines(1).forEach(cluster::start);
+        world.runFor(1_000);
+
+        assertThat(localCount()).as("a local answer during the cut").contains(before);
     }
 
     private Optional<Answers.Count> localCount() {
