@@ -1,11 +1,13 @@
-# Status does not say that an overload is being refused
-
-**This bug is open.**
+# Status did not say that an overload was being refused
 
 **Found by** a tester, in Chromium against real processes. Batches got 429, while Operations said only that counting was behind, and that the fullest queue was under 1%.
 
-**Cause.** `shortages` in status lists full disks and buffers. A lane that refuses because counting is behind tells nobody but the sender and its own metrics.
+**Cause.** `shortages` in status listed full disks and buffers. A lane that refused because counting was behind told nobody but the sender and its own metrics.
 
-**So far.** While counting is behind, the console says that records beyond what can be counted are refused, and what to do. It cannot say whether any are. A lane's report could carry the time of its last refusal, which has not been tried.
+**Fix.** A lane's report says whether its leader has refused a batch for that reason in the last five seconds, and status at every node names the site. The console, `tercet status` and the log show that like any shortage. `status --wait` does not wait for it to end, since that is up to the producers.
 
-**Test.** `ShortagesTest.statusSaysThatAnOverloadIsBeingRefused`, which is marked `@KnownBug`.
+**What failed.** The console first got only a sentence saying that records may be refused while counting is behind. It could not say whether any were, and said nothing of refusals that keep T fresh.
+
+**Test.** `ShortagesTest.statusSaysThatAnOverloadIsBeingRefused`.
+
+**Cost.** One byte at the end of a lane's report, which a node of format 9 skips.

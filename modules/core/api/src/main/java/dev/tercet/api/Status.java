@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param now the time that the sites agree on
  * @param heldBackBy what keeps T from being fresh; empty when nothing does
  * @param repairs what has fewer verified copies than it should; empty when redundancy is whole
- * @param shortages the disks, buffers and machines for lack of which batches are refused
+ * @param shortages the disks, buffers, machines and speed for lack of which batches are refused
  * @param moves the replicas that are being copied, or are waiting for their turn
  */
 public record Status(
@@ -33,6 +33,8 @@ public record Status(
         List<Node> nodes,
         List<Buffer> buffers,
         List<Link> links) {
+    /** The shortage of an overload is these words and a site's name. Unlike the others, it is no fault of the cluster. */
+    public static final String OVERLOAD = "more than can be counted is being sent to ";
 
     /** The percent of its time that the busiest leader is idle. The cluster falls behind when there is none left. */
     public OptionalInt reservePercent() {

@@ -183,8 +183,8 @@ final class Rig implements AutoCloseable {
         EdgeCodec codec = new EdgeCodec(membership.state().homes());
         membership
                 .reporter()
-                .lanes(() -> List.of(
-                        new LaneReport(site, 0, 1, sealed(site), 0, 0, LANE_NODES.get(1 - site), true, List.of())));
+                .lanes(() -> List.of(new LaneReport(
+                        site, 0, 1, sealed(site), 0, 0, LANE_NODES.get(1 - site), true, List.of(), false)));
         feeds.offer(platform.scope(), FeedId.lane(site, 0), (after, tags, _) -> {
             assertThat(tags >>> SmallHeap.TAG & 1)
                     .as("a reader asks for the mark that decides its passes")

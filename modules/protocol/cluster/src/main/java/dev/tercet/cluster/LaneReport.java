@@ -10,6 +10,7 @@ import java.util.List;
  * @param records acknowledged since this node became its leader
  * @param partner the node that has the second copy
  * @param laggards the nodes that have lately been slow to store their copies
+ * @param isOverloaded whether its leader has lately refused a batch because counting is behind
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record LaneReport(
@@ -21,4 +22,5 @@ public record LaneReport(
         long records,
         String partner,
         boolean redundant,
-        List<String> laggards) {}
+        List<String> laggards,
+        boolean isOverloaded) {}

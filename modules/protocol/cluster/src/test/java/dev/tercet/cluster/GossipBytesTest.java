@@ -18,7 +18,7 @@ class GossipBytesTest {
                 "a-1",
                 1,
                 2,
-                List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true, List.of("a-2"))),
+                List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true, List.of("a-2"), false)),
                 List.of(new LaneWait(1, 0, List.of("b-2"), false)),
                 List.of(new GraphReport(
                         part, GraphReport.State.READY, 4, 5, 6, 7, 8, 9, 10, new Lead(Lead.Role.BOTH_SITES, 12, 11))),
@@ -44,10 +44,19 @@ class GossipBytesTest {
         assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(packed)), """
                 9f63612d310007bf6776657273696f6e016977617465726d61726b0268617263686976656404686469737075746564f5
                 687363686564756c659f00008100ffff819f63612d310102065837010203020802020708090a030c0b01020303020106040708
+                090a02000a6772617068732f322d3302020764616d6167656409013400000058549f63612d310102819f000102030405
+                63622d31f58163612d32f4ff819f01008163622d32f4ff808080030424685354455050494e478206070881019f8163612d3282001828
+                ff63312e329f8201020304ff0501ffffff
+                """);
+        String ofFormat9 = """
+                9f63612d310007bf6776657273696f6e016977617465726d61726b0268617263686976656404686469737075746564f5
+                687363686564756c659f00008100ffff819f63612d310102065837010203020802020708090a030c0b01020303020106040708
                 090a02000a6772617068732f322d3302020764616d6167656409013400000058539f63612d310102819f000102030405
                 63622d31f58163612d32ff819f01008163622d32f4ff808080030424685354455050494e478206070881019f8163612d3282001828
                 ff63312e329f8201020304ff0501ffffff
-                """);
+                """;
+        Gossip.News old = Wire.decode(HexFormat.of().parseHex(ofFormat9.replace("\n", "")), Gossip.News.class);
+        assertThat(old.reports().getFirst().unpack()).usingRecursiveComparison().isEqualTo(report);
     }
 
     @Test

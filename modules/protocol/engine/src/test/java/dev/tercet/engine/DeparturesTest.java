@@ -49,8 +49,8 @@ class DeparturesTest {
         machine.run(() -> {
             node.reporter().lanes(() -> {
                 boolean hasMoved = machine.site() < 2 || hasLastLaneMoved;
-                return List.of(
-                        new LaneReport(machine.site(), 0, 1, 9, 0, 0, hasMoved ? "a-2" : LEAVER, hasMoved, List.of()));
+                return List.of(new LaneReport(
+                        machine.site(), 0, 1, 9, 0, 0, hasMoved ? "a-2" : LEAVER, hasMoved, List.of(), false));
             });
             node.start();
         });

@@ -60,7 +60,7 @@ class DecoderFuzzTest {
                         "a-1",
                         1,
                         2,
-                        List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true, List.of())),
+                        List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true, List.of(), false)),
                         List.of(new LaneWait(0, 1, List.of("b-2"), false)),
                         List.of(new GraphReport(part, GraphReport.State.READY, 1, 2, 3, 4, 5, 6, 7)),
                         List.of(),

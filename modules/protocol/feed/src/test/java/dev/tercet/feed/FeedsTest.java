@@ -138,7 +138,9 @@ class FeedsTest {
         EpochBuffer buffer = new EpochBuffer(platform, 0);
         byte[] payload = Sections.of(0, new byte[20_000], 20_000);
         feeds.offer(platform.scope(), LANE, buffer);
-        membership.reporter().lanes(() -> List.of(new LaneReport(0, 0, 1, sealed, 0, 0, "c-1", true, List.of())));
+        membership
+                .reporter()
+                .lanes(() -> List.of(new LaneReport(0, 0, 1, sealed, 0, 0, "c-1", true, List.of(), false)));
         while (true) {
             platform.scheduler().sleep(100);
             buffer.append(new Chunk(++sealed, List.of(new Chunk.Item(sealed, payload))));

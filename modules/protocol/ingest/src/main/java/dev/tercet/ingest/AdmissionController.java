@@ -274,6 +274,10 @@ final class AdmissionController {
         refusingUntilMillis = scheduler.monotonicMillis() + tuning.periodMillis;
     }
 
+    boolean hasRefusedLately() {
+        return scheduler.monotonicMillis() < refusingUntilMillis;
+    }
+
     /**
      * While this is true, a batch that is over the limit is refused at once instead of being held. It ends a period after
      * T has caught up, whatever is refused meanwhile, or a producer's own retries would keep it out.

@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Diagnosis;
@@ -118,6 +119,13 @@ final class ClusterHealth {
                             .name(state.record().topology()))
                     .forEach(lane -> found.add("the buffer of lane " + lane + " is full"));
         }
+        peers.liveReports().stream()
+                .flatMap(report -> report.lanes().stream())
+                .filter(lane ->
+                        lane.isOverloaded() && lane.site() < state.record().sites())
+                .map(lane -> Status.OVERLOAD + state.record().topology().siteName(lane.site()))
+                .distinct()
+                .forEach(found::add);
         return found;
     }
 

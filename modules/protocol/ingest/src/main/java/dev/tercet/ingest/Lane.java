@@ -194,7 +194,8 @@ final class Lane {
                 records,
                 log.partner(),
                 redundant,
-                laggards.recent());
+                laggards.recent(),
+                health.controller.hasRefusedLately());
     }
 
     /**

@@ -3,7 +3,7 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
-import dev.tercet.fakes.KnownBug;
+import dev.tercet.api.Status;
 import dev.tercet.fakes.Topologies;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,6 @@ class ShortagesTest {
     }
 
     @Test
-    @KnownBug(page = "status-hides-an-overloads-refusals", failsWith = "the shortages in status")
     void statusSaysThatAnOverloadIsBeingRefused() {
         cluster.world.runFor(10_000);
         cluster.millisPerBatch = 1_000;
@@ -33,6 +32,11 @@ class ShortagesTest {
         assertThat(replies).anyMatch(CompletableFuture::isCompletedExceptionally);
         assertThat(cluster.world.machine("b-1").call(cluster.nodes.get("b-1").lanes()::shortages))
                 .as("the shortages in status")
-                .isNotEmpty();
+                .containsExactly(Status.OVERLOAD + "a");
+
+        cluster.millisPerBatch = 0;
+        cluster.world.runFor(15_000);
+        assertThat(cluster.world.machine("b-1").call(cluster.nodes.get("b-1").lanes()::shortages))
+                .isEmpty();
     }
 }

@@ -90,7 +90,7 @@ final class StatusCommand implements Callable<Integer> {
     private static boolean isHealthy(Status status) {
         return status.state() == Status.State.FRESH
                 && status.redundant()
-                && status.shortages().isEmpty()
+                && status.shortages().stream().allMatch(shortage -> shortage.startsWith(Status.OVERLOAD))
                 && status.moves().isEmpty();
     }
 
