@@ -10,8 +10,8 @@ A site was cut off, came back, and was cut off again some seconds later. For the
 
 Falling back to an older epoch only during the second cut would not do: one answer at the new T, fetched from another site between the cuts, forbids every older one. Making T wait for the returning site would make all sites' answers stale for the sake of one.
 
-**Cost.** At a site that is catching up, local answers are older than default ones. A local question whose `min_watermark` is well ahead of the site is still answered at T, if other sites can be asked. Making it wait for its timeout first was tried, and only made such clients slow.
+**Cost.** At a site that is catching up, local answers are older than default ones. A local question whose `min_watermark` is ahead of the site [waits for it](one-watch-ended-local-answers.md).
 
-**What is left.** After such an answer, or if the site needs longer to catch up, a second cut still finds it without a tally at the last answer's epoch.
+**What is left.** If a node restarts meanwhile, or the site needs longer to catch up, a second cut still finds it without a tally at the last answer's epoch.
 
 **Test.** `HealedCutTest.aSiteThatIsCutOffAgainBeforeItHasCaughtUpGivesLocalAnswers`.

@@ -1,17 +1,22 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HealedCutTest {
     @Test
@@ -28,8 +33,9 @@ class HealedCutTest {
         }
     }
 
-    @Test
-    void aSiteThatIsCutOffAgainBeforeItHasCaughtUpGivesLocalAnswers() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteThatIsCutOffAgainBeforeItHasCaughtUpGivesLocalAnswers(boolean hasAClientSeenT) {
         try (Cluster cluster = withACutOffSite()) {
             List<Long> answered = new ArrayList<>(List.of(localWatermark(cluster)));
             cluster.world.heal();
@@ -39,6 +45,15 @@ class HealedCutTest {
                 answered.add(localWatermark(cluster));
             }
 
+            if (hasAClientSeenT) {
+                long seen = cluster.call("b-1", engine -> engine.operations().status())
+                        .watermark();
+                assertThatThrownBy(() ->
+                                cluster.call("b-1", engine -> engine.answers().count(new Moment(true, seen, null, 0))))
+                        .isInstanceOfSatisfying(
+                                TercetException.class,
+                                refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.WATERMARK_BEHIND));
+            }
             cluster.world.cutSite(1);
             for (int second = 0; second < 100; second++) {
                 cluster.world.runFor(1_000);

@@ -11,6 +11,7 @@ import dev.tercet.platform.Scheduler;
  * The epoch at which this node gives local answers. That is T, except after an outage: a site that returns hears of the new
  * T long before its tallies have reached it. An answer at that T could never be followed by an older one, so if the links
  * failed again, there would be none at all. Local answers therefore go no further than the site's own tallies meanwhile.
+ * A question whose minimum is later waits for them, since its answer would bind all other clients.
  */
 final class LocalWatermark {
     private final Scheduler scheduler;
@@ -29,18 +30,12 @@ final class LocalWatermark {
     /** Returns the epoch of an answer, which is before the needed one if the time has run out. */
     long await(long needed, long timeoutMillis) {
         Caller caller = scheduler.caller();
-        state.changed().await(() -> epochFor(needed) >= needed || caller.hasGone(), timeoutMillis);
-        long epoch = epochFor(needed);
+        state.changed().await(() -> latest() >= needed || caller.hasGone(), timeoutMillis);
+        long epoch = latest();
         if (epoch >= needed) {
             given = epoch;
         }
         return epoch;
-    }
-
-    /** A client that has seen a later T elsewhere is not kept waiting. One that only follows this node's answers is. */
-    private long epochFor(long needed) {
-        long latest = latest();
-        return needed > latest + 1 && !isCutOff() ? state.progress().watermark() : latest;
     }
 
     long latest() {

@@ -65,7 +65,7 @@ public final class ApiServer implements AutoCloseable {
     private final AuditCounts auditCounts;
     private final Metrics metrics;
     private final RecentStatus status;
-    private final Ticker ticker;
+    private final WatchEndpoint watches;
     private final Server server;
     private final ServerConnector connector;
 
@@ -76,7 +76,6 @@ public final class ApiServer implements AutoCloseable {
                 new AuditQuota(limits.auditBytesPerDay(), () -> (double) disk.getUsableSpace() / disk.getTotalSpace());
         audit = new AuditLog(options.auditFolder(), auditQuota, InstantSource.system());
         auditCounts = new AuditCounts(audit);
-        ticker = new Ticker(backend.answers());
         Connections connections = new Connections(limits.connections(), limits.timeoutMs());
         status = new RecentStatus(backend.operations());
         metrics = new Metrics(status, connections);
@@ -93,7 +92,8 @@ public final class ApiServer implements AutoCloseable {
         routes.add(new SignInEndpoint(gate).route());
         routes.add(WrittenNumber.route());
         routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());
-        routes.add(new WatchEndpoint(backend.answers(), ticker, status, reads, metrics, limits).route());
+        watches = new WatchEndpoint(backend.answers(), status, reads, metrics, limits);
+        routes.add(watches.route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
         routes.addAll(new PrivacyEndpoints(backend.privacy(), backend.alerts(), audit).routes());
         routes.addAll(new TokenEndpoints(backend.operations(), gate, audit, metrics).routes());
@@ -172,7 +172,7 @@ public final class ApiServer implements AutoCloseable {
     /** Drops the connections. A batch in flight gets no reply, so its outcome is unknown. */
     @Override
     public void close() throws IOException {
-        try (ticker) {
+        try (watches) {
             server.stop();
         } catch (Exception e) {
             throw new IOException("the HTTP server did not stop cleanly", e);

@@ -17,12 +17,15 @@ final class Ticker implements AutoCloseable {
     record Reading<T>(T answer, boolean local) {}
 
     private final Answers answers;
+    private final boolean isForLocalWatchers;
     private final Thread poller;
     private Reading<Answers.Count> latest = new Reading<>(new Answers.Count(-1, 0, 0), false);
     private int waiting;
 
-    Ticker(Answers answers) {
+    /** @param isForLocalWatchers whether it must never be ahead of this node's local answers */
+    Ticker(Answers answers, boolean isForLocalWatchers) {
         this.answers = answers;
+        this.isForLocalWatchers = isForLocalWatchers;
         this.poller = Thread.ofPlatform().daemon().name("ticker").start(this::poll);
     }
 
@@ -69,7 +72,8 @@ final class Ticker implements AutoCloseable {
             while (true) {
                 Moment next = new Moment(false, awaitWatchers() + 1, null, WAIT_MS);
                 try {
-                    publish(read(answers::count, next));
+                    Reading<Answers.Count> count = read(answers::count, next);
+                    publish(isForLocalWatchers && !count.local() ? asLocal(count.answer(), next) : count);
                 } catch (RuntimeException e) {
                     // Watchers notice the silence, and say what holds T back.
                     Thread.sleep(RETRY_MS);
@@ -78,6 +82,12 @@ final class Ticker implements AutoCloseable {
         } catch (InterruptedException closed) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** A local answer that has reached the confirmed T is as good as a default one. */
+    private Reading<Answers.Count> asLocal(Answers.Count confirmed, Moment next) {
+        Answers.Count here = answers.count(new Moment(true, next.minWatermark(), null, next.timeoutMs()));
+        return new Reading<>(here, here.watermark() < confirmed.watermark());
     }
 
     private synchronized long awaitWatchers() throws InterruptedException {

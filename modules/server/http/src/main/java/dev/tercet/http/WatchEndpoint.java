@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * before it, or the Last-Event-ID. So the events cover time without gaps, and a client that was slow or away gets one
  * longer step in place of a queue.
  */
-final class WatchEndpoint {
+final class WatchEndpoint implements AutoCloseable {
     /** A watch looks its subscribers up at every advance of T, so it takes one more place for this many of them. */
     private static final int NUMBERS_PER_WATCHER = 50;
 
@@ -34,16 +34,17 @@ final class WatchEndpoint {
     private record Frozen(long watermark, List<Status.Cause> heldBackBy) {}
 
     private final Answers answers;
-    private final Ticker ticker;
+    private final Ticker defaultTicker;
+    private final Ticker localTicker;
     private final RecentStatus status;
     private final ReadAudit audit;
     private final Quota watchers;
     private final long frozenMs;
 
-    WatchEndpoint(
-            Answers answers, Ticker ticker, RecentStatus status, ReadAudit audit, Metrics metrics, Limits limits) {
+    WatchEndpoint(Answers answers, RecentStatus status, ReadAudit audit, Metrics metrics, Limits limits) {
         this.answers = answers;
-        this.ticker = ticker;
+        this.defaultTicker = new Ticker(answers, false);
+        this.localTicker = new Ticker(answers, true);
         this.status = status;
         this.audit = audit;
         this.watchers = metrics.quota("watchers", limits.watchers());
@@ -53,6 +54,12 @@ final class WatchEndpoint {
     Route route() {
         return Route.get("/v1/watch", this::watch, Role.ANALYST, Role.SERVICE)
                 .taking("numbers", "consistency", "min_watermark", "timeout_ms");
+    }
+
+    @Override
+    public void close() {
+        defaultTicker.close();
+        localTicker.close();
     }
 
     private void watch(Exchange exchange) throws IOException {
@@ -70,7 +77,13 @@ final class WatchEndpoint {
                     new Ticker.Reading<>(answers.count(firstMoment(moment, resumed)), moment.local());
             try (OutputStream out = exchange.stream("text/event-stream")) {
                 out.write(": watching\n\n".getBytes(StandardCharsets.UTF_8));
-                new Watch(out, numbers, first.answer().watermark(), resumed).run(first, () -> isStillAllowed(exchange));
+                new Watch(
+                                moment.local() ? localTicker : defaultTicker,
+                                out,
+                                numbers,
+                                first.answer().watermark(),
+                                resumed)
+                        .run(first, () -> isStillAllowed(exchange));
             }
         } catch (InterruptedException e) {
             throw new InterruptedIOException("the node is stopping");
@@ -94,6 +107,7 @@ final class WatchEndpoint {
     }
 
     private final class Watch {
+        private final Ticker ticker;
         private final OutputStream out;
         private final List<Long> numbers;
         /** Where the next advance starts, or null before the first of a new watch. */
@@ -103,7 +117,8 @@ final class WatchEndpoint {
         /** The highest T that is known to have been reached. A Last-Event-ID is only the client's word. */
         private long reached;
 
-        Watch(OutputStream out, List<Long> numbers, long watermark, @Nullable Long resumed) {
+        Watch(Ticker ticker, OutputStream out, List<Long> numbers, long watermark, @Nullable Long resumed) {
+            this.ticker = ticker;
             this.out = out;
             this.numbers = numbers;
             this.since = resumed;

@@ -38,6 +38,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     volatile Runnable onRoomCheck = () -> {};
     volatile Consumer<BooleanSupplier> onQuestion = _ -> {};
     volatile boolean hasRoom = true;
+    volatile long localLimit = Long.MAX_VALUE;
     volatile boolean quorum = true;
     volatile CompletableFuture<Void> registryAnswers = CompletableFuture.completedFuture(null);
     volatile long spentBeforeLookUpMillis;
@@ -118,7 +119,10 @@ final class FakeCluster implements Ingest, Answers, Operations {
 
     @Override
     public Count count(Moment moment) {
-        long at = resolve(moment);
+        long at = Math.min(resolve(moment), moment.local() ? localLimit : Long.MAX_VALUE);
+        if (at < moment.minWatermark() && moment.at() == null) {
+            throw new TercetException(ErrorCode.WATERMARK_BEHIND, "the site is catching up");
+        }
         return new Count(at, 2 * at, 3 * at);
     }
 

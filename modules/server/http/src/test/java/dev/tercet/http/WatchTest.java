@@ -84,6 +84,24 @@ class WatchTest extends Served {
     }
 
     @Test
+    void aLocalWatchIsNeverAheadOfLocalAnswers() throws Exception {
+        cluster.localLimit = START + 100;
+        try (Wiretap wire = connect().send(Wiretap.head("GET /v1/watch?consistency=local", operator))) {
+            wire.replyHead();
+            next(wire, "advance");
+            cluster.advance(20_000);
+            JsonNode behind = next(wire, "advance");
+            assertThat(span(behind)).containsExactly(START, START + 100);
+            assertThat(behind.get("local").asBoolean()).isTrue();
+
+            cluster.localLimit = Long.MAX_VALUE;
+            JsonNode caughtUp = next(wire, "advance");
+            assertThat(span(caughtUp)).containsExactly(START + 100, START + 20_000);
+            assertThat(caughtUp.get("local").asBoolean()).isFalse();
+        }
+    }
+
+    @Test
     void waitsForASubscribersSiteRatherThanLeaveARowOut() throws Exception {
         cluster.talliesReachable = false;
         try (Wiretap wire = watch(operator)) {
