@@ -9,8 +9,17 @@ Only the receipts of the last two seconds before a failover are counted for nobo
 
 **Test.** `ReceiptsTest.aTokenLeavesRoomForOtherTokensWhateverNamesItUses`, `aProducerLeavesRoomForTheOthersOnItsToken` and `theNextLeaderKnowsWhoseTheReceiptsAre`.
 
-**Still open.** A client that keeps changing its name blocks the others on its own token, and any ingest token can use up another producer's sequences. Neither fix was tried.
-A lane cannot tell a new name from a new producer. Names could belong to tokens, but a producer's resends must still be recognised after its token has been renewed.
+**Still open.** A client that keeps changing its name blocks the others on its own token, and any ingest token can use up another producer's sequences. No batch is lost, since the refusal is explicit. Our clients' default names are random, so no other token knows them.
+
+The first half has no cure within one token, since a lane cannot tell a new name from a new producer. For the second we designed three, and built none:
+
+| Cure | Why not |
+|---|---|
+| A name belongs to the first token that uses it. | A producer whose token is replaced, or a Kafka partition that moves to another source, would be refused for two hours. A thief who comes first still blocks the name. |
+| It belongs to that token only while it is in use. | A thief who takes the name during a pause then blocks all of the producer's batches, and not only some sequences. |
+| Other content from another token is saved as a batch of its own. | A look-up names only the producer and sequence, so it would call one token's unsaved batch saved. Two programs that share a name by mistake would no longer be told. A batch could also pass for a resend, and so escape its quota and the limit on costs. |
+
+A real cure needs the token's name in a batch's address, which changes the public API.
 In `ReceiptsTest`, `aProducerThatKeepsChangingItsNameLeavesRoomOnItsToken` and `anotherTokenCannotUseUpAProducersSequences` are expected to fail.
 
 **Cost.** The receipts' records have version 2, and version 1 is still read. A receipt takes two more bytes of heap. The message that hands a batch to its leader has changed.

@@ -305,7 +305,9 @@ final class Lane {
         Optional<ReceiptTable.Receipt> receipt = receipts().find(batch);
         if (contentHash
                 != (first != null ? first.contentHash : receipt.orElseThrow().contentHash())) {
-            throw new TercetException(ErrorCode.CONFLICT, "this producer has used this sequence for other records");
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "this producer has used this sequence for other records; give each program a producer's name of its own, and let its sequences rise");
         }
         return first != null
                 ? awaitSaved(first.append, deadline)
