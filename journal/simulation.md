@@ -126,8 +126,7 @@ Seeds that pass say nothing about code that they never reach, so `SimulationTest
 pages, 368 copied a shard, 260 gave up a dead node, and 127 gave triples to another duty. All of them rewrote a shard, but that says little, since every shard
 gets an empty first file in that way.
 
-A salvage is the rarest. It was reached by 24 seeds when there were 40 of upkeep, and then by only 16. The likely cause is that storing replicas take their files from the hot ones, and equal files mend each other without it.
-With 64 it was 24 again. But every change to the protocol draws the seeds anew, and at that share about one draw in eight would fall short of 20. With 88 it is one in a thousand.
+Every seed of upkeep aims at a salvage, and [at least half must reach one](bugs/seeds-hid-that-salvages-had-become-rare.md).
 
 ## Can it fail?
 

@@ -99,8 +99,8 @@ final class UpkeepActs {
     }
 
     /**
-     * The oldest file of each shard loses its first page, and the others their last. The oldest one's log reaches all
-     * the others' epochs, so every entry is still somewhere.
+     * The oldest file of each shard and its copies lose their first page, and the others their last. The oldest one's
+     * log reaches all the others' epochs, so every entry is still somewhere.
      */
     void damageEveryFileOfAShard() {
         // Files of one epoch have the same pages, and mend each other without a salvage.
@@ -110,8 +110,11 @@ final class UpkeepActs {
         }
         announce(faults.cutPower(cluster.liveMachines()));
         for (List<ShardFile> files : shardsToDamage()) {
-            flipBit(files.getFirst(), Disk.BLOCK_BYTES);
-            files.stream().skip(1).forEach(file -> flipBit(file, sizeOf(file) - Disk.BLOCK_BYTES));
+            ShardFile oldest = files.getFirst();
+            for (ShardFile file : files) {
+                boolean isOldest = areOfOneEpoch(files) ? file.equals(oldest) : file.epoch() == oldest.epoch();
+                flipBit(file, isOldest ? Disk.BLOCK_BYTES : sizeOf(file) - Disk.BLOCK_BYTES);
+            }
         }
     }
 

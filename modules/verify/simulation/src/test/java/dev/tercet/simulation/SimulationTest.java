@@ -71,6 +71,9 @@ class SimulationTest {
                     .allSatisfy(counter -> assertThat(Seeds.reaching(counter, outcomes))
                             .as("seeds with %s", counter)
                             .isGreaterThanOrEqualTo(LEAST_SEEDS));
+            assertThat(Seeds.reaching(Counter.SHARD_SALVAGES, outcomes))
+                    .as("seeds with a salvage, which every seed of upkeep aims at")
+                    .isGreaterThanOrEqualTo(Family.UPKEEP.seeds(false).count() / 2);
         }
     }
 
