@@ -28,7 +28,7 @@ No new comparison was needed: the graphs' running checksums cover the changes, a
 
 | Option | Why not (reasoned) |
 |---|---|
-| Copy the epoch, rewind, and compute it again | A difference then halts the shadow's node, which may be the one that is right, and answers go on. That still happens if one chunk of changes reaches past the sample |
+| Copy the epoch, rewind, and compute it again | A difference then halted the shadow's node, which may be the one that is right, and answers went on. It [now begins a dispute](bugs/sample-halted-the-sound-site.md), since one chunk of changes can reach past the sample anyway |
 | Compare the credits byte for byte | Nothing promises equal bytes from different passes, and a false dispute stops all answers |
 | A sample at a different moment for each duty | T would pause five times a minute, and not once |
 

@@ -247,7 +247,8 @@ public final class PartStore implements AutoCloseable {
 
     /**
      * Logs what is staged, perhaps nothing, as this epoch, and the epochs between the position and it as empty. What the
-     * log already has is compared instead, and a difference halts the node. It may wait for a rewrite to free memory.
+     * log already has is compared instead, and a difference makes the replica {@linkplain #disagrees disagree}. It may
+     * wait for a rewrite to free memory.
      *
      * @return the bytes that the epoch's changes take in the log
      * @throws TercetException DISK_FULL, after which the caller seeks and tries again
@@ -428,8 +429,11 @@ public final class PartStore implements AutoCloseable {
                                         logged.getFirst().payload(),
                                         computed.getFirst().payload()));
         if (!agrees) {
-            throw scheduler.halt(folder + " has computed other changes than it had logged, after epoch " + after
-                    + " and through " + through);
+            // The log may be a copy of another site's wrong results. A halt would leave those to be answered.
+            String what = "it has computed other changes than it had logged, after epoch " + after + " and through "
+                    + through;
+            replica.comparer.noteDifference(what);
+            throw incomplete(replica, new IllegalStateException(what));
         }
         return true;
     }

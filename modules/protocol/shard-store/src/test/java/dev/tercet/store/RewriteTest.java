@@ -253,7 +253,7 @@ class RewriteTest {
     }
 
     @Test
-    void aReplicaThatComputesSomethingElseThanItLoggedHalts() {
+    void aReplicaThatComputesSomethingElseThanItLoggedDisagrees() {
         try (Rig rig = new Rig(6, true).start()) {
             rig.world.runFor(10_000);
             rig.setFlowing(false);
@@ -265,7 +265,8 @@ class RewriteTest {
             });
             rig.resume("a-1");
             rig.world.runFor(1_000);
-            assertThat(rig.machine("a-1").haltReason().orElseThrow()).contains("other changes than it had logged");
+            assertThat(rig.machine("a-1").haltReason()).isEmpty();
+            assertThat(rig.store("a-1").disagrees()).isTrue();
         }
     }
 
