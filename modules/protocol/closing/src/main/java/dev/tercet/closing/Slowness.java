@@ -155,9 +155,18 @@ public final class Slowness {
                 .toArray();
         long usual = others.stream()
                 .filter(other -> other.part.equals(own.part) && tuning.slowerFactor * other.bytes >= own.bytes)
-                .mapToLong(Effort::millis)
+                .mapToLong(other -> millisForTheSameWork(other, own))
                 .reduce(mates.length == 0 ? -1 : mates[mates.length / 2], Math::max);
         return usual < 0 ? own.millis : usual;
+    }
+
+    /**
+     * A leader that falls behind does less in a spell than the one at the other site. At least half of that one's time
+     * counts, since work is reported only when an epoch ends.
+     */
+    private long millisForTheSameWork(Effort other, Effort own) {
+        double share = (double) own.bytes / Math.max(1, other.bytes);
+        return other.bytes <= own.bytes ? other.millis : (long) (other.millis * Math.max(share, 0.5));
     }
 
     private boolean gainsNothing(List<Effort> all) {
