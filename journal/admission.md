@@ -10,8 +10,7 @@ A batch waits in its lane's queue (`LaneGate`), without a stamp, until counting,
 
 **Counting has room while the lane's records above T are fewer than T passes in 3.5 s** (`BacklogLimit`). The speed is
 measured from the arrival of the newest counted batch up to now, so it fades while T stands still and is not overstated
-when T jumps. Whatever its speed, a lane may hold 10,000 records. That shrinks to 1,000 [after a stop](bugs/fresh-and-stale-again-after-a-stop.md), and [in an overload that keeps T over 10 s old](bugs/least-backlog-on-slow-machines.md). An idle lane has no measured speed, so for 4 s it may hold [150,000](bugs/first-allowance-too-large.md)
-records for each thread beyond two (2 million at most, and at least [its share of 100,000](bugs/cold-lanes-let-in-too-much.md)), [unless its node is refusing](bugs/moved-lane-taken-for-idle.md). Quieter lanes may hold up to 7.5 s of work, so they
+when T jumps. An idle lane has no measured speed, and [begins with 1,000 records](seen-counted.md). That least backlog grows to 10,000 as records are counted in time, and shrinks again [in an overload that keeps T over 10 s old](bugs/least-backlog-on-slow-machines.md). Quieter lanes may hold up to 7.5 s of work, so they
 grow at the busier lanes' cost until the shares are even, and a site that keeps to its usual rate is not refused for another's backlog.
 
 The time for which T stands still beyond its usual half second counts three times in that speed. While it counted twice, `AdmissionTest`'s sudden slowing by thirty times passed only narrowly, and a change in the order in which tasks wake took T to 15.4 s. It is now 13.6 s.

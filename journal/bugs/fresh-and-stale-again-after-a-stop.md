@@ -7,8 +7,8 @@ T had caught up after a loss of power, and was then up to 15.9 s old for 3 s. A 
 **Cause.** The lanes take batches as soon as they have started, while the replicas are still counting what came before the stop. Each took 10,000 records or more, since its producers had kept many.
 When the older records are done, T leaps over the stop to the moment of the start, and cold nodes count the new ones in uneven steps. If T is just under 15 s old at one of those steps, it is stale again before the next.
 
-**Partly fixed.** While T is working its way over a stop and is 10 s old or more, a lane holds only what it has measured that it can count, or else 1,000 records, and takes one more batch every 5 s (`AdmissionController.wantsATrickle`). So T has little to stand on after its leap.
-That lasts for a minute after each start or stall of the lane's node, even if no other node has stopped. It does not apply while a site is missing or the others have counted on without one.
+**Partly fixed.** While T is working its way over a stop and is 10 s old or more, a lane holds only what it has measured that it can count, or else 1,000 records, and takes one more batch every 5 s. So T has little to stand on after its leap.
+That was a rule of its own at first. Now [every lane begins so](../seen-counted.md).
 On the simulated runtime, twelve recoveries of different lengths were flooded with small batches. T had become stale again in two, and now does in none. It is also fresh up to 9 s sooner.
 
 **Still open.** Each lane must acknowledge a batch within every 15 s, and T stands while that batch is counted. Whatever that takes, some length of the recovery makes T just fresh at that moment.

@@ -14,6 +14,6 @@ repeats cost next to nothing to count, and because a simulated node has one thre
 **Fix.** A node that is refusing batches grants no initial allowance. In virtual time, with 16 threads, T's greatest age fell from 22.5 s to 4.8 s.
 In three more runs of the real test the burst was gone, and the stalest answers were 7.7, 9.2 and 7.8 s old, at load averages of up to 72, 79 and 106. None was as busy as the run that failed.
 
-**What is left.** A node that has just started, or that has refused nothing in the last 5 s, does not know of the overload and still grants it.
+**A second fix.** A node that had just started, or that had refused nothing in the last 5 s, did not know of the overload and still granted it. There is [no such allowance any more](../seen-counted.md), and a new leader has only the room that the last one had left.
 
 **Kept as** `AdmissionTest.aLaneThatMovesDuringAnOverloadIsNotTakenForIdle`.

@@ -238,18 +238,6 @@ final class AdmissionController {
         unstuckMillis = scheduler.monotonicMillis();
     }
 
-    /**
-     * Whether the whole cluster is still working its way over a stop. What the lanes take now lies just where T will become
-     * fresh, and would hold it there until it is stale again. The allowance still lets a batch in now and then.
-     */
-    boolean wantsATrickle() {
-        return scheduler.monotonicMillis() < returningUntilMillis
-                && hasAllowance()
-                && !isSiteMissing
-                && !countsOn
-                && lagMillis >= tuning.failoverMillis;
-    }
-
     boolean isStalledByAFault() {
         return state == State.FAILOVER || state == State.OUTAGE;
     }

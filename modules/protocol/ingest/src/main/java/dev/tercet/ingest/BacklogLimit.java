@@ -8,13 +8,11 @@ import java.util.TreeMap;
  * lane. No rate is configured: a costly record, a starved link and a busy processor all slow T, and only that counts.
  *
  * <p>The speed is measured from the arrival of the newest counted batch up to now, so it is not overstated when T
- * jumps, and it fades while T stands still. An idle lane has no measured speed, so it gets an initial allowance.
+ * jumps, and it fades while T stands still. Nothing is taken on trust, since an acknowledged batch cannot be given back:
+ * an idle lane begins with very little, and each round that is counted in time makes room for a larger one.
  * A lane that stays full keeps to a {@link Pace}.
  */
 final class BacklogLimit {
-    /** Compiling cold code and running the protocol keep about this many threads from counting. */
-    private static final int BUSY_THREADS = 2;
-
     /** Bounds the memory while T is frozen. Beyond it, the newest stamps share one entry. */
     private static final int MAX_STAMPS = 20_000;
 
@@ -22,29 +20,33 @@ final class BacklogLimit {
     private record Totals(long atMillis, long admitted, long counted) {}
 
     private final AdmissionTuning tuning;
-    private final long startRecords;
     private final Pace pace;
     private final TreeMap<Long, Totals> totalsByStamp = new TreeMap<>();
     private Totals newestCounted;
     private long admitted;
     private long limit;
 
+    /** What the lane may hold while its speed says less, as it does when T is late for another reason than the load. */
     private long least;
-    private boolean isTrickle;
-    private long busyMillis;
-    private long startingUntilMillis = Long.MIN_VALUE;
 
-    /** @param lanes of the whole cluster */
-    BacklogLimit(AdmissionTuning tuning, int threads, int lanes, long nowMillis) {
+    /** Room that lasts only until the batches which fill it have been timed. */
+    private long granted;
+
+    private long grantedUntilMillis;
+    private long lastWatermark;
+
+    /** The least that T has trailed a new batch. It is the time of the way, which no load explains. */
+    private long wayMillis;
+
+    /** @param inherited the room that the lane had under its last leader, by the speed that T showed then */
+    BacklogLimit(AdmissionTuning tuning, long inherited, long nowMillis) {
         this.tuning = tuning;
-        startRecords = Math.clamp(
-                (threads - BUSY_THREADS) * tuning.startRecordsPerThread,
-                Math.max(tuning.minBacklogRecords, tuning.minStartRecords / lanes),
-                tuning.maxStartRecords);
-        least = tuning.minBacklogRecords;
+        granted = inherited;
+        grantedUntilMillis = nowMillis + tuning.grantMillis;
+        wayMillis = tuning.caughtUpMillis;
+        least = tuning.firstBacklogRecords;
         pace = new Pace(tuning);
         newestCounted = new Totals(nowMillis, 0, 0);
-        busyMillis = nowMillis - tuning.idleMillis;
     }
 
     /**
@@ -54,16 +56,16 @@ final class BacklogLimit {
      * @param isWanted whether batches are waiting or being refused
      */
     void observe(long nowMillis, long watermark, double share, long overdueMillis, boolean isWanted) {
-        if (backlog() > 0) {
-            busyMillis = nowMillis;
-        }
+        lastWatermark = watermark;
         boolean wasFull = isWanted && !hasRoom(nowMillis);
         while (!totalsByStamp.isEmpty() && totalsByStamp.firstKey() <= watermark) {
-            if (wasFull) {
+            Totals passed = totalsByStamp.pollFirstEntry().getValue();
+            if (wasFull && isPrompt(nowMillis - passed.atMillis)) {
+                grantMore(nowMillis, passed);
+            } else if (wasFull) {
                 pace.noteFull(nowMillis);
             }
-            Totals passed = totalsByStamp.pollFirstEntry().getValue();
-            adjustLeast(passed.admitted - newestCounted.admitted, nowMillis - passed.atMillis, isWanted);
+            adjustLeast(passed, nowMillis - passed.atMillis, isWanted);
             newestCounted = passed;
         }
         double backlogMillis = share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
@@ -73,17 +75,33 @@ final class BacklogLimit {
         pace.observe(nowMillis, limit(nowMillis) - backlog() + (long) (perMilli * tuning.paceMillis));
     }
 
+    /** Whether records that waited so long have hardly delayed T. */
+    private boolean isPrompt(long waitedMillis) {
+        return waitedMillis <= wayMillis + tuning.minMeasureMillis;
+    }
+
+    /**
+     * A full backlog has hardly delayed T. Between distant sites, its measured speed is mostly that of the way. So the lane
+     * may hold as much as the quietest, which keeps T fresh even if all that time was work.
+     */
+    private void grantMore(long nowMillis, Totals passed) {
+        long waitedMillis = Math.max(2 * tuning.minMeasureMillis, nowMillis - passed.atMillis);
+        granted = (passed.admitted - passed.counted) * tuning.quietestBacklogMillis / waitedMillis;
+        grantedUntilMillis = nowMillis + tuning.grantMillis;
+    }
+
     /**
      * In an overload, records that have waited too long make room for only half as many, so the lane still acknowledges
-     * while its least backlog shrinks. Those that pass in time let it grow again, but slowly if T is late, since the
-     * effect shows only a round later.
+     * while its least backlog shrinks. A backlog that passes in time makes room for twice as much, and a prompt one for
+     * four times, as far as that would be in time too.
      */
-    private void adjustLeast(long passed, long waitedMillis, boolean isWanted) {
+    private void adjustLeast(Totals passed, long waitedMillis, boolean isWanted) {
         if (waitedMillis < tuning.quietestBacklogMillis) {
-            long growth = waitedMillis < tuning.busiestBacklogMillis ? passed : Math.ceilDiv(passed, 4);
-            least = Math.min(tuning.minBacklogRecords, least + growth);
+            double growth = Math.min(
+                    isPrompt(waitedMillis) ? 4 : 2, (double) tuning.quietestBacklogMillis / Math.max(1, waitedMillis));
+            least = Math.clamp((long) (growth * (passed.admitted - passed.counted)), least, tuning.minBacklogRecords);
         } else if (isWanted && waitedMillis > tuning.failoverMillis) {
-            least = Math.max(tuning.trickleRecords, least - passed / 2);
+            least = Math.max(tuning.firstBacklogRecords, least - (passed.admitted - newestCounted.admitted) / 2);
         }
     }
 
@@ -107,20 +125,11 @@ final class BacklogLimit {
     }
 
     private long limit(long nowMillis) {
-        long unmeasured = nowMillis < startingUntilMillis ? startRecords : least;
-        return Math.max(limit, isTrickle ? tuning.trickleRecords : unmeasured);
+        return Math.max(Math.max(limit, least), nowMillis < grantedUntilMillis ? granted : 0);
     }
 
-    /** See {@link AdmissionController#wantsATrickle}. */
-    void setTrickle(boolean value) {
-        isTrickle = value;
-    }
-
-    /** @param overloaded then a lane with no measured speed gets no initial allowance, since counting has none to spare */
-    void add(long nowMillis, long stamp, int records, boolean overloaded) {
-        if (!overloaded && backlog() == 0 && nowMillis - busyMillis >= tuning.idleMillis) {
-            startingUntilMillis = nowMillis + tuning.startMillis;
-        }
+    void add(long nowMillis, long stamp, int records) {
+        wayMillis = Math.min(wayMillis, stamp - lastWatermark);
         pace.take(records);
         admitted += records;
         put(stamp, new Totals(nowMillis, admitted, newestCounted.admitted));
@@ -143,11 +152,6 @@ final class BacklogLimit {
             totalsByStamp.pollLastEntry();
         }
         totalsByStamp.put(stamp, totals);
-    }
-
-    /** The rate that the initial allowance carries while T keeps up, with at least one thread counting. */
-    double trustedPerS() {
-        return 1_000.0 * Math.max(startRecords, tuning.startRecordsPerThread) / tuning.caughtUpMillis;
     }
 
     long backlog() {

@@ -107,7 +107,6 @@ final class Lane {
                 health.controller,
                 health.throughput,
                 id,
-                LaneId.all(record).size(),
                 configuredPerS,
                 settings,
                 stamper,

@@ -1,6 +1,7 @@
 package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.ingest.AdmissionController.State;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
@@ -34,6 +35,7 @@ final class LaneGate {
     private final Throughput throughput;
     private final LaneId id;
     private final long configuredPerS;
+    private final double trustedPerS;
     private final Settings settings;
     private final Stamper stamper;
     private final Laggards laggards;
@@ -62,22 +64,19 @@ final class LaneGate {
     private long epochWithRoom;
     private long stampedMillis;
     private boolean isOvertaking;
+    private State observedState = State.NORMAL;
 
     /** Whether the lane was overloaded when T last moved as usual. */
     private boolean wasOverloaded;
 
     private boolean closed;
 
-    /**
-     * @param lanes of the whole cluster
-     * @param configuredPerS the lane's share of its site's rate, or 0 if that is not known
-     */
+    /** @param configuredPerS the lane's share of its site's rate, or 0 if that is not known */
     LaneGate(
             Platform platform,
             AdmissionController controller,
             Throughput throughput,
             LaneId id,
-            int lanes,
             long configuredPerS,
             Settings settings,
             Stamper stamper,
@@ -89,11 +88,13 @@ final class LaneGate {
         this.throughput = throughput;
         this.id = id;
         this.configuredPerS = configuredPerS;
+        this.trustedPerS = tuning.trustedPerS(platform.threads());
         this.settings = settings;
         this.stamper = stamper;
         this.laggards = laggards;
         this.epochLimit = epochLimit;
-        backlog = new BacklogLimit(tuning, platform.threads(), lanes, scheduler.monotonicMillis());
+        backlog = new BacklogLimit(
+                tuning, throughput.roomWithin(id, tuning.busiestBacklogMillis), scheduler.monotonicMillis());
         turns = new Turns(tuning, throughput, id, scheduler.monotonicMillis());
         reserve = new Reserve(tuning);
         stampedMillis = scheduler.monotonicMillis();
@@ -161,13 +162,13 @@ final class LaneGate {
             backlog.addSmall(settings.stampOf(epoch), records);
             return;
         }
-        backlog.add(scheduler.monotonicMillis(), settings.stampOf(epoch), records, controller.isRefusing());
+        backlog.add(scheduler.monotonicMillis(), settings.stampOf(epoch), records);
 
         double usualPerS = throughput.perS(id);
         if (controller.hasAllowance()) {
             double perS = Math.min(
                     controller.allowancePerS(usualPerS, (double) configuredPerS, wasOverloaded),
-                    controller.unseenPerS(usualPerS, throughput.meanPerS(), backlog.trustedPerS()));
+                    controller.unseenPerS(usualPerS, throughput.meanPerS(), trustedPerS));
             allowance.take(scheduler.monotonicMillis(), records, perS);
         }
         double largePerS = controller.largePerS(usualPerS, throughput.meanPerS());
@@ -194,11 +195,15 @@ final class LaneGate {
         boolean isFull = controller.isRefusing() || backlog.isPaced(nowMillis);
         long overdueMillis = isFull ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
         boolean isWanted = controller.isRefusing() || !queue.isEmpty();
-        backlog.setTrickle(controller.wantsATrickle());
         backlog.observe(nowMillis, watermark, throughput.shareOfBusiest(id), overdueMillis, isWanted);
         if (!controller.hasAllowance() && stillMillis < tuning.stalledMillis) {
             wasOverloaded = backlog.isOverloaded(nowMillis);
         }
+        // What a quiet lane owes at a failover's low rate would keep its held batches out until they are refused.
+        if (observedState == State.FAILOVER && controller.state() == State.OUTAGE) {
+            allowance.fill();
+        }
+        observedState = controller.state();
         if (backlog.hasRoom(nowMillis)) {
             largeOnes.fill();
         }

@@ -29,6 +29,10 @@ final class Throughput {
         Rate(LaneReport first) {
             heard = first;
         }
+
+        double roomWithin(long millis) {
+            return perS * millis / 1_000 - (saved - passed);
+        }
     }
 
     private final long averageMillis;
@@ -83,6 +87,12 @@ final class Throughput {
         return rate == null ? 0 : rate.perS;
     }
 
+    /** How many more of the lane's records T would pass in this time, beside those that it holds. */
+    long roomWithin(LaneId id, long millis) {
+        Rate rate = lanes.get(id);
+        return rate == null ? 0 : (long) rate.roomWithin(millis);
+    }
+
     double meanPerS() {
         return lanes.values().stream().mapToDouble(rate -> rate.perS).average().orElse(0);
     }
@@ -96,7 +106,7 @@ final class Throughput {
     /** Whether T would pass what all lanes hold in this time. */
     boolean passesAllWithin(long millis) {
         return lanes.values().stream()
-                        .mapToDouble(rate -> rate.perS * millis / 1_000 - (rate.saved - rate.passed))
+                        .mapToDouble(rate -> rate.roomWithin(millis))
                         .sum()
                 >= 0;
     }

@@ -3,7 +3,6 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -123,7 +122,6 @@ class AdmissionTest {
     }
 
     @Test
-    @KnownBug(page = "refusals-as-an-outage-begins", failsWith = "the outcomes as the outage begins")
     void norWithAnyOtherTimingOfTheOutage() {
         for (int seed = 1; seed <= 24; seed++) {
             try (Cluster cluster = new Cluster(seed, Topologies.of(3, 2))) {
@@ -182,7 +180,6 @@ class AdmissionTest {
         }
     }
 
-    /** With many threads, a lane that has been idle may admit millions of records before it has measured anything. */
     @Test
     void aLaneThatMovesDuringAnOverloadIsNotTakenForIdle() {
         try (Cluster cluster = new Cluster(14, Topologies.of(3, 2))) {
@@ -217,7 +214,6 @@ class AdmissionTest {
     }
 
     @Test
-    @KnownBug(page = "first-allowance-too-large", failsWith = "the oldest T in the flood")
     void alsoIfTheyCostTwiceAsMuch() {
         floodIdleNodesWithManyThreads(140);
     }

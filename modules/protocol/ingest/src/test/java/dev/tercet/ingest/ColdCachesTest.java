@@ -2,7 +2,6 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import org.junit.jupiter.api.Test;
@@ -20,7 +19,6 @@ class ColdCachesTest {
     }
 
     @Test
-    @KnownBug(page = "cold-caches-after-a-restart", failsWith = "the oldest T on cold caches")
     void alsoIfItIsTwentyTimesAsSlow() {
         restartAndFlood(20, 8);
     }

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EpochLimitTest {
     private static final AdmissionTuning TUNING = Tuning.from(Draw.SHIPPED).admission();
 
-    /** An idle lane takes its initial allowance at once, which is 2 million records. Even batches go to the same lane. */
+    /** As an outage begins, an idle lane takes millions of records at once. Even batches go to the same lane. */
     @Test
     void largeBatchesThatComeTogetherAreSpreadOverEpochs() {
         try (Cluster cluster = withManyThreads()) {
@@ -90,7 +90,7 @@ class EpochLimitTest {
         assertThat(limit.hasRoom(8, records - 1)).isTrue();
     }
 
-    /** Such nodes have the greatest initial allowance, so that only the epochs hold their batches back. */
+    /** Such nodes are trusted most as an outage begins, so that only the epochs hold their batches back. */
     private static Cluster withManyThreads() {
         Cluster cluster = new Cluster(1, Topologies.of(3, 2));
         cluster.world.machines().forEach(Machine::kill);

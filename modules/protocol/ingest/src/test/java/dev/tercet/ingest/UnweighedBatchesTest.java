@@ -46,7 +46,6 @@ class UnweighedBatchesTest {
 
     /** The nodes count 2,000 records a second, and are offered 100,000. */
     @Test
-    @KnownBug(page = "least-backlog-on-slow-machines", failsWith = "the age of T")
     void aClusterThatCountsVerySlowlyLetsInNoMoreThanItCanCount() {
         cluster.millisPerBatch = 500;
         new Senders(cluster, 1_000, 1).offer(20, "a-1", 50, "b-1", 50);

@@ -26,28 +26,16 @@ public final class AdmissionTuning extends DerivedSection {
     /** Counting speed is measured over at least this long, since a few records can pass in an instant. */
     public final long minMeasureMillis = 600;
 
-    /** A lane may hold this many records above T whatever its speed, or it could never show that counting has got faster. */
+    /** A lane may hold this many records above T before it has seen any counted, or it could never measure a speed. */
+    public final long firstBacklogRecords = 1_000;
+
+    /** As backlogs are counted in time, that grows to this, which a lane then keeps through a pause or a quiet spell. */
     public final long minBacklogRecords = 10_000;
 
-    /** That shrinks to this while T works its way over a stop, and on machines that count too slowly for more. */
-    public final long trickleRecords = minBacklogRecords / 10;
+    /** How long a lane keeps room that it has from its last leader, or for a backlog that hardly delayed T. */
+    public final long grantMillis = 4_000;
 
-    /**
-     * A lane that was idle has no measured speed. It may hold this much for each thread that is free to count, which is
-     * half of the time that T may lag if the records are those of a dense graph, at 50 µs each.
-     */
-    public final long startRecordsPerThread = 150_000;
-
-    /** The least initial allowance of all lanes together, for nodes whose few threads are busy compiling. */
-    public final long minStartRecords = 100_000;
-
-    /** The greatest initial allowance, since the links may be slower than the threads. */
-    public final long maxStartRecords = 2_000_000;
-
-    /** How long the initial allowance lasts: until the first batches have been counted and timed. */
-    public final long startMillis = 4_000;
-
-    /** A lane counts as idle after this long without a backlog. It is longer than any batch is held. */
+    /** The speed of costly batches is forgotten after this long without one. It is longer than any batch is held. */
     public final long idleMillis = 6_000;
 
     /** The controller's one period: how long it remembers a refusal or a rate, and how often it checks T's progress. */
@@ -172,5 +160,13 @@ public final class AdmissionTuning extends DerivedSection {
                 failoverMillis,
                 deadlines.freshMillis - periodMillis);
         requireOrder("a lane that holds batches back is not idle", deadlines.refusalMillis, idleMillis);
+    }
+
+    /**
+     * The records a second that a lane of an idle cluster may take as an outage begins. Nothing is counted then, so no
+     * speed can be seen, and yet ingest must go on. Two threads are taken to be busy with other work.
+     */
+    public double trustedPerS(int threads) {
+        return Math.clamp((threads - 2) * 75_000L, 75_000, 1_000_000);
     }
 }
