@@ -11,7 +11,7 @@ The copy does pause once T is 3 s old, but only from the horizon on, which is 10
 **Fix.** If the graphs of a node that takes part are larger than half its memory, a copy or a drop begins at an eighth of the pace, and so does one that has paused.
 Each time T has stayed young for 10 s at one pace, the next is 1.4 times that, or as much as the busiest leader had time for if that is more. A leader that waits for another duty's copy now counts as idle.
 
-**What is left.** Machines that cannot do even a sixteenth of the full pace can [still let T become stale](least-pace-of-a-copy-on-slow-machines.md).
+Machines that could not do even a sixteenth of the full pace needed [another fix](least-pace-of-a-copy-on-slow-machines.md).
 
 **Test.** `SlowTransferTest.aCopyLeavesTFresh`. In the case above, T was then at most 14.3 s old. The traffic alone nearly filled those machines, so the change stayed paused for most of that run.
 

@@ -2,9 +2,7 @@ package dev.tercet.closing;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
-import dev.tercet.cluster.Hedge;
 import dev.tercet.cluster.Membership;
-import dev.tercet.cluster.Nearest;
 import dev.tercet.graph.AgeSample;
 import dev.tercet.graph.Calendar;
 import dev.tercet.model.ErrorCode;
@@ -12,10 +10,8 @@ import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
-import dev.tercet.platform.tuning.Deadlines;
 import dev.tercet.store.PartStore;
 import dev.tercet.store.Stores;
-import java.util.List;
 
 /** Estimates how old the graph's edges are, from a sample of each part, and what it would cost to remove the old ones. */
 public final class AgeSurvey {
@@ -42,16 +38,16 @@ public final class AgeSurvey {
 
     static final Rpc<Part, Double> COST = new Rpc<>("graph.cost", Part.class, Double.class);
 
-    private static final Rpc<Ask, AgeSample> SAMPLE = new Rpc<>("graph.ages", Ask.class, AgeSample.class);
+    static final Rpc<Ask, AgeSample> SAMPLE = new Rpc<>("graph.ages", Ask.class, AgeSample.class);
 
     private final Platform platform;
-    private final Membership membership;
+    private final PartCosts parts;
     private final ClusterState state;
     private final Stores stores;
 
     public AgeSurvey(Platform platform, Membership membership, Stores stores) {
         this.platform = platform;
-        this.membership = membership;
+        this.parts = new PartCosts(platform, membership);
         this.state = membership.state();
         this.stores = stores;
         membership.network().serve(SAMPLE, this::sample);
@@ -60,7 +56,7 @@ public final class AgeSurvey {
     /** From 0 to 1. Retention must be on, since no edge has an age otherwise. */
     public double shareSeenBefore(long epoch) {
         return new FanOut(platform)
-                .each(state.record().layout().allParts(), part -> ask(new Ask(part, recent(), epoch, 0))).stream()
+                .each(state.record().layout().allParts(), part -> parts.ask(new Ask(part, recent(), epoch, 0))).stream()
                         .reduce(AgeSample.NONE, AgeSample::plus)
                         .shareOlder();
     }
@@ -87,7 +83,7 @@ public final class AgeSurvey {
     }
 
     private Backlog backlogOf(Ask ask) {
-        AgeSample sample = ask(ask);
+        AgeSample sample = parts.ask(ask);
         double entries = sample.shareOlder() * sample.entries();
         long edges = (long) (entries / 2 * state.record().layout().parts());
         boolean isSmall = edges <= platform.tuning().forgetting().unpacedEdges;
@@ -95,36 +91,8 @@ public final class AgeSurvey {
         return new Backlog(sample.entries(), edges, (long) sample.olderInOneRow(), workMillis);
     }
 
-    private AgeSample ask(Ask ask) {
-        Deadlines deadlines = platform.tuning().deadlines();
-        return new Hedge(platform, membership)
-                .call(
-                        new Nearest(platform, membership)
-                                .graphs(ask.part, state.progress().watermark()),
-                        SAMPLE,
-                        _ -> ask,
-                        new Hedge.Patience(deadlines.lateMillis, deadlines.refusalMillis));
-    }
-
-    /** That of the part's fastest leader, since T follows whichever site is ahead. */
     private double millisPerEntry(Part part) {
-        List<String> nodes = state.record().replicas(part).stream()
-                .filter(membership.peers()::isAlive)
-                .toList();
-        return new FanOut(platform)
-                .each(nodes, node -> measuredAt(node, part)).stream()
-                        .filter(millis -> millis > 0)
-                        .min(Double::compare)
-                        .orElse(platform.tuning().forgetting().assumedMicrosPerEntry / 1_000.0);
-    }
-
-    private double measuredAt(String node, Part part) {
-        try {
-            long timeoutMillis = platform.tuning().deadlines().nodeSilenceMillis;
-            return platform.scheduler().await(membership.crossSite().call(node, COST, part, timeoutMillis));
-        } catch (TercetException unknown) {
-            return 0;
-        }
+        return parts.millisPerEntry(part).orElse(platform.tuning().forgetting().assumedMicrosPerEntry / 1_000.0);
     }
 
     /** One shard at a time, so that a leader is not held up. */

@@ -1,7 +1,9 @@
 package dev.tercet.engine;
 
+import dev.tercet.closing.PartCosts;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.model.Assignment;
+import dev.tercet.model.Part;
 import dev.tercet.model.Transfer;
 import dev.tercet.platform.tuning.EngineTuning;
 import java.util.stream.Stream;
@@ -17,7 +19,7 @@ record Pace(EngineTuning tuning, Disks disks) {
     }
 
     int fullStride(ClusterRecord record, Assignment stage, Transfer transfer) {
-        return stride(record, partBytes(record, stage, transfer), tuning.transferBytesPerS);
+        return stride(record, 1_000 * partBytes(record, stage, transfer) / tuning.transferBytesPerS);
     }
 
     /** Then each step causes reads and rewrites of whole files, and nobody knows beforehand what it will cost. */
@@ -35,18 +37,26 @@ record Pace(EngineTuning tuning, Disks disks) {
     }
 
     int cautiousStride(ClusterRecord record, Assignment stage, Transfer transfer) {
-        return stride(record, partBytes(record, stage, transfer), tuning.cautiousTransferBytesPerS);
+        return stride(record, 1_000 * partBytes(record, stage, transfer) / tuning.cautiousTransferBytesPerS);
+    }
+
+    /** As fast as the leaders can go, by what entries have cost them so far. Finding that out may wait, and fail. */
+    int measuredStride(ClusterRecord record, Assignment stage, PartCosts costs) {
+        return stride(record, costs.workMillis(parts(record, stage).toList()));
+    }
+
+    private static Stream<Part> parts(ClusterRecord record, Assignment stage) {
+        return record.layout().allParts().stream().filter(part -> stage.involves(part.duty()));
     }
 
     private static Stream<String> nodes(ClusterRecord record, Assignment stage) {
-        return record.layout().allParts().stream()
-                .filter(part -> stage.involves(part.duty()))
+        return parts(record, stage)
                 .flatMap(part -> record.replicas(part).stream())
                 .distinct();
     }
 
-    private int stride(ClusterRecord record, long partBytes, long bytesPerS) {
-        long millis = Math.max(tuning.leastTransferMillis, 1_000 * partBytes / bytesPerS);
+    private int stride(ClusterRecord record, long wantedMillis) {
+        long millis = Math.max(tuning.leastTransferMillis, wantedMillis);
         return Math.clamp(Math.ceilDiv(Transfer.PLACES * stepMillis(record), millis), 1, Transfer.PLACES);
     }
 

@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.closing.PartCosts;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Diagnosis;
@@ -32,8 +33,9 @@ final class Reassigner {
     private static final int SLOW_START = 4;
 
     /**
-     * Beyond memory the pace grows only by this factor, or by what the leaders have to spare. A pause begins at the
-     * horizon, 13 s after a T that has just become late, so work that takes twice its time would make T stale.
+     * Beyond memory or on slow machines, the pace grows only by this factor, or by what the leaders have to spare. A
+     * pause begins at the horizon, 13 s after a T that has just become late, so work that takes twice its time would
+     * make T stale.
      */
     private static final double CAUTIOUS_GROWTH = 1.4;
 
@@ -45,6 +47,7 @@ final class Reassigner {
     private final RecordEditor editor;
     private final ClassSizes sizes;
     private final Pace pace;
+    private final PartCosts costs;
 
     private @Nullable Room room;
     private long sampledMillis;
@@ -58,6 +61,7 @@ final class Reassigner {
         this.editor = editor;
         this.sizes = sizes;
         this.pace = pace;
+        this.costs = new PartCosts(platform, membership);
     }
 
     void run() {
@@ -120,13 +124,15 @@ final class Reassigner {
             return stage.with(transfer.withStride(0));
         }
         int full = pace.fullStride(record, stage, transfer);
-        boolean isCautious = pace.isBeyondMemory(record, stage);
-        int first = isCautious ? pace.cautiousStride(record, stage, transfer) : full;
+        int measured = pace.measuredStride(record, stage, costs);
+        boolean isBeyondMemory = pace.isBeyondMemory(record, stage);
+        int first = Math.min(measured, isBeyondMemory ? pace.cautiousStride(record, stage, transfer) : full);
         if (before == null) {
             return stage.with(transfer.withStride(first));
         }
         boolean isTried = state.progress().watermark()
                 >= before.since() + (transfer.stride() == 0 ? 0 : record.epochs(tuning.horizonMillis));
+        boolean isCautious = isBeyondMemory || measured < full;
         double growth = isCautious ? Math.max(CAUTIOUS_GROWTH, 100.0 / pace.busyPercent(record, stage)) : 2;
         int least = Math.min(first, Math.ceilDiv(full, SLOW_START));
         int faster = Math.clamp((long) Math.ceil(growth * transfer.stride()), least, full);

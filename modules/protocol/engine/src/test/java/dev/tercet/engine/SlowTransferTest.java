@@ -3,7 +3,6 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -13,7 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** A graph that has outgrown memory is copied by nodes that cannot keep the full pace. */
+/** A graph is copied by nodes that cannot keep the full pace. */
 @Tag("slow")
 class SlowTransferTest {
     private static final long FIRST = 100_000_000_000L;
@@ -21,24 +20,30 @@ class SlowTransferTest {
 
     @Test
     void aCopyLeavesTFresh() {
-        assertACopyLeavesTFresh(100, 2_500);
+        assertACopyLeavesTFresh(100, 2_500, 25, 4 << 20);
     }
 
     @Test
-    @KnownBug(page = "least-pace-of-a-copy-on-slow-machines", failsWith = "the age of T")
     void soDoesOneOnMachinesThatCannotKeepTheLeastPace() {
-        assertACopyLeavesTFresh(20, 12_500);
+        assertACopyLeavesTFresh(20, 12_500, 25, 4 << 20);
     }
 
-    private static void assertACopyLeavesTFresh(double bytesPerMilli, long millisPerBatch) {
+    @Test
+    void alsoIfTheGraphFitsInTheirMemory() {
+        assertACopyLeavesTFresh(20, 12_500, 10, 1L << 30);
+    }
+
+    /** The copy may take twice as long as the loading did. */
+    private static void assertACopyLeavesTFresh(
+            double bytesPerMilli, long millisPerBatch, int batches, long memoryBytes) {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 2)))) {
             for (Machine machine : cluster.world.machines()) {
-                machine.setMemoryBytes(4 << 20);
+                machine.setMemoryBytes(memoryBytes);
                 cluster.start(machine.name(), BusyProcessor.in(machine.boot(), bytesPerMilli), cluster.topology);
             }
             cluster.world.runFor(8_000);
             Random random = new Random(1);
-            for (int batch = 0; batch < 25; batch++) {
+            for (int batch = 0; batch < batches; batch++) {
                 Edges records = Edges.wrap(
                         random.longs(2 * BATCH_RECORDS, FIRST, 2 * FIRST).toArray());
                 cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)));
@@ -57,7 +62,7 @@ class SlowTransferTest {
                         return cluster.record().newestRules().assignment().settledAt() > 0
                                 && status.moves().stream().allMatch(move -> move.from() == null);
                     },
-                    300_000);
+                    2 * batches * millisPerBatch);
         }
     }
 }
