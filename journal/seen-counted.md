@@ -9,7 +9,7 @@ That was lost on [costly records](bugs/first-allowance-too-large.md), on [cold c
 - If a full backlog passes within 0.6 s of the time that the way alone takes, the lane may hold 7.5 s of work at that speed for 4 s, which is up to six times as much. So distant sites begin almost as quickly as near ones.
 - Its *least backlog* grows to twice what it has seen counted at once, or four times if that hardly delayed T, as far as that would take under 7.5 s, and up to 10,000 records. The lane keeps that through a pause.
 - For its first 4 s, a lane's new leader has the room that the last one had left, by the speed and the backlog in gossip. So a handover under load does not begin again at 1,000, and one in an overload gains nothing.
-- A batch may still overdraw its lane's limit, so [very large ones](bugs/slow-batch-in-every-lane.md) remain a bet.
+- A batch may still overdraw its lane's limit, so [very large ones](bugs/slow-batch-in-every-lane.md) need a ticket too.
 
 The allowance by threads, the test for an idle lane and the special trickle after a stop are gone.
 

@@ -11,7 +11,7 @@ A batch that was worth 20 s of the rate thus cost only 5. The batch that a lane 
 Its rate is what the lane's share of the leaders can count, going by how busy they were. That is halved, at most twice, while T loses ground.
 A batch of over 10,000 records gets in beyond the backlog limit only if this bucket has tokens too. That holds during a failover and while T catches up as well.
 
-**What is left.** Each lane still takes [one batch of any size](slow-batch-in-every-lane.md). The bucket has no limit on a node that has just started, or in [a cluster that was nearly idle](idle-cluster-flooded-as-an-outage-begins.md), since no speed has been shown.
+**What is left.** During a fault, each lane still takes [one batch of any size](slow-batch-in-every-lane.md). The bucket has no limit on a node that has just started, or in [a cluster that was nearly idle](idle-cluster-flooded-as-an-outage-begins.md), since no speed has been shown.
 
 **Still open.** Because of this fix, a site that gets only large batches can go over 15 s without an acknowledgement, which breaks [promise 41](../promise-checks.md). Send batches of at most 10,000 records to avoid that.
 The fix stays, because these refusals are explicit and touch one producer, while the old bug made every answer stale.

@@ -150,6 +150,16 @@ final class ClusterHealth {
         return epochBudget.records() < tuning.largePassesFromRecords;
     }
 
+    /** Whether T waits for something else than counting, so that it says nothing about a batch's cost. */
+    boolean isHeldByAFault() {
+        long dueEpoch =
+                state.record().settings().epochAt(state.watermarkMillis() + lagMillis() - tuning.caughtUpMillis);
+        return controller.hasAllowance()
+                || LaneId.all(state.record()).stream()
+                        .flatMap(id -> id.lastReport(peers).stream())
+                        .anyMatch(lane -> lane.report().sealed() < dueEpoch);
+    }
+
     long lagMillis() {
         return diagnosis.lagMillis();
     }

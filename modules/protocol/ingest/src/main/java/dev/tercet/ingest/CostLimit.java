@@ -78,7 +78,7 @@ final class CostLimit {
                 return false;
             }
             throw new TercetException(
-                    ErrorCode.NOT_READY, "cannot tell whether this costly batch is a resend: " + failure.getMessage());
+                    ErrorCode.NOT_READY, "cannot tell whether this batch is a resend: " + failure.getMessage());
         }
     }
 }

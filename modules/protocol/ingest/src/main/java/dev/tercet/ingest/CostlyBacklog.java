@@ -13,6 +13,7 @@ import java.util.Map;
 /**
  * <b>The steps of all costly batches above T must be fewer than T passes in a few seconds</b>, at the speed that it has
  * shown for them. Batches get their tickets in order, and the last may overdraw the limit, so that size keeps none out.
+ * Large batches have a backlog of their own, in which a record is one step.
  */
 final class CostlyBacklog {
     static final long NO_TICKET = 0;
@@ -32,6 +33,7 @@ final class CostlyBacklog {
     private long backlog;
     private long limit;
     private long busyMillis;
+    private boolean isLifted;
 
     /** @param leastLimit the limit before anything has been measured */
     CostlyBacklog(Platform platform, long leastLimit) {
@@ -48,7 +50,7 @@ final class CostlyBacklog {
         Signal turn = new Signal(scheduler);
         queue.add(turn);
         try {
-            if (!turn.await(() -> queue.getFirst() == turn && backlog < Math.max(limit, leastLimit), waitMillis)) {
+            if (!turn.await(() -> queue.getFirst() == turn && hasRoom(), waitMillis)) {
                 return NO_TICKET;
             }
             backlog += steps;
@@ -92,6 +94,15 @@ final class CostlyBacklog {
             all.remove();
         }
         wakeFirst();
+    }
+
+    /** While the limit is lifted, every batch gets a ticket. That takes effect at the next {@link #observe}. */
+    void setLifted(boolean value) {
+        isLifted = value;
+    }
+
+    private boolean hasRoom() {
+        return isLifted || backlog < Math.max(limit, leastLimit);
     }
 
     private void wakeFirst() {

@@ -24,11 +24,16 @@ final class Turns {
         this.fullMillis = nowMillis;
     }
 
+    /** A batch is large if it has more records than this. */
+    static double largeRecords(AdmissionTuning tuning, Throughput throughput) {
+        return Math.max(tuning.minBacklogRecords, throughput.meanPerS() * tuning.turnBacklogMillis / 1_000);
+    }
+
     /** To be called several times a second. */
     void observe(long nowMillis) {
         boolean hasRoom = throughput.passesAllWithin(tuning.turnBacklogMillis);
         fullMillis = hasRoom ? fullMillis : nowMillis;
-        largeRecords = Math.max(tuning.minBacklogRecords, throughput.meanPerS() * tuning.turnBacklogMillis / 1_000);
+        largeRecords = largeRecords(tuning, throughput);
         int place = throughput.lanesHoldingAtMost(tuning.minBacklogRecords).indexOf(id);
         isOurs = hasRoom && place >= 0 && nowMillis - fullMillis >= place * tuning.turnMillis;
     }

@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -121,9 +122,11 @@ class AdmissionTest {
         }
     }
 
+    /** Few seeds show the bug, and the test ends at the first that does. */
     @Test
+    @KnownBug(page = "refusals-as-an-outage-begins", failsWith = "the outcomes as the outage begins")
     void norWithAnyOtherTimingOfTheOutage() {
-        for (int seed = 1; seed <= 24; seed++) {
+        for (int seed = 1; seed <= 150; seed++) {
             try (Cluster cluster = new Cluster(seed, Topologies.of(3, 2))) {
                 cluster.millisPerBatch = 10;
                 offer(cluster, 40, 12, 1);
@@ -326,7 +329,8 @@ class AdmissionTest {
         try (Cluster cluster = new Cluster(13, Topologies.of(3, 2))) {
             cluster.save("a-1", Cluster.batch("p", 1_000_000, 1));
             cluster.millisPerBatch = 20_000;
-            new Senders(cluster, 20_000, 1).offer(10, "a-1", 10, "a-2", 10);
+            // Of larger batches only one would get in, and the other lane would not be overloaded.
+            new Senders(cluster, 10_000, 1).offer(10, "a-1", 10, "a-2", 10);
             for (String node : List.of("a-1", "a-2")) {
                 Lanes lanes = cluster.nodes.get(node).lanes();
                 Machine machine = cluster.world.machine(node);

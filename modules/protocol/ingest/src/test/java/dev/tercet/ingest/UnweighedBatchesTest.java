@@ -3,7 +3,6 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import java.util.stream.Collectors;
@@ -54,7 +53,6 @@ class UnweighedBatchesTest {
 
     /** The nodes count 10,000 records a second, and are offered 100,000. */
     @Test
-    @KnownBug(page = "slow-batch-in-every-lane", failsWith = "the age of T")
     void batchesThatEachTakeSecondsLeaveTFresh() {
         cluster.millisPerBatch = 6_000;
         new Senders(cluster, 50_000, 1).offer(20, "a-1", 2, "b-1", 2);
