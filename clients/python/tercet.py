@@ -304,11 +304,13 @@ class Client:
         answer = self._ask("/v1/history", number=None if number is None else _number(number), window_s=window_s, points=points, at=at)
         return _frame(answer["points"], ["stamp", "triangles", "edges"], answer["watermark"])
 
-    def changes(self, since: int = 0, at: int | None = None) -> pd.DataFrame:
-        """Everybody, or those who have changed after the watermark of earlier changes. One who has left has zeros."""
+    def changes(self, since: str | int = 0, at: int | None = None) -> pd.DataFrame:
+        """Everybody, or those who have changed since attrs["position"] of earlier changes. One who has left has zeros."""
         pages = list(_pages(lambda cursor: self._ask("/v1/changes", since=since, at=at, cursor=cursor)))
         rows = {row[0]: row for page in pages for row in page["rows"]}
-        return _frame(list(rows.values()), pages[0]["columns"], pages[0]["watermark"], "int64")
+        frame = _frame(list(rows.values()), pages[0]["columns"], pages[0]["watermark"], "int64")
+        frame.attrs["position"] = pages[0].get("position", pages[0]["watermark"])
+        return frame
 
     def watch(self, numbers: typing.Iterable[int | str] | int = (), after: int | None = None) -> typing.Iterator[Json]:
         """Yields a dict for each advance of T, without gaps, also across nodes. `after` is the last watermark already seen."""

@@ -376,14 +376,16 @@ class ClientTest(unittest.TestCase):
 
     def test_listings_changes_watches_and_lists(self):
         a, b, c = (65_000_001_000 + i for i in range(3))
-        start = self.client.count()["watermark"]
+        snapshot = self.client.changes().attrs
+        start = snapshot["watermark"]
+        self.assertRaisesRegex(tercet.TercetError, "history_gone", self.client.changes, f"{start}@another")
         stamp = self.client.ingest([(a, b), (b, c), (a, c)])
 
         self.assertEqual(self.client.subscriber(f"+{a}")["triangles"], 1)
         self.assertEqual(self.client.contacts(a)["subscriber"].tolist(), [b, c])
         self.assertEqual(self.client.triangles(a)["members"].tolist(), [[a, b, c]])
         self.assertEqual(self.client.history(a, window_s=1, points=2)["edges"].iloc[-1], 2)
-        self.assertEqual(sorted(self.client.changes(start).values.tolist()), [[a, 1, 2], [b, 1, 2], [c, 1, 2]])
+        self.assertEqual(sorted(self.client.changes(snapshot["position"]).values.tolist()), [[a, 1, 2], [b, 1, 2], [c, 1, 2]])
         events = tercet.Client([NOBODY, self.url], self.token, patience_s=PATIENCE_S).watch([a], after=start)
         self.assertEqual(next(event for event in events if event["watermark"] >= stamp)["subscribers"][0]["triangles"], 1)
         events.close()

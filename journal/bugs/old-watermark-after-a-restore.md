@@ -42,7 +42,23 @@ A position that the cluster has not reached now gets a 410. A reader who moves t
 
 **Test.** `RestoreTest.theOriginalRefusesAPositionAmongARestoredClustersAlerts`.
 
-## What remains
+## Positions
 
-A stamp has no room for a whole name. Two running clusters still take each other's watermarks if neither was restored, if `epoch_ms` is 1, or if both were restored and have the same mark, as one pair in `epoch_ms` - 1 does.
-Counting restores in the backup's manifest would make a cluster certain to differ from the one that it came from. That was not built. A Kafka topic holds the cluster's whole name, and is refused in any case. A watch sends whole counts in each event, so it carries nothing over.
+A stamp has no room for a whole name. So a round now also ends with a position, `WATERMARK@CLUSTER`, and a node goes on only from its own. The command, the topic and Java's `ChangeFeed` use positions, and Python gives one with each round.
+The command notes the last 4,096 positions that it has printed, so `--after STAMP` is checked in the same way where it was printed for exactly one cluster.
+
+| Option that was not taken | Why |
+|---|---|
+| Refuse a bare watermark | It was built and passed its tests, and it let `Progress.began` and the marks be deleted. But `--after STAMP` and `since=STAMP` are promised, and every existing reader would have needed a snapshot in each round |
+| Mark the watermarks of clusters that were never restored | Every feed would trail a frozen T by an epoch, `at` could no longer be an export's watermark, and one pair in 249 would remain |
+| Count restores in the backup's manifest | It does nothing for unrelated clusters |
+
+**Tests.** `RestoreTest.thePositionOfAnUnrelatedClusterIsRefused`, `PrintedPositionsTest` and `OtherSystemsTest`.
+
+**Cost.** Java's `ChangeFeed` takes positions in place of stamps, and it and the command need upgraded nodes.
+
+## What a bare watermark cannot prove
+
+Two unrelated clusters give the same numbers, so the request of a reader who has moved is, byte for byte, that of one who has not. No node can refuse the first and serve the second.
+So two running clusters still take each other's bare watermarks if neither was restored, if `epoch_ms` is 1, or if both were restored and have the same mark, as one pair in `epoch_ms` - 1 does. `RestoreTest.soIsThatOfAnUnrelatedCluster` shows it.
+A Kafka topic holds the cluster's whole name, and is refused in any case. A watch sends whole counts in each event, so it carries nothing over.

@@ -82,6 +82,7 @@ public interface Answers {
      * Rows in no particular order. A page may be short, or even empty.
      *
      * @param next the cursor of the next page, which is at the same watermark; null after the last
+     * @param position where the round ends, in a page of {@link #changes} only
      */
     record ExportPage(
             long watermark,
@@ -89,7 +90,13 @@ public interface Answers {
             long[][] rows,
 
             @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
-            String next) {}
+            String next,
+
+            @Nullable FeedPosition position) {
+        public ExportPage(long watermark, List<String> columns, long[][] rows, @Nullable String next) {
+            this(watermark, columns, rows, next, null);
+        }
+    }
 
     Count count(Moment moment);
 
@@ -117,13 +124,13 @@ public interface Answers {
     ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment);
 
     /**
-     * Like an export of subscribers, but only of those whose counts have changed after a stamp, even if they have changed
-     * back. One who has left has zeros, and may be listed twice. Fails with HISTORY_GONE if the stamp is too old,
+     * Like an export of subscribers, but only of those whose counts have changed after a position, even if they have changed
+     * back. One who has left has zeros, and may be listed twice. Fails with HISTORY_GONE if the position is too old,
      * or is another cluster's.
      *
-     * @param since the watermark of an earlier round, or 0 for a snapshot; the same for every page
+     * @param since the position of an earlier round, or null for a snapshot; the same for every page
      */
-    ExportPage changes(long since, int limit, @Nullable String cursor, Moment moment);
+    ExportPage changes(@Nullable FeedPosition since, int limit, @Nullable String cursor, Moment moment);
 
     /** Numbers of one place are counted by the same nodes, so they are cheap to look up together. Any thread may ask. */
     default int placeOf(long number) {

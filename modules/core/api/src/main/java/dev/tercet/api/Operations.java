@@ -21,6 +21,11 @@ public interface Operations {
         public Identity(String name, long firstStamp) {
             this(name, firstStamp, null);
         }
+
+        /** A fingerprint, so that the name does not give the seed away. */
+        public static String nameOf(long seed) {
+            return Privacy.fingerprint("cluster", seed);
+        }
     }
 
     /** The batches of a lane with stamps after the one, through the other, are in no count. */

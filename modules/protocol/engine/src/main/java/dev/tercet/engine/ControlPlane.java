@@ -2,7 +2,6 @@ package dev.tercet.engine;
 
 import dev.tercet.alerts.Alerting;
 import dev.tercet.api.Operations;
-import dev.tercet.api.Privacy;
 import dev.tercet.api.Releases;
 import dev.tercet.api.Replan;
 import dev.tercet.api.Status;
@@ -114,11 +113,8 @@ final class ControlPlane implements Operations {
     @Override
     public Identity identity() {
         ClusterRecord record = state.record();
-        // A fingerprint, so that the name does not give the seed away.
         return new Identity(
-                Privacy.fingerprint("cluster", record.seed()),
-                record.settings().stampOf(record.firstEpoch()),
-                record.version());
+                Identity.nameOf(record.seed()), record.settings().stampOf(record.firstEpoch()), record.version());
     }
 
     @Override

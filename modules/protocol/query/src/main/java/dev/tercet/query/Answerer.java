@@ -2,6 +2,7 @@ package dev.tercet.query;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
@@ -205,7 +206,7 @@ public final class Answerer implements Answers {
     }
 
     @Override
-    public ExportPage changes(long since, int limit, @Nullable String cursor, Moment moment) {
+    public ExportPage changes(@Nullable FeedPosition since, int limit, @Nullable String cursor, Moment moment) {
         requireWithin("limit", limit, 1, MAX_EXPORT_ROWS);
         return exporter.changes(since, limit, cursor, moment);
     }

@@ -2,6 +2,7 @@ package dev.tercet.query;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ExportHolds;
 import dev.tercet.cluster.Membership;
@@ -90,11 +91,18 @@ final class Exporter {
     }
 
     /** The hold is on the earlier stamp, because a tally remembers who has left only as far back as its log goes. */
-    Answers.ExportPage changes(long since, int limit, @Nullable String cursorText, Moment moment) {
-        if (since == 0) {
-            return page(ExportTable.SUBSCRIBERS, limit, cursorText, endOfRound(cursorText, moment));
-        }
-        watermarks.requireOwnWatermark(since);
+    Answers.ExportPage changes(@Nullable FeedPosition since, int limit, @Nullable String cursorText, Moment moment) {
+        Answers.ExportPage page = since == null
+                ? page(ExportTable.SUBSCRIBERS, limit, cursorText, endOfRound(cursorText, moment))
+                : changedAfter(since, limit, cursorText, moment);
+        return new Answers.ExportPage(
+                page.watermark(), page.columns(), page.rows(), page.next(), watermarks.positionAt(page.watermark()));
+    }
+
+    private Answers.ExportPage changedAfter(
+            FeedPosition position, int limit, @Nullable String cursorText, Moment moment) {
+        watermarks.requireOwn(position);
+        long since = position.watermark();
         Watermarks.Mark from = watermarks.resolve(new Moment(moment.local(), 0, since, moment.timeoutMs()));
         return page(
                 ExportTable.SUBSCRIBERS,

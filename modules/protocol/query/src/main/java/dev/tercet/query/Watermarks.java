@@ -1,6 +1,8 @@
 package dev.tercet.query;
 
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.ErrorCode;
@@ -75,8 +77,22 @@ final class Watermarks {
         }
     }
 
-    /** Fails with HISTORY_GONE if a reader must have had its rows at that stamp from another cluster. */
-    void requireOwnWatermark(long stamp) {
+    FeedPosition positionAt(long stamp) {
+        return new FeedPosition(stamp, Operations.Identity.nameOf(state.record().seed()));
+    }
+
+    /** Fails with HISTORY_GONE if a reader must have had its rows from another cluster. */
+    void requireOwn(FeedPosition position) {
+        if (position.cluster() == null) {
+            requireOwnWatermark(position.watermark());
+        } else if (!position.equals(positionAt(position.watermark()))) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE,
+                    "this cluster's feed did not give the position " + position + ", so start from a new snapshot");
+        }
+    }
+
+    private void requireOwnWatermark(long stamp) {
         long began = state.record().settings().stampOf(state.progress().began());
         if (stamp < began) {
             throw new TercetException(
@@ -117,7 +133,7 @@ final class Watermarks {
     }
 
     /**
-     * How many milliseconds after an epoch's end the feed's watermarks lie. A reader resumes with nothing but a stamp, so
+     * How many milliseconds after an epoch's end the feed's watermarks lie. A reader may resume with a bare stamp, so
      * this is what tells a restored cluster from the original (journal/bugs/old-watermark-after-a-restore.md).
      */
     private long feedOffset() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Moment;
 import dev.tercet.model.ErrorCode;
 import java.util.HashMap;
@@ -44,7 +45,7 @@ class ChangesTest {
         try (Rig rig = new Rig(lengthMillis)) {
             long since = rig.watermark();
             while (rig.watermark() < since + 240_000) {
-                rig.ask("a-1", answers -> answers.changes(since, 1, null, Moment.LATEST));
+                rig.ask("a-1", answers -> answers.changes(positionAt(rig, since), 1, null, Moment.LATEST));
                 rig.world.runFor(20_000);
             }
             Map<Long, List<Long>> store = exportAt(rig, since);
@@ -58,7 +59,8 @@ class ChangesTest {
         try (Rig rig = new Rig(3)) {
             long since = rig.watermark();
             rig.world.runFor(30_000);
-            assertThatThrownBy(() -> rig.ask("b-1", answers -> answers.changes(since, 7, null, Moment.LATEST)))
+            assertThatThrownBy(() ->
+                            rig.ask("b-1", answers -> answers.changes(positionAt(rig, since), 7, null, Moment.LATEST)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
             long now = rig.watermark();
             Map<Long, List<Long>> listed = new HashMap<>();
@@ -66,9 +68,14 @@ class ChangesTest {
             assertThat(listed).isEmpty();
             apply(rig, now - 200, now, listed);
             assertThat(listed).hasSizeBetween(1, 60);
-            assertThatThrownBy(() -> rig.ask("b-1", answers -> answers.changes(now, 7, null, Moment.asOf(now - 1))))
+            assertThatThrownBy(() -> rig.ask(
+                            "b-1", answers -> answers.changes(positionAt(rig, now), 7, null, Moment.asOf(now - 1))))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
         }
+    }
+
+    private static FeedPosition positionAt(Rig rig, long watermark) {
+        return new FeedPosition(watermark, rig.clusterName());
     }
 
     /** Returns how many have left the store. */
@@ -77,8 +84,8 @@ class ChangesTest {
         for (String share : List.of("0/2", "1/2")) {
             for (String next = share; next != null; ) {
                 String cursor = next;
-                Answers.ExportPage page =
-                        rig.ask("b-1", answers -> answers.changes(since, 11, cursor, Moment.asOf(watermark)));
+                Answers.ExportPage page = rig.ask(
+                        "b-1", answers -> answers.changes(positionAt(rig, since), 11, cursor, Moment.asOf(watermark)));
                 for (long[] row : page.rows()) {
                     assertThat(row[2]).isEqualTo(rig.counts(row[0], watermark).get(1));
                     if (row[2] > 0) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Membership;
@@ -180,6 +181,10 @@ final class Rig implements AutoCloseable {
 
     Progress progress() {
         return Progress.of(world.document(Progress.KEY), record);
+    }
+
+    String clusterName() {
+        return Operations.Identity.nameOf(record.seed());
     }
 
     long watermark() {

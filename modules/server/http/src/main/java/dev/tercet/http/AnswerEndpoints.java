@@ -3,6 +3,7 @@ package dev.tercet.http;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Role;
 import dev.tercet.api.TriangleCursor;
@@ -91,7 +92,8 @@ final class AnswerEndpoints {
     }
 
     private Object changes(Exchange exchange, Parameters given, Moment moment) {
-        long since = given.integer("since", 0, Long.MAX_VALUE);
+        String position = given.name("since");
+        FeedPosition since = position.equals("0") ? null : FeedPosition.parse(position);
         int limit = given.count("limit", Answers.MAX_EXPORT_ROWS, Answers.MAX_EXPORT_ROWS);
         audit.exportPage(exchange, "changes");
         return answers(exchange).changes(since, limit, given.text("cursor"), moment);

@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
@@ -183,9 +184,13 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
-    public ExportPage changes(long since, int limit, String cursor, Moment moment) {
+    public ExportPage changes(FeedPosition since, int limit, String cursor, Moment moment) {
         return new ExportPage(
-                resolve(moment), ExportTable.SUBSCRIBERS.columns(), new long[][] {{71, since, limit}}, null);
+                resolve(moment),
+                ExportTable.SUBSCRIBERS.columns(),
+                new long[][] {{71, 1, limit}},
+                null,
+                new FeedPosition(resolve(moment), "fake"));
     }
 
     @Override

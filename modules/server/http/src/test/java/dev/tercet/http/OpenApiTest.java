@@ -114,7 +114,7 @@ class OpenApiTest extends Served {
         String path = route.template().replace("{site}", "oslo").replaceAll("\\{\\w+}", "7")
                 + Stream.of("text", "numbers", "producer", "sequence", "retention_s", "through", "since")
                         .filter(route.parameters()::contains)
-                        .map(name -> name + "=7")
+                        .map(name -> name + (name.equals("since") ? "=0" : "=7"))
                         .collect(Collectors.joining("&", "?", moreQuery));
         try (Wiretap wire = connect()) {
             wire.send(Wiretap.head(route.method() + " " + path, token, "Content-Type: text/csv"));

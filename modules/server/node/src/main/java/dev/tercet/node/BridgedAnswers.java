@@ -2,6 +2,7 @@ package dev.tercet.node;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Moment;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -55,7 +56,7 @@ record BridgedAnswers(Bridge bridge, BooleanSupplier hasClientGone) implements A
     }
 
     @Override
-    public ExportPage changes(long since, int limit, @Nullable String cursor, Moment moment) {
+    public ExportPage changes(@Nullable FeedPosition since, int limit, @Nullable String cursor, Moment moment) {
         return bridge.call(hasClientGone, backend -> backend.answers().changes(since, limit, cursor, moment));
     }
 

@@ -8,6 +8,7 @@ import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
@@ -135,7 +136,7 @@ class RestoreTest {
                 ask(answers -> answers.triangles(number, 1, null, moment)).next();
         long round = endOfRound(0);
         List<Function<Answers, Object>> sequels = List.of(
-                answers -> answers.changes(round, 10, null, moment),
+                answers -> answers.changes(bare(round), 10, null, moment),
                 answers -> answers.export(ExportTable.SUBSCRIBERS, 1, old.next(), moment),
                 answers -> answers.contacts(number, 1, contact, moment),
                 answers -> answers.triangles(number, 1, triangle, moment));
@@ -153,7 +154,7 @@ class RestoreTest {
         assertThat(sequels)
                 .allSatisfy(sequel -> assertThatThrownBy(() -> ask(sequel))
                         .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE));
-        assertThat(ask(answers -> answers.changes(own, 10, null, moment)).watermark())
+        assertThat(ask(answers -> answers.changes(bare(own), 10, null, moment)).watermark())
                 .isGreaterThan(own);
     }
 
@@ -191,6 +192,22 @@ class RestoreTest {
     }
 
     @Test
+    void thePositionOfAnUnrelatedClusterIsRefused() {
+        startAll();
+        world.runFor(20_000);
+        FeedPosition foreign = positionAfter(null);
+
+        world.close();
+        world = new World(2, topology);
+        startAll();
+        FeedPosition own = positionAfter(null);
+        world.runFor(foreign.watermark() + 2_000 - world.nowMillis());
+
+        assertThatThrownBy(() -> positionAfter(foreign)).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+        assertThat(positionAfter(own).watermark()).isGreaterThan(foreign.watermark());
+    }
+
+    @Test
     void aRestoredClustersFeedHasWhatWasCountedAndGoesOnWhileTStandsStill() {
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
@@ -198,7 +215,7 @@ class RestoreTest {
         long counted = ask(answers -> answers.count(moment)).watermark();
         long round = endOfRound(0);
         assertThat(round).isGreaterThan(counted);
-        assertThatThrownBy(() -> ask(answers -> answers.changes(0, 1, null, Moment.asOf(counted))))
+        assertThatThrownBy(() -> ask(answers -> answers.changes(null, 1, null, Moment.asOf(counted))))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
 
         List.of("c-1", "c-2").forEach(name -> world.machine(name).losePower());
@@ -218,8 +235,17 @@ class RestoreTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
     }
 
+    private static FeedPosition bare(long watermark) {
+        return new FeedPosition(watermark, null);
+    }
+
+    private FeedPosition positionAfter(FeedPosition since) {
+        return ask(answers -> answers.changes(since, 1, null, Moment.LATEST)).position();
+    }
+
     private long endOfRound(long since) {
-        return ask(answers -> answers.changes(since, 1, null, Moment.LATEST)).watermark();
+        return ask(answers -> answers.changes(since == 0 ? null : bare(since), 1, null, Moment.LATEST))
+                .watermark();
     }
 
     @ParameterizedTest

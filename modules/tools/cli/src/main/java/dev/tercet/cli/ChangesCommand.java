@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.client.ChangeFeed;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,7 +35,7 @@ final class ChangesCommand implements Callable<Void> {
 
     private record Row(long subscriber, long triangles, long contacts) {}
 
-    private record Mark(long watermark) {}
+    private record Mark(long watermark, FeedPosition position) {}
 
     @Option(
             names = "--every",
@@ -46,9 +46,9 @@ final class ChangesCommand implements Callable<Void> {
 
     @Option(
             names = "--after",
-            paramLabel = "STAMP",
-            description = "Resume from a watermark that this cluster's feed has given. A topic has its own.")
-    private @Nullable Long after;
+            paramLabel = "POSITION",
+            description = "Resume after the round with this position, or this watermark. A topic has its own.")
+    private @Nullable String after;
 
     @Option(names = "--once", description = "End after one round.")
     private boolean once;
@@ -78,18 +78,18 @@ final class ChangesCommand implements Callable<Void> {
     private Output output;
 
     private final AtomicLong completed = new AtomicLong();
+    private final PrintedPositions printed = new PrintedPositions(WatermarkFile.cached("positions"));
 
     private interface Round {
         /** @param since null for a snapshot */
-        void run(@Nullable Long since, long watermark);
+        void run(@Nullable FeedPosition since, FeedPosition end);
     }
 
     @Override
     public Void call() throws IOException, InterruptedException {
-        if (everyS < 1 || shares < 1 || shares > MAX_SHARES || (after != null && after < 0)) {
+        if (everyS < 1 || shares < 1 || shares > MAX_SHARES) {
             throw new TercetException(
-                    ErrorCode.BAD_REQUEST,
-                    "--every is 1s or more, --shares is from 1 to " + MAX_SHARES + ", and --after is not negative");
+                    ErrorCode.BAD_REQUEST, "--every is 1s or more, and --shares is from 1 to " + MAX_SHARES);
         }
         kafka.requireWith(topic);
         try (Closeable _ = metrics.serve(
@@ -106,36 +106,42 @@ final class ChangesCommand implements Callable<Void> {
         Operations.Identity cluster = target.client().identity();
         ChangeFeed feed = new ChangeFeed(target.clients(shares, FOR_EVER));
         if (topic == null) {
-            follow(cluster, after, (since, watermark) -> print(feed, since, watermark), _ -> true);
+            FeedPosition first = after == null || after.equals("0") ? null : printed.resolve(after);
+            follow(cluster, first, (since, end) -> print(feed, since, end), _ -> true);
             return;
         }
         try (ChangeTopic sink = new ChangeTopic(kafka.settings(), topic, cluster)) {
-            // Going on from a later stamp than the topic's own would leave a gap in it.
             OptionalLong own = sink.watermark();
-            Long since =
-                    own.isEmpty() ? null : Math.min(own.getAsLong(), Objects.requireNonNullElse(after, Long.MAX_VALUE));
-            follow(cluster, since, (from, watermark) -> publish(feed, sink, from, watermark), sink::endRound);
+            FeedPosition first =
+                    own.isEmpty() ? null : notLaterThanAsked(new FeedPosition(own.getAsLong(), cluster.name()));
+            follow(cluster, first, (since, end) -> publish(feed, sink, since, end), sink::endRound);
         }
     }
 
-    /** @param end says whether the reader has got the whole round, and nothing else */
-    private void follow(Operations.Identity cluster, @Nullable Long first, Round round, LongPredicate end)
+    /** The topic says whose rows it has, and going on from a later position than its own would leave a gap in it. */
+    private FeedPosition notLaterThanAsked(FeedPosition own) {
+        FeedPosition asked = after == null ? own : FeedPosition.parse(after);
+        return asked.watermark() < own.watermark() ? asked : own;
+    }
+
+    /** @param endRound says whether the reader has got the whole round, and nothing else */
+    private void follow(Operations.Identity cluster, @Nullable FeedPosition first, Round round, LongPredicate endRound)
             throws InterruptedException {
         TercetClient client = target.client(FOR_EVER);
         if (first != null || topic != null) {
-            client.advanceTo(confirmedWatermark(client, first == null ? 0 : first));
+            client.advanceTo(confirmedWatermark(client, first == null ? 0 : first.watermark()));
         }
         WatermarkFile seen = target.seen();
         client.advanceTo(seen.read());
         int spoiltRounds = 0;
-        for (Long since = first; ; ) {
+        for (FeedPosition since = first; ; ) {
             long startNanos = System.nanoTime();
-            long watermark = ChangeFeed.nextWatermark(client);
-            requireSame(cluster, client);
-            round.run(since, watermark);
-            requireSame(cluster, client);
+            FeedPosition end = ChangeFeed.nextPosition(client);
+            requireSame(cluster, end);
+            round.run(since, end);
+            long watermark = end.watermark();
             seen.raiseTo(watermark);
-            if (!end.test(watermark)) {
+            if (!endRound.test(watermark)) {
                 String why = "the topic " + topic + " has lost messages, or something else has written to it";
                 if (++spoiltRounds == MOST_SPOILT_ROUNDS) {
                     throw new TercetException(
@@ -147,17 +153,18 @@ final class ChangesCommand implements Callable<Void> {
             }
             spoiltRounds = 0;
             completed.set(watermark);
-            output.print(new Mark(watermark), () -> "Complete at " + Words.watermark(watermark));
+            output.print(
+                    new Mark(watermark, end), () -> "Complete at " + Words.watermark(watermark) + ", position " + end);
             if (once) {
                 return;
             }
-            since = watermark;
+            since = end;
             Thread.sleep(Duration.ofSeconds(everyS).minusNanos(System.nanoTime() - startNanos));
         }
     }
 
-    private static void requireSame(Operations.Identity cluster, TercetClient client) {
-        if (!client.identity().name().equals(cluster.name())) {
+    private static void requireSame(Operations.Identity cluster, FeedPosition end) {
+        if (!cluster.name().equals(end.cluster())) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "another cluster now answers at this address, so the feed must begin again with a snapshot");
@@ -178,32 +185,33 @@ final class ChangesCommand implements Callable<Void> {
     }
 
     /** A snapshot does not say who has left, so only the reader can decide to begin again, by emptying its store. */
-    private void print(ChangeFeed feed, @Nullable Long since, long watermark) {
+    private void print(ChangeFeed feed, @Nullable FeedPosition since, FeedPosition end) {
         Consumer<long[][]> sink = rows -> output.printAll(
                 Arrays.stream(rows).map(row -> new Row(row[0], row[1], row[2])).toList(),
                 row -> row.subscriber + "," + row.triangles + "," + row.contacts);
         if (since == null) {
-            feed.snapshot(watermark, sink);
-        } else if (!catchUp(feed, since, watermark, sink)) {
+            feed.snapshot(end, sink);
+        } else if (!catchUp(feed, since, end, sink)) {
             throw new TercetException(
                     ErrorCode.HISTORY_GONE,
                     tooFarBehind(since)
                             + "; discard the rows that you have, and start from a new snapshot by leaving out --after");
         }
+        printed.add(end);
     }
 
-    private void publish(ChangeFeed feed, ChangeTopic sink, @Nullable Long since, long watermark) {
-        if (since == null || !catchUp(feed, since, watermark, sink::send)) {
+    private void publish(ChangeFeed feed, ChangeTopic sink, @Nullable FeedPosition since, FeedPosition end) {
+        if (since == null || !catchUp(feed, since, end, sink::send)) {
             if (since != null) {
                 output.note("Starting from a new snapshot, because " + tooFarBehind(since) + ".");
             }
-            sink.overwrite(rows -> feed.snapshot(watermark, rows));
+            sink.overwrite(rows -> feed.snapshot(end, rows));
         }
     }
 
-    private static boolean catchUp(ChangeFeed feed, long since, long watermark, Consumer<long[][]> sink) {
+    private static boolean catchUp(ChangeFeed feed, FeedPosition since, FeedPosition end, Consumer<long[][]> sink) {
         try {
-            feed.changes(since, watermark, sink);
+            feed.changes(since, end, sink);
             return true;
         } catch (TercetException e) {
             if (e.code() != ErrorCode.HISTORY_GONE) {
@@ -213,8 +221,8 @@ final class ChangesCommand implements Callable<Void> {
         }
     }
 
-    private static String tooFarBehind(long since) {
+    private static String tooFarBehind(FeedPosition since) {
         return "the feed is too far behind: the cluster no longer has the changes after " + since
-                + ", or that watermark is another cluster's, as after a restore";
+                + ", or that position is another cluster's, as after a restore";
     }
 }

@@ -3,6 +3,7 @@ package dev.tercet.client;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
@@ -102,9 +103,9 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     }
 
     @Override
-    public ExportPage changes(long since, int limit, @Nullable String cursor, Moment moment) {
-        String target =
-                "/v1/changes?since=" + since + "&limit=" + limit + (cursor == null ? "" : "&cursor=" + encoded(cursor));
+    public ExportPage changes(@Nullable FeedPosition since, int limit, @Nullable String cursor, Moment moment) {
+        String target = "/v1/changes?since=" + (since == null ? "0" : since) + "&limit=" + limit
+                + (cursor == null ? "" : "&cursor=" + encoded(cursor));
         return ask(target, moment, ExportPage.class, ExportPage::watermark);
     }
 

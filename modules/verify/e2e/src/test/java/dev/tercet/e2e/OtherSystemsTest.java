@@ -96,9 +96,19 @@ class OtherSystemsTest {
         assertThat(round).contains("{\"subscriber\":" + CLIQUE.member(0) + ",\"triangles\":0,\"contacts\":0}");
         applyAll(round, store);
 
-        Program late = changes("--json", "--after=1000").exitsWith(5);
-        assertThat(late.err()).contains("too far behind", "history_gone");
-        assertThat(late.out()).isEmpty();
+        String position =
+                Json.MAPPER.readTree(snapshot.getLast()).get("position").asText();
+        assertThat(changes("--json", "--once", "--after=" + position)
+                        .exitsWith(0)
+                        .out()
+                        .lines())
+                .containsAll(round.subList(0, round.size() - 1));
+
+        for (String gone : List.of("1000@" + operator.identity().name(), watermark + "@another")) {
+            Program late = changes("--json", "--after=" + gone).exitsWith(5);
+            assertThat(late.err()).contains("too far behind", "history_gone");
+            assertThat(late.out()).isEmpty();
+        }
     }
 
     private void aTopicResumesByItself(Broker broker) throws Exception {
