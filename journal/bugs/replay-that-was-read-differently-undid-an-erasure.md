@@ -10,4 +10,23 @@ A source saved 20 calls of a number and was killed, and the number was erased. T
 
 **Test.** `PollLoopTest.acknowledgedMessagesAreNotSentAgainIfTheyNowGiveOtherRecords`.
 
-**Cost.** Such a slice is not looked up a second time. One whose acknowledgement was not yet committed is still sent, since part of it may be unsaved, and a warning says from when to repeat erasures.
+**Cost.** Such a slice is not looked up a second time.
+
+## The other ways to a new stamp
+
+That left a slice whose acknowledgement was not yet committed, since part of it may be unsaved. Three more cases had the same end: messages that survive a compaction or a lost tail [beside changed ones](kafka-source-trusted-offsets.md), a replay at another site, and a replay after the site has forgotten the batch. The first three could undo an erasure, and the last stopped the source until an operator stepped in.
+
+**Cause.** Only the first stamp kept a replay from undoing an erasure, and that cannot always be had.
+
+**Fix.** For such a slice the source asks `GET /v1/erasures/among`, and leaves out the records of each number that was erased after its message's timestamp. The other records are repeats, which change no count. The offset's metadata names the site, and how far such messages reach, so that this outlasts a second crash.
+
+| Option that was not taken | Why |
+|---|---|
+| Take fewer messages in the same offsets for a compaction, and skip them | A lost tail with new messages can look the same, and those would be lost |
+| Stop whenever anybody has been erased since | In a large network that is always, so a compacted topic would need an operator after every crash |
+| Let producers read the list of erasures | Its hashes can be searched for every possible number |
+| Check every replay | A batch that has lost a record no longer matches its receipt, so ordinary replays would lose their first stamps |
+
+**Tests.** `PollLoopTest.whatACompactionHasLeftBringsNoErasedNumberBackEvenAfterASecondCrash`, and the one after it.
+
+**Cost.** A producer's token can learn whether a number that it names was erased, and the audit log counts those questions. Such a replay waits while there is no quorum. Under retention, its edges stay longer by the time that the source was down. An erasure in the moment between the question and the batch is still undone, as it is by any message that is on its way, so the manual's rule stands: erase a number once the group has committed past its last record.

@@ -5,9 +5,12 @@ import dev.tercet.model.RetentionPolicy;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** How operators make the cluster forget: by erasure, and by retention. Calls block, and fail with a TercetException. */
@@ -40,6 +43,24 @@ public interface Privacy {
 
         public OrderPage(String salt, boolean complete, List<Order> erasures, @Nullable String next) {
             this(salt, complete, erasures, List.of(), next);
+        }
+    }
+
+    /**
+     * What a producer may know of one page of the list: it names no number that the producer does not have.
+     *
+     * @param last when the page's last erasure was done, or 0 if it has none
+     * @param erased when each of the given numbers was last erased, as far as this page tells
+     */
+    record Matches(
+            long last, Map<Long, Long> erased, @Nullable String next) {
+        public static Matches of(OrderPage page, List<Long> numbers) {
+            Map<String, Long> done = new HashMap<>();
+            page.erasures.forEach(order -> order.fingerprints.forEach(one -> done.merge(one, order.done, Math::max)));
+            Map<Long, Long> erased = new TreeMap<>();
+            numbers.forEach(number -> erased.computeIfAbsent(number, _ -> done.get(fingerprint(page.salt, number))));
+            return new Matches(
+                    page.erasures.stream().mapToLong(Order::done).max().orElse(0), erased, page.next);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Privacy;
+import dev.tercet.api.Role;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Erasure and retention. All of it is for operators only. */
+/** Erasure and retention. It is for operators, but a producer may ask whether numbers that it has were erased. */
 record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
     private static final String SUBSCRIBER = "/v1/subscribers/{number}";
     private static final String ERASURES = "/v1/erasures";
@@ -32,6 +33,8 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
                                         erase(exchange, exchange.parameters().subscribers("numbers")))
                         .taking("numbers"),
                 Route.get(ERASURES, this::list).taking("since", "cursor"),
+                Route.get(ERASURES + "/among", this::among, Role.INGEST, Role.BACKFILL)
+                        .taking("numbers", "cursor"),
                 Route.post(ERASURES + "/alerts", this::eraseFromAlerts).taking("numbers", "through"),
                 Route.get("/v1/purge", exchange -> exchange.reply(privacy.purge())),
                 Route.get(RETENTION, exchange -> exchange.reply(privacy.retention())),
@@ -83,6 +86,16 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
         Parameters given = exchange.parameters();
         long since = given.has("since") ? given.integer("since", 0, Long.MAX_VALUE) : 0;
         exchange.reply(privacy.erasures(since, given.text("cursor")));
+    }
+
+    /** The audit log gets only a count, or it would keep the erased numbers and all whom they were sent with. */
+    private void among(Exchange exchange) throws IOException {
+        Parameters given = exchange.parameters();
+        List<Long> numbers = given.subscribers("numbers");
+        if (!numbers.isEmpty()) {
+            audit.record(exchange.token(), exchange.client(), "check-erasures", Map.of("numbers", numbers.size()));
+        }
+        exchange.reply(Privacy.Matches.of(privacy.erasures(0, given.text("cursor")), numbers));
     }
 
     private void setRetention(Exchange exchange) throws IOException {

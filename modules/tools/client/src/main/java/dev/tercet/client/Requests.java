@@ -253,6 +253,13 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
                 Privacy.OrderPage.class);
     }
 
+    /** A producer's token may ask this, for up to {@link Privacy#MAX_NUMBERS} numbers. */
+    public Privacy.Matches erasuresAmong(List<Long> numbers, @Nullable String cursor) {
+        return get(
+                "/v1/erasures/among?numbers=" + joined(numbers) + (cursor == null ? "" : "&cursor=" + encoded(cursor)),
+                Privacy.Matches.class);
+    }
+
     /** Every page of the list, as one. */
     public Privacy.OrderPage allErasures() {
         Privacy.OrderPage page = erasures(0, null);

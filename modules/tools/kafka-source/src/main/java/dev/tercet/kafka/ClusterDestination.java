@@ -38,9 +38,6 @@ import java.util.stream.Gatherers;
 final class ClusterDestination implements Destination {
     private static final long POLL_MILLIS = 200;
 
-    /** A site recognises a resend for at least this long. */
-    private static final long REMEMBERED_MILLIS = 3_600_000;
-
     /** How many of a bundle's slices are sent at once, if they have to go one by one. */
     private static final int SLICES_AT_ONCE = 32;
 
@@ -68,6 +65,7 @@ final class ClusterDestination implements Destination {
     private final TercetClient client;
     private final Consumer<String> report;
     private final HeldBatches held;
+    private final ErasedNumbers erased;
 
     /** One for each replayed part of a bundle, since each keeps only one batch under a name. */
     private final Set<HeldBatches> heldParts = ConcurrentHashMap.newKeySet();
@@ -77,6 +75,7 @@ final class ClusterDestination implements Destination {
         this.client = client;
         this.report = report;
         this.held = new HeldBatches(client, report);
+        this.erased = new ErasedNumbers(client);
     }
 
     @Override
@@ -126,6 +125,11 @@ final class ClusterDestination implements Destination {
         Saved part = savePart(name, shares, holder, onRetry);
         heldParts.add(holder);
         return new Saved(part.stamp(), part.confirmed().whenComplete((_, _) -> heldParts.remove(holder)));
+    }
+
+    @Override
+    public Map<Long, Long> erasedAmong(List<Long> numbers, long sinceMillis) {
+        return erased.among(numbers, sinceMillis);
     }
 
     @Override
@@ -256,9 +260,9 @@ final class ClusterDestination implements Destination {
         }
     }
 
-    /** Whether the site no longer knows a batch that it has acknowledged. Fails if that one may never have been saved. */
+    /** Whether the site no longer knows a batch that it has acknowledged. */
     private boolean isForgotten(Name name, List<Slice> slices) {
-        if (slices.stream().allMatch(slice -> System.currentTimeMillis() - slice.cutMillis() <= REMEMBERED_MILLIS)) {
+        if (slices.stream().noneMatch(Slice::mayBeForgotten) || !slices.stream().allMatch(Slice::wasAcknowledged)) {
             return false;
         }
         try {
@@ -267,8 +271,6 @@ final class ClusterDestination implements Destination {
         } catch (TercetException e) {
             if (e.code() != ErrorCode.HISTORY_GONE) {
                 throw e;
-            } else if (!slices.stream().allMatch(Slice::wasAcknowledged)) {
-                throw inDoubt(slices.getFirst());
             }
             return true;
         }
@@ -280,16 +282,6 @@ final class ClusterDestination implements Destination {
             range.add(records.first(i), records.second(i));
         }
         return range;
-    }
-
-    private static TercetException inDoubt(Slice slice) {
-        return new TercetException(
-                ErrorCode.HISTORY_GONE,
-                "some messages were in flight at " + slice.cutMillis() + ", and the cluster no longer knows"
-                        + " whether it saved them. Saving them again could bring back numbers that were erased"
-                        + " since. To go on, stop the group's sources, run kafka-consumer-groups.sh --reset-offsets"
-                        + " --to-current --execute for the group and the topic, start them, and then apply those"
-                        + " erasures again");
     }
 
     /** A producer's token may read the status, but not ask a question. Ingest goes on while T is frozen. */

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of one slice or one bundle, on their way to Tercet and the dead-letter topic in a thread of their own. */
@@ -73,18 +74,21 @@ final class Delivery {
                 // them anew.
                 continue;
             }
+            Map<Long, Long> erased = cut.mayBeRestamped() ? erasedAmong(cut.messages()) : Map.of();
             SortedMap<Long, Edges> byMinute = new TreeMap<>();
             for (Message message : cut.messages()) {
-                if (message instanceof Message.Good(var _, var parsed, long calledAt)) {
-                    byMinute.computeIfAbsent(calledAt, _ -> new Edges(0)).addAll(parsed);
+                if (message instanceof Message.Good good) {
+                    Edges parsed = good.recordsLeftBy(erased);
+                    byMinute.computeIfAbsent(good.calledAt(), _ -> new Edges(0)).addAll(parsed);
                     records += isNew ? parsed.size() : 0;
                 } else if (isNew && message instanceof Message.Bad(var original, var problem)) {
                     rejected.add(deadLetters.send(original, problem.getMessage()));
                     reasons.merge(problem.reason(), 1L, Long::sum);
                 }
             }
-            if (!byMinute.isEmpty()) {
-                shares.add(new Destination.Share(cut.slice(), batchesOf(byMinute)));
+            List<Destination.Batch> batches = batchesOf(byMinute);
+            if (!batches.isEmpty()) {
+                shares.add(new Destination.Share(cut.slice(), batches));
             }
         }
         Destination.Saved saved;
@@ -100,6 +104,19 @@ final class Delivery {
         }
         awaitAll(rejected);
         return new Totals(records, reasons, saved);
+    }
+
+    private Map<Long, Long> erasedAmong(List<Message> messages) {
+        List<Long> numbers = messages.stream()
+                .flatMapToLong(message -> message instanceof Message.Good good ? good.numbers() : LongStream.empty())
+                .distinct()
+                .boxed()
+                .toList();
+        long since = messages.stream()
+                .mapToLong(message -> message.original().timestamp())
+                .min()
+                .orElse(0);
+        return numbers.isEmpty() ? Map.of() : destination.erasedAmong(numbers, since);
     }
 
     private static void awaitAll(List<DeadLetters.Sent> letters) throws InterruptedException {

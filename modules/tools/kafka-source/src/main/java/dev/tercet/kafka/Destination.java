@@ -2,6 +2,7 @@ package dev.tercet.kafka;
 
 import dev.tercet.model.Edges;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -53,6 +54,9 @@ interface Destination {
      * @param isWhole false if the bundle may have other slices, or may have been read differently
      */
     Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry);
+
+    /** When each of these numbers was last erased. Those that have not been since the given time may be left out. */
+    Map<Long, Long> erasedAmong(List<Long> numbers, long sinceMillis);
 
     /** Has all that is saved confirmed without the usual wait. It returns at once. */
     void confirmNow();

@@ -30,22 +30,30 @@ import org.slf4j.LoggerFactory;
  * The consumer group's offsets. Each says that one cluster has everything before it, so each is committed with that
  * cluster's name. A group that two clusters share would give each of them only a part of the topic.
  *
- * <p>An offset's metadata also lists the {@link Slice}s after it that may have been sent: {@code sending SLICES; MARK}.
+ * <p>An offset's metadata also lists the {@link Slice}s after it that may have been sent:
+ * {@code [sending SLICES; to SITE; ][repeats before OFFSET; ]MARK}.
  */
 final class GroupOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
     private static final String MARK = "tercet cluster ";
-    private static final Pattern METADATA = Pattern.compile("(?:sending ([^;]+); )?(" + MARK + ".*)");
+    private static final Pattern METADATA = Pattern.compile(
+            "(?:sending (?<slices>[^;]+); )?(?:to (?<site>[^;]+); )?(?:repeats before (?<repeats>\\d+); )?(?<mark>"
+                    + MARK + ".*)");
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
     private static final Duration CHECK_EVERY = Duration.ofSeconds(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    /** Everything before the offset is confirmed, and the slices follow it. */
-    record Position(OffsetAndMetadata next, List<Slice> slices) {}
+    /**
+     * Everything before the offset is confirmed, and the slices follow it.
+     *
+     * @param repeatsBefore messages before this offset may have been saved under names that the site will not recognise
+     */
+    record Position(OffsetAndMetadata next, List<Slice> slices, long repeatsBefore) {}
 
     private final Consumer<?, ?> consumer;
     private final TopicIds topics;
     private final String mark;
+    private final String site;
     private final boolean mayBeginLate;
     private final LongSupplier nanos;
     private boolean isCommitting;
@@ -53,11 +61,18 @@ final class GroupOffsets {
     private long nextCheckNanos;
 
     /** @param mayBeginLate whether a group without offsets may begin on a topic that has dropped messages */
-    GroupOffsets(Consumer<?, ?> consumer, TopicIds topics, String cluster, boolean mayBeginLate, LongSupplier nanos) {
+    GroupOffsets(
+            Consumer<?, ?> consumer,
+            TopicIds topics,
+            String cluster,
+            String site,
+            boolean mayBeginLate,
+            LongSupplier nanos) {
         this.mayBeginLate = mayBeginLate;
         this.consumer = consumer;
         this.topics = topics;
         this.mark = MARK + cluster;
+        this.site = site;
         this.nanos = nanos;
         nextCheckNanos = nanos.getAsLong();
         nextCommitNanos = nextCheckNanos;
@@ -102,12 +117,23 @@ final class GroupOffsets {
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata offset = offsets.get(partition);
             requireOurs(partition, offset);
-            Matcher metadata = METADATA.matcher(offset == null ? "" : offset.metadata());
-            List<Slice> slices =
-                    metadata.matches() && metadata.group(1) != null ? Slice.decode(metadata.group(1)) : List.of();
-            positions.put(partition, Optional.ofNullable(offset).map(next -> new Position(next, slices)));
+            positions.put(partition, Optional.ofNullable(offset).map(this::positionAt));
         }
         return positions;
+    }
+
+    private Position positionAt(OffsetAndMetadata offset) {
+        Matcher metadata = METADATA.matcher(offset.metadata());
+        if (!metadata.matches()) {
+            return new Position(offset, List.of(), 0);
+        }
+        List<Slice> slices = metadata.group("slices") == null ? List.of() : Slice.decode(metadata.group("slices"));
+        long repeatsBefore = metadata.group("repeats") == null ? 0 : Long.parseLong(metadata.group("repeats"));
+        if (metadata.group("site") != null && !metadata.group("site").equals(site)) {
+            // Only the site that saved a batch knows its name.
+            repeatsBefore = Math.max(repeatsBefore, slices.getLast().end());
+        }
+        return new Position(offset, slices, repeatsBefore);
     }
 
     long nowNanos() {
@@ -187,10 +213,15 @@ final class GroupOffsets {
         }
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>();
         positions.forEach((partition, position) -> {
-            String sending = position.slices.isEmpty() ? "" : "sending " + Slice.encode(position.slices) + "; ";
+            String sending =
+                    position.slices.isEmpty() ? "" : "sending " + Slice.encode(position.slices) + "; to " + site + "; ";
+            String repeats = position.repeatsBefore > position.next.offset()
+                    ? "repeats before " + position.repeatsBefore + "; "
+                    : "";
             marked.put(
                     partition,
-                    new OffsetAndMetadata(position.next.offset(), position.next.leaderEpoch(), sending + mark));
+                    new OffsetAndMetadata(
+                            position.next.offset(), position.next.leaderEpoch(), sending + repeats + mark));
         });
         isCommitting = true;
         consumer.commitAsync(marked, (_, failure) -> {
@@ -224,10 +255,10 @@ final class GroupOffsets {
 
     private void requireOurs(TopicPartition partition, @Nullable OffsetAndMetadata offset) {
         Matcher metadata = METADATA.matcher(offset == null ? "" : offset.metadata());
-        if (metadata.matches() && !metadata.group(2).equals(mark)) {
+        if (metadata.matches() && !metadata.group("mark").equals(mark)) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
-                    "this group has sent messages of " + partition + " to another cluster (" + metadata.group(2)
+                    "this group has sent messages of " + partition + " to another cluster (" + metadata.group("mark")
                             + "), so this one lacks them. Give each cluster a --group of its own. After a restore, set"
                             + " the group's offsets back to before the backup, with kafka-consumer-groups.sh"
                             + " --reset-offsets");

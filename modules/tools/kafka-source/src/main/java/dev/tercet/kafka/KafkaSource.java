@@ -87,7 +87,13 @@ public final class KafkaSource {
                         new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
                 PollLoop loop = new PollLoop(
                         consumer,
-                        new GroupOffsets(consumer, TopicIds.askedOf(admin), cluster, mayBeginLate, System::nanoTime),
+                        new GroupOffsets(
+                                consumer,
+                                TopicIds.askedOf(admin),
+                                cluster,
+                                client.homeSite(),
+                                mayBeginLate,
+                                System::nanoTime),
                         new MessageReader(options.format, options.allowsMostlyBad, System::nanoTime),
                         destination,
                         deadLetters)) {

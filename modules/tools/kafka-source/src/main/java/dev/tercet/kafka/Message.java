@@ -5,6 +5,10 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.RecordSink;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** One of Kafka's messages, and what its format made of it. */
@@ -12,7 +16,32 @@ sealed interface Message {
     ConsumerRecord<byte[], byte[]> original();
 
     /** @param calledAt the start of the minute of its calls, or {@link Ingest#ANY_TIME} */
-    record Good(ConsumerRecord<byte[], byte[]> original, Edges records, long calledAt) implements Message {}
+    record Good(ConsumerRecord<byte[], byte[]> original, Edges records, long calledAt) implements Message {
+        LongStream numbers() {
+            return IntStream.range(0, records.size())
+                    .boxed()
+                    .flatMapToLong(i -> LongStream.of(records.first(i), records.second(i)));
+        }
+
+        /**
+         * Its records, but for those of a number that was erased after the message was written.
+         *
+         * @param erased when each number was last erased
+         */
+        Edges recordsLeftBy(Map<Long, Long> erased) {
+            if (erased.isEmpty()) {
+                return records;
+            }
+            LongPredicate stays = number -> erased.getOrDefault(number, Long.MIN_VALUE) < original.timestamp();
+            Edges left = new Edges(records.size());
+            for (int i = 0; i < records.size(); i++) {
+                if (stays.test(records.first(i)) && stays.test(records.second(i))) {
+                    left.add(records.first(i), records.second(i));
+                }
+            }
+            return left;
+        }
+    }
 
     record Bad(ConsumerRecord<byte[], byte[]> original, BadRecord problem) implements Message {}
 

@@ -1,15 +1,16 @@
 package dev.tercet.kafka;
 
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -33,8 +34,12 @@ final class Partition {
     /** A new leader may show less of its log for a moment than the old one did. */
     private static final Duration SHORT_FOR = Duration.ofSeconds(5);
 
-    /** @param next the offset to commit once it is confirmed */
-    record Cut(Partition partition, Slice slice, List<Message> messages, OffsetAndMetadata next) {}
+    /**
+     * @param next the offset to commit once it is confirmed
+     * @param mayBeRestamped whether the site may have saved these messages, and yet take them for new
+     */
+    record Cut(
+            Partition partition, Slice slice, List<Message> messages, OffsetAndMetadata next, boolean mayBeRestamped) {}
 
     private record Unconfirmed(Slice slice, OffsetAndMetadata next, Future<?> confirmed) {}
 
@@ -49,6 +54,11 @@ final class Partition {
     /** Inherited slices whose messages have been read again, and are the same. They come before the others. */
     private final Deque<Slice> replays = new ArrayDeque<>();
 
+    /** See {@link GroupOffsets.Position}. */
+    private long repeatsBefore;
+
+    private final Supplier<OptionalLong> lag;
+
     /** Since when the log has been seen to end among the next inherited slices. */
     private @Nullable Long shortSinceNanos;
 
@@ -61,7 +71,9 @@ final class Partition {
     private List<Slice> named = List.of();
     private long waitingBytes;
 
-    Partition(TopicPartition name, long firstOffset) {
+    /** @param lag how far its log goes beyond what has been read, if that is known */
+    Partition(TopicPartition name, long firstOffset, Supplier<OptionalLong> lag) {
+        this.lag = lag;
         this.name = name;
         confirmed = new OffsetAndMetadata(firstOffset);
         read = confirmed;
@@ -93,6 +105,7 @@ final class Partition {
     void inherit(Optional<GroupOffsets.Position> committed) {
         inherited =
                 new ArrayDeque<>(committed.map(GroupOffsets.Position::slices).orElse(List.of()));
+        repeatsBefore = committed.map(GroupOffsets.Position::repeatsBefore).orElse(0L);
         inherited.removeIf(slice -> slice.end() <= confirmed.offset());
         confirmed = committed
                 .map(GroupOffsets.Position::next)
@@ -134,13 +147,6 @@ final class Partition {
             if (expected != null && !expected.equals(found)) {
                 same.replaceAll(slice ->
                         slice.holding(Objects.requireNonNull(slice.content()).withoutReading()));
-                if (!last.wasAcknowledged()) {
-                    LOG.warn(
-                            "Messages of {} that were in flight now give other records, and may be saved twice. If numbers"
-                                    + " have been erased since {}, erase them again",
-                            name,
-                            Instant.ofEpochMilli(same.getFirst().cutMillis()));
-                }
             }
             slices.removeIf(slice -> slice.end() <= last.end());
             replays.addAll(same);
@@ -168,11 +174,13 @@ final class Partition {
     private void disown(Deque<Slice> slices) {
         LOG.warn(
                 "From offset {} on, {} no longer holds the messages that were sent from it, as after a broker's loss of"
-                        + " data, a compaction or a move to a mirror. What it holds now is sent as new. If numbers have"
-                        + " been erased since {}, erase them again",
+                        + " data, a compaction or a move to a mirror. What it holds now is sent as new, without"
+                        + " the earlier calls of numbers that have been erased",
                 afterLastCut.offset(),
-                name,
-                Instant.ofEpochMilli(slices.getFirst().cutMillis()));
+                name);
+        // A mirror may have them anywhere in its log.
+        repeatsBefore = Math.max(
+                repeatsBefore, read.offset() + lag.get().orElse(slices.getLast().end()));
         slices.clear();
     }
 
@@ -219,6 +227,8 @@ final class Partition {
 
     private Cut cut(Slice slice, List<Message> messages) {
         waitingBytes -= messages.stream().mapToLong(Partition::bytesOf).sum();
+        boolean mayBeRestamped =
+                afterLastCut.offset() < repeatsBefore || slice.isReadDifferently() || slice.mayBeForgotten();
         inFlight.add(slice);
         cutThrough = slice.end();
         if (slice.end() == read.offset()) {
@@ -226,7 +236,7 @@ final class Partition {
         } else if (!messages.isEmpty()) {
             afterLastCut = after(messages.getLast().original());
         }
-        return new Cut(this, slice, messages, afterLastCut);
+        return new Cut(this, slice, messages, afterLastCut, mayBeRestamped);
     }
 
     static OffsetAndMetadata after(ConsumerRecord<?, ?> message) {
@@ -259,7 +269,7 @@ final class Partition {
         slices.addAll(inFlight);
         slices.addAll(replays);
         slices.addAll(Objects.requireNonNull(inherited));
-        return new GroupOffsets.Position(confirmed, slices);
+        return new GroupOffsets.Position(confirmed, slices, repeatsBefore);
     }
 
     private static long bytesOf(Message message) {

@@ -195,7 +195,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             var messages = polled.records(name);
             long first =
                     messages.isEmpty() ? next.offset() : messages.getFirst().offset();
-            partitions.computeIfAbsent(name, _ -> new Partition(name, first)).add(reader.read(messages), next);
+            partitions
+                    .computeIfAbsent(name, _ -> new Partition(name, first, () -> consumer.currentLag(name)))
+                    .add(reader.read(messages), next);
         });
     }
 

@@ -38,6 +38,9 @@ record Slice(
         @Nullable Content content) {
     private static final long SAME_TIME_MILLIS = 60_000;
 
+    /** A site recognises a resend for at least this long. */
+    private static final long REMEMBERED_MILLIS = 3_600_000;
+
     /** Hundreds of slices must fit beside an offset, so in a long list several share one content. */
     private static final int MOST_CONTENTS = 16;
 
@@ -65,6 +68,10 @@ record Slice(
     /** Whether its messages may have given other records when it was first sent. */
     boolean isReadDifferently() {
         return content != null && content.messages() > 0 && content.reading() == 0;
+    }
+
+    boolean mayBeForgotten() {
+        return System.currentTimeMillis() - cutMillis > REMEMBERED_MILLIS;
     }
 
     boolean wasAcknowledged() {

@@ -1,7 +1,6 @@
 package dev.tercet.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -95,11 +94,10 @@ class ClusterDestinationTest {
     }
 
     @Test
-    void aReplayThatTheClusterCanNoLongerRecogniseEndsTheSource() {
+    void aReplayThatTheClusterCanNoLongerRecogniseIsSaved() {
         hasForgotten = true;
-        Slice old = new Slice("kafka-1", 7, 3, 0);
-        assertThatThrownBy(() -> newSource().save(old, batch(1, 2), _ -> {})).hasMessageContaining("--to-current");
-        assertThat(saved).isEmpty();
+        newSource().save(new Slice("kafka-1", 7, 3, 0), batch(1, 2), _ -> {});
+        assertThat(saved).hasSize(1);
     }
 
     @Test

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,10 +47,14 @@ import org.apache.kafka.common.errors.StaleMemberEpochException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PollLoopTest {
     private static final TopicPartition CALLS = new TopicPartition("calls", 0);
@@ -106,6 +111,8 @@ class PollLoopTest {
     private final Set<String> receipts = new HashSet<>();
     private final List<Destination.Batch> datedBatches = new CopyOnWriteArrayList<>();
     private MessageFormat format = TEXT;
+    private final Map<Long, Long> erased = new ConcurrentHashMap<>();
+    private String site = "oslo";
     private boolean allowsMostlyBad;
     private boolean topicIsMissing;
     private PollLoop loop = loop("production");
@@ -260,7 +267,7 @@ class PollLoopTest {
         consumer.updateBeginningOffsets(Map.of(old, 50L));
         assertThatThrownBy(loop::step).hasMessageContaining("dropped its messages before 50");
 
-        new GroupOffsets(consumer, topicIds(), "production", true, System::nanoTime).begin(Set.of(old));
+        new GroupOffsets(consumer, topicIds(), "production", site, true, System::nanoTime).begin(Set.of(old));
         assertThat(consumer.position(old)).isEqualTo(50);
     }
 
@@ -472,6 +479,59 @@ class PollLoopTest {
         poll("1,2", "3,4", "5,6");
         stepUntil(_ -> committed() == 3);
         assertThat(datedBatches).map(batch -> batch.records().first(0)).containsExactly(1L, 3L, 5L);
+    }
+
+    @Test
+    void whatACompactionHasLeftBringsNoErasedNumberBackEvenAfterASecondCrash() throws InterruptedException {
+        crashAfterSending("1,2", "8,9", "3,4", "5,6");
+        erased.put(5L, STAMP);
+        consumer.updateEndOffsets(Map.of(CALLS, 5L));
+        confirmed = new CompletableFuture<>();
+        poll("1,2");
+        nextOffset = 2;
+        crashAfterSending("3,4");
+        saved.clear();
+
+        poll("1,2");
+        nextOffset = 2;
+        poll("3,4", "5,6");
+        byte[] later = "5,7".getBytes(StandardCharsets.UTF_8);
+        consumer.addRecord(new ConsumerRecord<>(
+                "calls",
+                0,
+                4,
+                STAMP + 1,
+                TimestampType.CREATE_TIME,
+                0,
+                3,
+                null,
+                later,
+                new RecordHeaders(),
+                Optional.empty()));
+        stepUntil(_ -> committed() == 5);
+        assertThat(saved).containsExactly("5,7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"read differently", "forgotten", "at another site"})
+    void norDoesASliceThatWasInFlightAndIsNow(String fate) throws InterruptedException {
+        crashAfterSending("1,2\n5,6");
+        String inFlight =
+                consumer.committed(Set.of(CALLS)).get(CALLS).metadata().replace(",=" + STAMP, "");
+        switch (fate) {
+            case "read differently" -> format = (message, sink) -> TEXT.read(message, sink.at(61_000));
+            case "forgotten" -> inFlight = inFlight.replaceFirst(":\\d{13}", ":1");
+            default -> site = "lima";
+        }
+        consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(0, inFlight)));
+        erased.put(6L, STAMP);
+        receipts.clear();
+        saved.clear();
+
+        loop = loop("production");
+        poll("1,2\n5,6");
+        stepUntil(_ -> committed() == 1);
+        assertThat(saved).containsExactly("1,2");
     }
 
     @Test
@@ -780,7 +840,7 @@ class PollLoopTest {
     private PollLoop loop(String cluster) {
         return new PollLoop(
                 consumer,
-                new GroupOffsets(consumer, topicIds(), cluster, false, () -> nanos.getAsLong()),
+                new GroupOffsets(consumer, topicIds(), cluster, site, false, () -> nanos.getAsLong()),
                 new MessageReader(format, allowsMostlyBad, () -> nanos.getAsLong()),
                 new Destination() {
                     @Override
@@ -796,6 +856,11 @@ class PollLoopTest {
                                 .flatMap(share ->
                                         share.batches().stream().map(batch -> save(share.slice(), batch, onRetry)))
                                 .toList());
+                    }
+
+                    @Override
+                    public Map<Long, Long> erasedAmong(List<Long> numbers, long sinceMillis) {
+                        return erased;
                     }
 
                     @Override

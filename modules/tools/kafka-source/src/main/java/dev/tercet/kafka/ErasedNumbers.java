@@ -1,0 +1,56 @@
+package dev.tercet.kafka;
+
+import dev.tercet.api.Privacy;
+import dev.tercet.client.TercetClient;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the cluster's list of erasures about the numbers in messages that are sent again. Any thread may ask. */
+final class ErasedNumbers {
+    private static final int REQUESTS_AT_ONCE = 4;
+
+    private final TercetClient client;
+
+    /** The pages that can no longer change, by their cursors. Most are too old to be asked about again. */
+    private final Map<String, Privacy.Matches> fullPages = new ConcurrentHashMap<>();
+
+    ErasedNumbers(TercetClient client) {
+        this.client = client;
+    }
+
+    /** See {@link Destination#erasedAmong}. */
+    Map<Long, Long> among(List<Long> numbers, long sinceMillis) {
+        Map<Long, Long> erased = new HashMap<>();
+        String cursor = null;
+        do {
+            Privacy.Matches page = outlineOf(cursor);
+            if (page.last() >= Math.max(sinceMillis, 1)) {
+                for (Privacy.Matches some : ask(numbers, cursor)) {
+                    some.erased().forEach((number, done) -> erased.merge(number, done, Math::max));
+                }
+            }
+            cursor = page.next();
+        } while (cursor != null);
+        return erased;
+    }
+
+    private Privacy.Matches outlineOf(@Nullable String cursor) {
+        Privacy.Matches known = fullPages.get(String.valueOf(cursor));
+        Privacy.Matches page = known == null ? client.erasuresAmong(List.of(), cursor) : known;
+        if (page.next() != null) {
+            fullPages.put(String.valueOf(cursor), page);
+        }
+        return page;
+    }
+
+    private List<Privacy.Matches> ask(List<Long> numbers, @Nullable String cursor) {
+        return numbers.stream()
+                .gather(Gatherers.windowFixed(Privacy.MAX_NUMBERS))
+                .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, some -> client.erasuresAmong(some, cursor)))
+                .toList();
+    }
+}
