@@ -19,11 +19,14 @@
 | Only `min.compaction.lag.ms` | It moves the place where a compaction ends, but that is still in the middle of a round |
 | One timestamp for a round, so that segments end between rounds | A large round still fills a segment, or the cleaner's buffer |
 | A tombstone as the withdrawal | It expires, and takes the position and the cluster's name with it |
-| A transactional id, as a fence | It needs further rights, and a lone broker with Kafka's defaults has no transactions |
 | Tombstones in a moved key's old partition | Kafka orders nothing between partitions, so a reader could apply one after the new row |
 
-**What remains.** The cleaner swaps segments one by one, so a reader can meet a cleaned one before one that still has its watermarks. The lag of an hour rules that out for newer watermarks. And a crashed writer's late message is noticed, but not kept out. If it is a watermark, or comes in the moment before one, that watermark is wrong until the snapshot that follows.
+**The fence.** At first a crashed writer's late message was noticed, but not kept out, so one watermark could be wrong. `SoleWriter` now writes in transactions under an id made of the topic and the cluster, and a successor's start makes the brokers refuse its predecessor. Each transaction holds only the pages that are at hand, since one for a whole round would time out while the command outwaits an outage. A lone broker with Kafka's defaults has no transactions. There the command warns, and only notices such a message.
+
+**What no writer can mend.** The cleaner swaps segments one by one, oldest first, and a reader's fetches are no snapshot. So a reader can meet a cleaned segment, which has lost a row, before one that still has the watermark which vouched for that row. The watermark must come after its rows, and only the cleaner can remove it, so no order of messages avoids this. The cleaner leaves everything alone that is younger than `min.compaction.lag.ms`, so a watermark of that age is whole.
+
+**The topic of alerts** had the same fault in small: if it was created again while the command ran, it got only the later events. The command now looks at the partitions' ends before each poll, and sends every event again if one has gone back.
 
 **Test.** `ChangeTopicChecks`, which `OtherSystemsTest` runs against a real broker that compacts. The readers in the older tests and in the testers' scripts failed on a withdrawal, and now skip exactly that message. A reviewer found them as strict as before.
 
-**Cost.** Readers must skip a new kind of message under the key `watermark`. The command needs to describe the topic's configuration, and each round makes four more requests to the brokers.
+**Cost.** Readers must skip a new kind of message under the key `watermark`. The command needs to describe the topic's configuration, and each round makes four more requests to the brokers. It also needs the right to use its transactional id, and each write waits for a commit.

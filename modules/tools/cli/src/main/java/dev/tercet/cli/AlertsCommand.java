@@ -103,6 +103,10 @@ final class AlertsCommand implements Callable<Void> {
 
     private void forward(TercetClient client, long sent, AlertTopic sink) throws InterruptedException {
         for (long position = sent; ; Thread.sleep(POLL_MS)) {
+            if (sink.hasLostEvents()) {
+                output.note("Sending every event again, because the topic " + topic + " has lost some.");
+                position = 0;
+            }
             for (Alerts.Event event :
                     client.alertEvents(position, Answers.MAX_LIMIT).events()) {
                 if (Long.parseLong(event.alert().id()) > after) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -21,6 +22,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -45,6 +47,12 @@ public final class AlertTopic implements AutoCloseable {
     private final String topic;
     private final Operations.Identity cluster;
     private final Producer<byte[], byte[]> producer;
+    private final TopicAdmin brokers;
+
+    /** How far each partition is known to have reached. */
+    private final Map<Integer, Long> reached = new HashMap<>();
+
+    private boolean hasShrunk;
 
     /** @param kafka client settings, which must name {@code bootstrap.servers} */
     public AlertTopic(Map<String, String> kafka, String topic, Operations.Identity cluster) {
@@ -55,6 +63,7 @@ public final class AlertTopic implements AutoCloseable {
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         try {
             this.producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+            this.brokers = new TopicAdmin(Admin.create(settings), topic);
         } catch (KafkaException e) {
             throw failure(e);
         }
@@ -119,14 +128,37 @@ public final class AlertTopic implements AutoCloseable {
             message.headers().add(POSITION, Long.toString(event.position()).getBytes(StandardCharsets.UTF_8));
             message.headers().add(EVENT, event.event().id().getBytes(StandardCharsets.UTF_8));
             message.headers().add(CLUSTER, cluster.name().getBytes(StandardCharsets.UTF_8));
-            producer.send(message).get();
+            RecordMetadata place = producer.send(message).get();
+            if (place.hasOffset()) {
+                noteEnd(place.partition(), place.offset());
+                noteEnd(place.partition(), place.offset() + 1);
+            }
         } catch (KafkaException | ExecutionException e) {
             throw failure(e);
         }
     }
 
+    /** Whether the topic has lost events since this was last asked, as it has if it was deleted and created again. */
+    public boolean hasLostEvents() {
+        List<TopicAdmin.Extent> extents = ChangeTopic.inKafka(brokers::extents);
+        for (int partition = 0; partition < Math.max(extents.size(), reached.size()); partition++) {
+            noteEnd(
+                    partition,
+                    partition < extents.size() ? extents.get(partition).end() : 0);
+        }
+        boolean hasLost = hasShrunk;
+        hasShrunk = false;
+        return hasLost;
+    }
+
+    private void noteEnd(int partition, long end) {
+        hasShrunk |= end < reached.getOrDefault(partition, 0L);
+        reached.put(partition, end);
+    }
+
     @Override
     public void close() {
+        brokers.admin().close(CLOSE_TIMEOUT);
         producer.close(CLOSE_TIMEOUT);
     }
 

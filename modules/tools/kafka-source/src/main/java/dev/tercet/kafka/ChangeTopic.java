@@ -3,19 +3,23 @@ package dev.tercet.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.api.Answers;
 import dev.tercet.api.Operations;
-import dev.tercet.kafka.CompactedTopic.Extent;
+import dev.tercet.kafka.TopicAdmin.Extent;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -25,15 +29,11 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -65,17 +65,16 @@ public final class ChangeTopic implements AutoCloseable {
             new HashMap<>(Map.of(ProducerConfig.BATCH_SIZE_CONFIG, "262144", ProducerConfig.LINGER_MS_CONFIG, "20"));
     private final String topic;
     private final Operations.Identity cluster;
-    private final Producer<byte[], byte[]> producer;
-    private final AtomicReference<@Nullable Exception> lost = new AtomicReference<>();
-    private final CompactedTopic brokers;
+    private final SoleWriter writer;
+    private final TopicAdmin brokers;
 
     /** The partitions as they were when this writer last read them. */
     private List<Extent> found = List.of();
 
-    /** How many messages the brokers have acknowledged in each since then. */
-    private AtomicLongArray written = new AtomicLongArray(0);
+    /** The pages that came while others were being written. They go together, since each write has a fixed cost. */
+    private final BlockingQueue<long[][]> waiting = new LinkedBlockingQueue<>();
 
-    private volatile boolean isDisturbed;
+    private boolean isDisturbed;
     private long lastWatermark;
     private boolean isWithdrawn;
 
@@ -88,12 +87,20 @@ public final class ChangeTopic implements AutoCloseable {
         this.topic = topic;
         this.cluster = cluster;
         settings.putAll(kafka);
-        settings.put(ProducerConfig.ACKS_CONFIG, "all");
-        settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "true");
+        // Some readers have seen the rows of a transaction that a crash has aborted.
+        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted");
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-        producer = inKafka(() -> new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
-        brokers = inKafka(() -> new CompactedTopic(Admin.create(settings), topic));
+        TopicAdmin described = inKafka(() -> new TopicAdmin(Admin.create(settings), topic));
+        brokers = described;
+        // With the cluster's name in the id, a drill that is refused the topic has not fenced its live writer.
+        String id = "tercet-changes-" + topic + "-" + cluster.name();
+        try {
+            writer = inKafka(() -> new SoleWriter(settings, described.hasTransactions() ? id : null));
+        } catch (TercetException e) {
+            described.admin().close(Duration.ZERO);
+            throw e;
+        }
     }
 
     /**
@@ -102,9 +109,9 @@ public final class ChangeTopic implements AutoCloseable {
      */
     public OptionalLong watermark() {
         return inKafka(() -> {
-            brokers.createIfMissing();
+            brokers.createCompactedIfMissing();
             found = brokers.extents();
-            written = new AtomicLongArray(found.size());
+            writer.goOnFrom(found.stream().mapToLong(Extent::end).toArray());
             isDisturbed = false;
             isWithdrawn = false;
             try (KafkaConsumer<byte[], byte[]> consumer = consumer()) {
@@ -121,10 +128,16 @@ public final class ChangeTopic implements AutoCloseable {
     /** Sends rows of subscriber, triangles and contacts, with a tombstone for zeros. Several threads may do so at once. */
     public void send(long[][] rows) {
         if (rows.length > 0) {
-            withdraw(lastWatermark);
+            waiting.add(rows);
+            writeWaiting();
         }
-        for (long[] row : rows) {
-            send(row[0], row[2] == 0 ? null : Json.write(new Row(row[0], row[1], row[2])));
+    }
+
+    private synchronized void writeWaiting() {
+        List<long[][]> pages = new ArrayList<>();
+        if (waiting.drainTo(pages) > 0) {
+            withdraw(lastWatermark);
+            writer.write(pages.stream().flatMap(Arrays::stream).map(this::messageOf));
         }
     }
 
@@ -152,10 +165,22 @@ public final class ChangeTopic implements AutoCloseable {
                     send(rows);
                     leavers.stay(rows);
                 });
-                leavers.forEach(number -> send(number, null));
+                sendTombstones(leavers);
             }
             return true;
         });
+    }
+
+    private void sendTombstones(Leavers leavers) {
+        List<long[]> zeros = new ArrayList<>();
+        leavers.forEach(number -> {
+            zeros.add(new long[] {number, 0, 0});
+            if (zeros.size() == Answers.MAX_EXPORT_ROWS) {
+                send(zeros.toArray(long[][]::new));
+                zeros.clear();
+            }
+        });
+        send(zeros.toArray(long[][]::new));
     }
 
     /**
@@ -164,33 +189,38 @@ public final class ChangeTopic implements AutoCloseable {
      * @return false if the topic has lost messages or got somebody else's, and so needs a snapshot
      */
     public boolean endRound(long watermark) {
-        flush();
-        List<Extent> expected = IntStream.range(0, found.size())
-                .mapToObj(partition -> new Extent(found.get(partition).start(), nextOffset(partition)))
-                .toList();
         List<Extent> actual = inKafka(() -> {
             brokers.requireOnlyCompaction();
             return brokers.extents();
         });
-        if (isDisturbed || !expected.equals(actual)) {
+        if (isDisturbed || writer.hasMetOthers() || !isAsWritten(actual)) {
             isDisturbed = true;
             return false;
         }
         sendToAll(new Mark(watermark));
         lastWatermark = watermark;
         isWithdrawn = false;
+        isDisturbed = writer.hasMetOthers();
         return !isDisturbed;
+    }
+
+    private boolean isAsWritten(List<Extent> actual) {
+        return actual.size() == found.size()
+                && IntStream.range(0, found.size())
+                        .allMatch(partition -> actual.get(partition).start()
+                                        == found.get(partition).start()
+                                && writer.explainsEnd(
+                                        partition, actual.get(partition).end()));
     }
 
     @Override
     public void close() {
-        producer.close(CLOSE_TIMEOUT);
+        writer.close();
         brokers.admin().close(CLOSE_TIMEOUT);
     }
 
     private synchronized void withdraw(long after) {
         if (!isWithdrawn || after != lastWatermark) {
-            flush();
             sendToAll(new Withdrawal(after));
             lastWatermark = after;
             isWithdrawn = true;
@@ -198,26 +228,23 @@ public final class ChangeTopic implements AutoCloseable {
     }
 
     private void sendToAll(Object mark) {
-        for (int partition = 0; partition < found.size(); partition++) {
+        writer.write(IntStream.range(0, found.size()).mapToObj(partition -> {
             var message = new ProducerRecord<>(topic, partition, WATERMARK_KEY, Json.write(mark));
             message.headers().add(CLUSTER, cluster.name().getBytes(UTF_8));
-            message.headers().add(PLACE, place(partition, nextOffset(partition)).getBytes(UTF_8));
-            send(message);
-        }
-        flush();
+            message.headers()
+                    .add(PLACE, place(partition, writer.nextOffset(partition)).getBytes(UTF_8));
+            return message;
+        }));
     }
 
     private String place(int partition, long offset) {
         return found.size() + ":" + found.get(partition).start() + ":" + offset;
     }
 
-    private long nextOffset(int partition) {
-        return found.get(partition).end() + written.get(partition);
-    }
-
-    private void send(long number, byte @Nullable [] value) {
-        byte[] key = Long.toString(number).getBytes(UTF_8);
-        send(new ProducerRecord<>(topic, partitionOf(key), key, value));
+    private ProducerRecord<byte[], byte[]> messageOf(long[] row) {
+        byte[] key = Long.toString(row[0]).getBytes(UTF_8);
+        return new ProducerRecord<>(
+                topic, partitionOf(key), key, row[2] == 0 ? null : Json.write(new Row(row[0], row[1], row[2])));
     }
 
     /** As Kafka's producer chooses, but no key moves if the topic is given more partitions during a round. */
@@ -225,53 +252,28 @@ public final class ChangeTopic implements AutoCloseable {
         return Utils.toPositive(Utils.murmur2(key)) % found.size();
     }
 
-    private void send(ProducerRecord<byte[], byte[]> message) {
-        requireNothingLost();
-        var _ = inKafka(() -> producer.send(message, this::acknowledged));
-    }
-
-    /** The producer calls this in the order of each partition's messages. */
-    private void acknowledged(RecordMetadata message, @Nullable Exception failure) {
-        if (failure != null) {
-            lost.compareAndSet(null, failure);
-            return;
-        } else if (message.hasOffset() && message.offset() != nextOffset(message.partition())) {
-            isDisturbed = true;
-        }
-        written.incrementAndGet(message.partition());
-    }
-
-    private void flush() {
-        producer.flush();
-        requireNothingLost();
-    }
-
-    private void requireNothingLost() {
-        Exception failure = lost.get();
-        if (failure != null) {
-            throw AlertTopic.failure(failure);
-        }
-    }
-
     /** It is the last message unless a round was cut short, so ever more of the partition's end is read. It is 0 if there is none to trust. */
     private long lastWatermark(KafkaConsumer<byte[], byte[]> consumer, TopicPartition partition) {
         AtomicReference<@Nullable ConsumerRecord<byte[], byte[]>> last = new AtomicReference<>();
+        AtomicLong lastRow = new AtomicLong(-1);
         boolean hasMore = true;
-        for (long messages = 1; hasMore && last.get() == null; messages *= 64) {
+        // A transaction's marker has an offset too.
+        for (long messages = 2; hasMore && last.get() == null; messages *= 64) {
             hasMore = read(consumer, partition, messages, message -> {
                 if (Arrays.equals(message.key(), WATERMARK_KEY)) {
                     last.set(message);
                 } else {
                     var _ = numberOf(message);
+                    lastRow.set(message.offset());
                 }
             });
         }
         ConsumerRecord<byte[], byte[]> mark = last.get();
-        return mark == null ? 0 : ownWatermark(mark);
+        return mark == null ? 0 : ownWatermark(mark, mark.offset() > lastRow.get());
     }
 
     /** Any other cluster is refused. Even a restored one may be only a drill, which must not overwrite a live topic. */
-    private long ownWatermark(ConsumerRecord<byte[], byte[]> mark) {
+    private long ownWatermark(ConsumerRecord<byte[], byte[]> mark, boolean isLast) {
         if (!cluster.name().equals(AlertTopic.header(mark, CLUSTER).orElse(""))) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
@@ -284,7 +286,6 @@ public final class ChangeTopic implements AutoCloseable {
             return 0;
         }
         // No writer puts rows straight after its own watermark.
-        boolean isLast = mark.offset() + 1 == found.get(mark.partition()).end();
         JsonNode value = Json.read(mark.value(), JsonNode.class);
         return value.path(isLast && value.has("watermark") ? "watermark" : "changing_after")
                 .asLong();
@@ -350,7 +351,7 @@ public final class ChangeTopic implements AutoCloseable {
         T get() throws ExecutionException, InterruptedException;
     }
 
-    private static <T> T inKafka(Call<T> call) {
+    static <T> T inKafka(Call<T> call) {
         try {
             return call.get();
         } catch (KafkaException | ExecutionException e) {

@@ -34,6 +34,9 @@ final class Broker implements AutoCloseable {
                 num.partitions=3
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                transaction.state.log.num.partitions=1
                 group.initial.rebalance.delay.ms=0
                 """.formatted(address, controller, folder.resolve("broker")));
         Program.java(

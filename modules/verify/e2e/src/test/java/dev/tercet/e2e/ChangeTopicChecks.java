@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Operations.Identity;
+import dev.tercet.kafka.AlertTopic;
 import dev.tercet.kafka.ChangeTopic;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +31,8 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
     static void runAll(Broker broker) throws Exception {
         try (Admin admin = Admin.create(broker.settings())) {
             ChangeTopicChecks checks = new ChangeTopicChecks(broker, admin);
+            checks.aWriterWhoseSuccessorHasBegunIsKeptOut();
+            checks.aTopicOfAlertsThatIsCreatedAgainIsNoticed();
             checks.aStrayRowIsNeverVouchedFor();
             checks.aTopicThatIsCreatedAgainGetsNoWatermarkBeforeASnapshot();
             checks.morePartitionsAndRowsThatExpireAreRefused();
@@ -37,19 +40,45 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
         }
     }
 
+    private void aWriterWhoseSuccessorHasBegunIsKeptOut() throws Exception {
+        try (ChangeTopic old = withSnapshot("fenced", COMPACT, 3);
+                ChangeTopic successor = open("fenced")) {
+            assertThat(successor.watermark()).hasValue(100);
+            assertThat(successor.endRound(200)).isTrue();
+            assertThatThrownBy(() -> old.send(rows(9))).hasMessageContaining("has taken the topic over");
+        }
+        assertThat(read("fenced")).endsWith(mark(100), mark(200));
+    }
+
+    private void aTopicOfAlertsThatIsCreatedAgainIsNoticed() throws Exception {
+        create("alerts", Map.of());
+        try (var topic = new AlertTopic(
+                        Map.of("bootstrap.servers", broker.address()), "alerts", new Identity("production", 0));
+                var earlier = new KafkaProducer<>(broker.settings(), new StringSerializer(), new StringSerializer())) {
+            earlier.send(new ProducerRecord<>("alerts", "1", "{}")).get();
+            assertThat(topic.hasLostEvents()).isFalse();
+            admin.deleteTopics(List.of("alerts")).all().get();
+            create("alerts", Map.of());
+            assertThat(topic.hasLostEvents()).isTrue();
+            assertThat(topic.hasLostEvents()).isFalse();
+        }
+    }
+
     private void aStrayRowIsNeverVouchedFor() throws Exception {
         try (ChangeTopic topic = withSnapshot("stray", COMPACT, 3);
-                ChangeTopic successor = open("stray");
                 var other = new KafkaProducer<>(broker.settings(), new StringSerializer(), new StringSerializer())) {
-            assertThat(successor.watermark()).hasValue(100);
-            other.send(new ProducerRecord<>("stray", "9", "{\"subscriber\":9,\"triangles\":1,\"contacts\":2}"))
-                    .get();
-            assertThat(successor.watermark()).isEmpty();
+            var stray = new ProducerRecord<>("stray", "9", "{\"subscriber\":9,\"triangles\":1,\"contacts\":2}");
+            other.send(stray).get();
             assertThat(topic.endRound(200)).isFalse();
             topic.overwrite(sink -> sink.accept(rows(3)));
             assertThat(topic.endRound(300)).isTrue();
+            assertThat(read("stray")).endsWith("9 null", mark(300)).doesNotContain(mark(200));
+            try (ChangeTopic successor = open("stray")) {
+                assertThat(successor.watermark()).hasValue(300);
+                other.send(stray).get();
+                assertThat(successor.watermark()).isEmpty();
+            }
         }
-        assertThat(read("stray")).endsWith("9 null", mark(300)).doesNotContain(mark(200));
     }
 
     private void aTopicThatIsCreatedAgainGetsNoWatermarkBeforeASnapshot() throws Exception {

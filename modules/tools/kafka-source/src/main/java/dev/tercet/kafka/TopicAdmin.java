@@ -2,6 +2,7 @@ package dev.tercet.kafka;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,24 +13,28 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** What the brokers say about a topic that must keep the last message of every key. */
-record CompactedTopic(Admin admin, String name) {
+/** What the brokers say about a topic that a command writes to. */
+record TopicAdmin(Admin admin, String name) {
     /** A broker may hear of a new topic a moment after it was created. */
     private static final int LOOKS = 50;
 
     private static final long BETWEEN_LOOKS_MILLIS = 200;
+    private static final int DEFAULT_TRANSACTION_COPIES = 3;
 
     /** The offsets of a partition's first message, and of its next. */
     record Extent(long start, long end) {}
 
-    void createIfMissing() throws ExecutionException, InterruptedException {
+    void createCompactedIfMissing() throws ExecutionException, InterruptedException {
         if (!admin.listTopics().names().get().contains(name)) {
             // The lag keeps the cleaner from overtaking a reader that is less than an hour behind.
             NewTopic compacted = new NewTopic(name, Optional.empty(), Optional.empty())
@@ -40,6 +45,36 @@ record CompactedTopic(Admin admin, String name) {
                             Long.toString(TimeUnit.HOURS.toMillis(1))));
             admin.createTopics(List.of(compacted)).all().get();
         }
+    }
+
+    /** With Kafka's defaults, fewer than three brokers cannot make the log that transactions need. */
+    boolean hasTransactions() throws ExecutionException, InterruptedException {
+        Collection<Node> brokers = admin.describeCluster().nodes().get();
+        if (brokers.size() >= DEFAULT_TRANSACTION_COPIES
+                || admin.listTopics(new ListTopicsOptions().listInternal(true))
+                        .names()
+                        .get()
+                        .contains("__transaction_state")) {
+            return true;
+        }
+        try {
+            Config config = configOf(new ConfigResource(
+                    ConfigResource.Type.BROKER, brokers.iterator().next().idString()));
+            return Stream.of("transaction.state.log.replication.factor", "transaction.state.log.min.isr")
+                    .map(config::get)
+                    .allMatch(copies -> copies == null || Integer.parseInt(copies.value()) <= brokers.size());
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof AuthorizationException) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    private Config configOf(ConfigResource resource) throws ExecutionException, InterruptedException {
+        return Objects.requireNonNull(
+                onceKnown(() -> admin.describeConfigs(List.of(resource)).all().get())
+                        .get(resource));
     }
 
     /** One for each partition. */
@@ -86,10 +121,7 @@ record CompactedTopic(Admin admin, String name) {
 
     /** Fails with CONFLICT if the topic's messages can expire, or it is never compacted. */
     void requireOnlyCompaction() throws ExecutionException, InterruptedException {
-        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
-        Config config = Objects.requireNonNull(
-                onceKnown(() -> admin.describeConfigs(List.of(topic)).all().get())
-                        .get(topic));
+        Config config = configOf(new ConfigResource(ConfigResource.Type.TOPIC, name));
         String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
         boolean expires = policy.contains(TopicConfig.CLEANUP_POLICY_DELETE)
                 && Stream.of(TopicConfig.RETENTION_MS_CONFIG, TopicConfig.RETENTION_BYTES_CONFIG)
