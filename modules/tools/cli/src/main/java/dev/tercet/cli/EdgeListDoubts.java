@@ -36,6 +36,9 @@ final class EdgeListDoubts {
     private boolean mayBeMatrix = true;
     private long leastLaterId = Long.MAX_VALUE;
 
+    /** The first line that has further words after two names, or 0. */
+    private long wordsLine;
+
     EdgeListDoubts(InputFile file) {
         this.file = file;
     }
@@ -87,13 +90,28 @@ final class EdgeListDoubts {
 
     private void requireNamesOfOneWord(List<String> row, long line) {
         List<String> further = furtherFields(row);
-        if (further.stream().anyMatch(field -> !field.isEmpty() && Character.isLetter(field.charAt(0)))
-                || (rows > 0 && further.size() != furtherFields(firstRow).size())) {
-            throw file.badLine(
-                    line,
-                    "its names may have spaces in them, so nobody can tell where the first ends. Part them with a comma or a tab"
-                            + OVERRULE);
+        if (rows > 0 && further.size() != furtherFields(firstRow).size()) {
+            throw spacesInNames(line);
+        } else if (wordsLine == 0
+                && further.stream().anyMatch(field -> !field.isEmpty() && Character.isLetter(field.charAt(0)))) {
+            wordsLine = line;
         }
+    }
+
+    /** They are if the first two columns share names, and the further words are among neither's. */
+    private boolean furtherWordsAreLabels() {
+        return !Collections.disjoint(sample.get(0), sample.get(1))
+                && sampleRows.stream()
+                        .flatMap(row -> furtherFields(row).stream())
+                        .noneMatch(word ->
+                                sample.get(0).contains(word) || sample.get(1).contains(word));
+    }
+
+    private RuntimeException spacesInNames(long line) {
+        return file.badLine(
+                line,
+                "its names may have spaces in them, so nobody can tell where the first ends. Part them with a comma or a tab"
+                        + OVERRULE);
     }
 
     /** Those after the two ids, and before NetworkX's attributes or a comment. */
@@ -105,7 +123,9 @@ final class EdgeListDoubts {
     }
 
     void atEnd() {
-        if (mayBeMatrix && rows > 2 && rows == firstRow.size()) {
+        if (wordsLine > 0 && !furtherWordsAreLabels()) {
+            throw spacesInNames(wordsLine);
+        } else if (mayBeMatrix && rows > 2 && rows == firstRow.size()) {
             throw file.badRequest("may be an adjacency matrix, which is not read" + OVERRULE);
         } else if (mayBeNumberedColumns()) {
             throw file.badLine(
@@ -136,10 +156,11 @@ final class EdgeListDoubts {
         }
     }
 
-    /** Among ids from 0, such a header cannot be told from the edge with which very many lists begin. */
+    /** Very many lists begin with the edge 0,1, but those are in some order, so that their next edge has 0, 1 or 2. */
     private boolean mayBeNumberedColumns() {
         return rows > 1
-                && leastLaterId > (firstRow.size() > 2 ? 0 : 1)
+                && (Math.min(number(sampleRows.get(1), 0), number(sampleRows.get(1), 1)) > 2
+                        || firstRow.size() > 2 && leastLaterId > 0)
                 && IntStream.range(0, firstRow.size()).allMatch(column -> number(firstRow, column) == column);
     }
 

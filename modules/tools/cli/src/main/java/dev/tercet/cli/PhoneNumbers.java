@@ -26,6 +26,10 @@ final class PhoneNumbers {
     private static final Pattern WITH_POINTS = Pattern.compile(
             "\\+[0-9][0-9 ()-]*(\\.[0-9][0-9 -]*){2,7}|(1\\.)?[0-9]{3}\\.[0-9]{3}\\.[0-9]{4}|0[0-9](\\.[0-9]{2}){4}");
 
+    /** Its eight digits are a valid number in several countries, none of which groups them so. */
+    private static final Pattern DATE =
+            Pattern.compile("[0-3][0-9]-[0-3][0-9]-20[0-9]{2}|20[0-9]{2}-[01][0-9]-[0-3][0-9]");
+
     /** The library's name for no region. */
     private static final String NOWHERE = "ZZ";
 
@@ -98,6 +102,8 @@ final class PhoneNumbers {
         if (!PLAINLY_WRITTEN.matcher(text).matches()
                 && !WITH_POINTS.matcher(text).matches()) {
             throw new Rejected("a number has only digits, a leading +, spaces, hyphens and brackets");
+        } else if (DATE.matcher(text).matches()) {
+            throw new Rejected("this looks like a date, and not like a telephone number");
         }
         Optional<PhoneNumber> asDialled = parse(text);
         Optional<PhoneNumber> afterZeros = afterTwoZeros(text);

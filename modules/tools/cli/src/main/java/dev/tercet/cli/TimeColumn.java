@@ -15,6 +15,8 @@ record TimeColumn(List<String> names, CallTimes times) {
     /** As a number, 00:15:30 is written 1530. Four digits that begin with 0 have lost none. */
     private static final Pattern SHORT_CLOCK = Pattern.compile("(?!0[0-9]{3}$)[0-9]{1,5}([.,]0)?");
 
+    private static final Pattern SIX_DIGITS = Pattern.compile("^([0-9]{2})([0-9]{2})([0-9]{2})(?![0-9])");
+
     static @Nullable TimeColumn of(@Nullable String option, CallTimes times) {
         return option == null ? null : new TimeColumn(List.of(option.strip().split("\\s*,\\s*")), times);
     }
@@ -36,7 +38,11 @@ record TimeColumn(List<String> names, CallTimes times) {
             throw new Rejected(
                     "the time of day may have lost its leading zeros; write it with six digits, or with colons");
         }
-        return times.read(String.join(" ", parts));
+        // A date of digits alone is read together with its digits of the clock.
+        boolean isCompact = parts.getFirst().chars().allMatch(Character::isDigit);
+        String clock = String.join(" ", parts.subList(1, parts.size()));
+        return times.read(parts.getFirst() + " "
+                + (isCompact ? clock : SIX_DIGITS.matcher(clock).replaceFirst("$1:$2:$3")));
     }
 
     private static String text(@Nullable Object value) {

@@ -136,6 +136,22 @@ class CallTimesTest {
     }
 
     @Test
+    void aClockOfSixDigitsGoesWithAnyDate() throws Rejected {
+        TimeColumn two = new TimeColumn(List.of("date", "clock"), new CallTimes(ZoneId.of("UTC"), null, true));
+        for (String date : List.of("2026-03-04", "4.3.2026", "Mar 4, 2026")) {
+            assertThat(two.read(List.of(date, "150607")) / 60_000).isEqualTo(MINUTE);
+        }
+    }
+
+    @Test
+    void centralEuropeanTimeHasOtherNames() throws Rejected {
+        for (String time : List.of("16:06 MEZ", "16:06 MET", "17:06 MESZ", "17:06 MEST")) {
+            assertThat(new CallTimes(null, null, false).read("2026-03-04 " + time) / 60_000)
+                    .isEqualTo(MINUTE);
+        }
+    }
+
+    @Test
     void aBackfillKeepsTheCallsOfADoubledHourIfBothReadingsAreOfOneDay() throws Rejected {
         assertThat(new CallTimes(ZoneId.of("Europe/Oslo"), null, true).read("2025-10-26 02:30"))
                 .isEqualTo(Instant.parse("2025-10-26T00:30:00Z").toEpochMilli());

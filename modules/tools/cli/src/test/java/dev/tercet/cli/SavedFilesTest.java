@@ -61,6 +61,20 @@ class SavedFilesTest {
         assertThat(Files.readAllLines(counts)).contains("@ann,0,1", "'=ROW(),0,1", "'@SUM(x),0,1");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0 1;2 3;2 4;3 4 | 1 triangles among 4 edges
+            0,1;0,2;1,2 | 1 triangles among 3 edges
+            ann bo 3 friend;bo cy 1 colleague;ann cy 2 friend | 1 triangles among 3 edges
+            0,1;5,7;0,5;1,5 | pandas gives
+            ann knows bo 3;bo knows cy 1;ann knows cy 2 | spaces in them
+            Ann Lee Oslo 3;Bo Li Lima 1 | spaces in them
+            """)
+    void theRowsBelowSettleWhatTheFirstMeans(String rows, String outcome, @TempDir Path folder) throws IOException {
+        Run run = Run.tercet("count", Files.writeString(folder.resolve("edges"), rows.replace(';', '\n') + "\n"));
+        assertThat(run.out() + run.err()).contains(outcome);
+    }
+
     /** Users 1 and 2 have rated films 2 and 3. */
     @Test
     @KnownBug(page = "count-took-more-files-for-edge-lists", failsWith = "a two-mode graph has no triangle")

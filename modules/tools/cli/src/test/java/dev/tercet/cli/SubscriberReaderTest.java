@@ -90,6 +90,9 @@ class SubscriberReaderTest {
         for (String field : List.of("22.01.2027", "91.23.45.67")) {
             assertThatThrownBy(() -> reader("--region=NO").read(field)).hasMessageContaining("only digits");
         }
+        for (String field : List.of("22-01-2027", "2027-01-22")) {
+            assertThatThrownBy(() -> reader("--region=DK").read(field)).hasMessageContaining("like a date");
+        }
     }
 
     @Test
