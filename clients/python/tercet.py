@@ -179,7 +179,7 @@ class Client:
                 raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
         if batch < 1:
             raise ValueError("a batch holds at least one record")
-        minutes = None if called_at is None else _minutes(_for_each_row(called_at, records, len(frame)))
+        minutes = None if called_at is None else _minutes(_for_each_row(called_at, records, frame.index))
         if minutes is not None:
             order = np.argsort(minutes, kind="stable")
             pairs, minutes = pairs[order], minutes[order]
@@ -371,8 +371,15 @@ class Client:
 
     def status(self) -> Json:
         status = self.call("GET", "/v1/status")
-        # A node that is cut off may not have heard of the latest T. Its own sets no floor, since its site may not have counted that far.
-        return {**status, "watermark": max(self._latest_t, status["watermark"])}
+        # A site that is cut off may have heard of a T that it has not counted. As a floor, that would end its answers.
+        is_cut_off = any(cause["kind"] == "quorum" for cause in status.get("held_back_by", ()))
+        is_cut_off |= not all(site["reachable"] or site["retired"] for site in status.get("sites", ()))
+        try:
+            answer = self._retry(lambda url: self._request(url + "/v1/count", {"consistency": "local"}), 0) if is_cut_off else status
+        except TercetError:
+            return {**status, "watermark": max(self._latest_t, status["watermark"])}
+        self._see(min(answer["watermark"], status["watermark"]))
+        return {**status, "watermark": self._latest_t}
 
     def call(self, method: str, path: str, body: Json | None = None, **query: typing.Any) -> Json:
         """Any call of /openapi.json that replies in JSON, as in `call("PUT", "/v1/retention", retention_s=86400, confirm=True)`.
@@ -718,9 +725,10 @@ def _are_plain_pairs(records):
     return isinstance(records, (list, tuple, set)) and all(type(row) in (list, tuple) and len(row) == 2 for row in records)
 
 
-def _for_each_row(times: object, records: object, rows: int) -> pd.Series:
+def _for_each_row(times: object, records: object, index: pd.Index) -> pd.Series:
     """Times go with rows by their positions. Labels that would pair them differently leave a doubt."""
-    if isinstance(times, pd.Series) and isinstance(records, pd.DataFrame) and not times.index.equals(records.index):
+    rows, labelled = len(index), (pd.DataFrame, pd.Series, collections.abc.Mapping)
+    if isinstance(times, labelled) and isinstance(records, labelled) and not pd.Series(times).index.equals(index):
         raise ValueError("called_at has another index than the frame; make it a column, and give that column's name")
     if not pd.api.types.is_list_like(times):
         return pd.Series(times, index=range(rows))

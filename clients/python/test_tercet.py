@@ -201,6 +201,8 @@ class StandInTest(unittest.TestCase):
             self.assertRaisesRegex(ValueError, cause, client.ingest, [(1, 2)], called_at=at)
         frame = pd.DataFrame([("+1", "+2"), ("+3", "+4")])
         self.assertRaisesRegex(ValueError, "another index", client.ingest, frame, called_at=pd.Series([now, now], index=[1, 0]))
+        self.assertRaisesRegex(ValueError, "another index", client.ingest, frame, called_at={1: now, 0: now})
+        self.assertRaisesRegex(ValueError, "another index", client.ingest, dict(frame), called_at=pd.Series([now, now], index=[1, 0]))
         for number in ["+4402079460958", "+3530871234567"]:
             self.assertRaisesRegex(ValueError, "after its country code", client.ingest, [("+4791234567", number)])
         self.assertEqual(tercet.Client(self.healthy()).ingest([("+390236618300", "+420601123456")]), 700)
@@ -217,7 +219,7 @@ class StandInTest(unittest.TestCase):
 
     def test_the_status_never_shows_an_earlier_watermark(self):
         client = tercet.Client(self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"watermark": 600})))
-        self.assertEqual([client.status()["watermark"], client.watermark, client.count()["watermark"], client.status()["watermark"]], [500, 0, 600, 600])
+        self.assertEqual([client.status()["watermark"], client.watermark, client.count()["watermark"], client.status()["watermark"]], [500, 500, 600, 600])
 
     def test_a_client_whose_clock_is_behind_goes_by_the_time_of_the_cluster(self):
         def reply(path):

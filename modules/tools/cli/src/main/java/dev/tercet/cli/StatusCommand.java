@@ -1,9 +1,11 @@
 package dev.tercet.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -64,7 +67,7 @@ final class StatusCommand implements Callable<Integer> {
                 deadline = Instant.now().plus(WAIT);
             }
         }
-        Status last = notBefore(target.seen().read(), status);
+        Status last = inOrder(client, status);
         output.print(
                 last,
                 () -> summary(last) + "\n" + moves(last) + sites(last)
@@ -75,16 +78,36 @@ final class StatusCommand implements Callable<Integer> {
         return ((check || wait) && !isHealthy(last) ? Exit.FAILED : Exit.DONE).code();
     }
 
-    /**
-     * A node that is cut off may not have heard of a T that this user has already been shown. Its own T sets
-     * no floor for later questions, since its site may not have counted that far, and could then answer none.
-     */
-    private static Status notBefore(long seen, Status status) {
-        if (seen <= status.watermark() || status.watermark() == 0) {
+    /** Gives the status a T that is not before any that this user has been shown, nor after any later answer's. */
+    private Status inOrder(TercetClient client, Status status) {
+        if (status.watermark() == 0) {
+            return status;
+        }
+        WatermarkFile seen = target.seen();
+        OptionalLong answered = answeredAt(client, status);
+        long shown =
+                answered.isPresent() ? seen.raiseTo(answered.getAsLong()) : Math.max(seen.read(), status.watermark());
+        if (shown == status.watermark()) {
             return status;
         }
         ObjectNode fields = Json.MAPPER.valueToTree(status);
-        return Json.MAPPER.convertValue(fields.put("watermark", seen), Status.class);
+        return Json.MAPPER.convertValue(fields.put("watermark", shown), Status.class);
+    }
+
+    /** A site that is cut off may have heard of a T that it has not counted. As a floor, that would end its answers. */
+    private static OptionalLong answeredAt(TercetClient client, Status status) {
+        if (status.sites().stream().allMatch(site -> site.reachable() || site.retired())
+                && status.heldBackBy().stream().noneMatch(cause -> cause.kind().equals("quorum"))) {
+            return OptionalLong.of(status.watermark());
+        }
+        try {
+            long local = client.withPatience(Duration.ZERO)
+                    .count(new Moment(true, 0, null, 0))
+                    .watermark();
+            return OptionalLong.of(Math.min(local, status.watermark()));
+        } catch (TercetException noAnswers) {
+            return OptionalLong.empty();
+        }
     }
 
     private static boolean isHealthy(Status status) {

@@ -221,6 +221,15 @@ public final class NodeClient extends Requests {
                 .method(method, BodyPublishers.ofByteArray(json)));
     }
 
+    boolean isPaused() {
+        return pauses.isPaused();
+    }
+
+    /** Begins to find out whether it {@link #isPaused}. */
+    void probe() {
+        var _ = pauses.probe();
+    }
+
     /** Any server may say 200 to a change, and a paused node would carry it out whenever it woke. */
     void requireLive() {
         byte[] reply = exchange(request("/livez", PauseDetector.PROBE_TIMEOUT));

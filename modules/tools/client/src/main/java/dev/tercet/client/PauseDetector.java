@@ -58,7 +58,7 @@ final class PauseDetector {
     }
 
     /** Done when the next probe is due. Only silence counts: an error shows that the process is running or gone. */
-    private synchronized CompletableFuture<Void> probe() {
+    synchronized CompletableFuture<Void> probe() {
         if (round.isDone()) {
             CompletableFuture<?> answered = transport
                     .sendAsync(HttpRequest.newBuilder(livez).timeout(PROBE_TIMEOUT), BodyHandlers.discarding())

@@ -35,6 +35,10 @@ final class Rotation {
 
     /** If many callers fail on the same node, only the first of them moves the rotation on. */
     void moveOnFrom(NodeClient failed) {
+        if (failed.isPaused()) {
+            // Others may be silent for the same reason, and each would take seconds to find out in its turn.
+            nodes.forEach(NodeClient::probe);
+        }
         int index = nodes.indexOf(failed);
         current.compareAndSet(index, (index + 1) % nodes.size());
     }

@@ -385,13 +385,15 @@ public final class TercetClient extends Requests {
         Backoff backoff = new Backoff(timeout);
         TercetException failure = null;
         Set<NodeClient> asked = new HashSet<>();
+        int silences = 0;
         do {
             List<NodeClient> cutOff = new ArrayList<>();
             List<NodeClient> untried = nodes.fromCurrent();
             while (!untried.isEmpty()) {
                 NodeClient node = untried.removeFirst();
-                // However late it is, each node is asked once.
-                if (!asked.add(node) && !backoff.hasTimeFor(Duration.ZERO)) {
+                // However late it is, each node is asked once. While a second one was silent, all have been probed.
+                boolean hadItsChance = !asked.add(node) || (silences >= 2 && node.isPaused());
+                if (hadItsChance && !backoff.hasTimeFor(Duration.ZERO)) {
                     continue;
                 }
                 try {
@@ -408,6 +410,7 @@ public final class TercetClient extends Requests {
                         untried.sort(Comparator.comparing(other -> Objects.equals(other.site(), node.site())));
                     }
                 }
+                silences += node.isPaused() ? 1 : 0;
                 nodes.moveOnFrom(node);
             }
             for (NodeClient node : cutOff) {

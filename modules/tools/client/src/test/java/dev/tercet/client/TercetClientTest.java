@@ -116,6 +116,26 @@ class TercetClientTest {
         }
     }
 
+    /** One after another, they would take 80 s. */
+    @Test
+    @Timeout(40)
+    void manyPausedNodesAreFoundOutTogether() throws IOException {
+        try (ServerSocket frozen = new ServerSocket(0, 200, InetAddress.getLoopbackAddress())) {
+            URI url = URI.create("http://127.0.0.1:" + frozen.getLocalPort());
+            Transport transport = new Transport(null, null);
+            List<NodeClient> all = new ArrayList<>();
+            for (int i = 0; i < 20; i++) {
+                all.add(new NodeClient(transport, url, "oslo"));
+            }
+            all.add(node(count(700)).at("oslo"));
+            assertThat(new TercetClient(all)
+                            .withPatience(Duration.ofSeconds(1))
+                            .count(Moment.LATEST)
+                            .watermark())
+                    .isEqualTo(700);
+        }
+    }
+
     @Test
     @Timeout(40)
     void aNodeThatPausesInTheMiddleOfItsReplyIsGivenUp() throws Exception {
