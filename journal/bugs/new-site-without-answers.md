@@ -12,3 +12,6 @@ whose site is no duty's home, just as it waits for a home. Clusters in which eve
 **What is left.** An added site still has no tally while its first shadow is being copied, if its `max_share` is too small for any duty, or
 if there are more added sites than regions. And any site that [T has stopped waiting for](home-behind-narrow-links.md) is
 behind T, so it cannot answer if it is cut off just then.
+So is a site that is catching up, for a node that restarts there: it does not know which epochs it gave before, and so must begin at T. Noting each local answer's epoch on disk would cost a sync for each advance, and an old disk would still take the answers back.
+
+**Test.** `HealedCutTest.alsoIfItsNodeHasRestartedInBetween` shows the last case, and is marked `@KnownBug`.

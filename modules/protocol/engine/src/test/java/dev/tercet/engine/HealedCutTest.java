@@ -2,9 +2,11 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
@@ -60,6 +62,28 @@ class HealedCutTest {
                 answered.add(localWatermark(cluster));
             }
             assertThat(answered).isSorted();
+        }
+    }
+
+    @Test
+    @KnownBug(page = "new-site-without-answers", failsWith = "a local answer during the second cut")
+    void alsoIfItsNodeHasRestartedInBetween() {
+        try (Cluster cluster = withACutOffSite()) {
+            long frozen = localWatermark(cluster);
+            cluster.world.heal();
+            cluster.await(status -> status.watermark() >= frozen + 15_000, 60_000);
+            cluster.world.machine("b-1").kill();
+            cluster.start(cluster.world.machine("b-1"));
+            for (int tries = 0; catchThrowable(() -> cluster.call("b-1", Engine::answers)) != null; tries++) {
+                assertThat(tries).as("the tries until it has joined").isLessThan(600);
+                cluster.world.runFor(50);
+            }
+
+            cluster.world.cutSite(1);
+            cluster.world.runFor(10_000);
+            assertThat(catchThrowable(() -> localWatermark(cluster)))
+                    .as("a local answer during the second cut")
+                    .isNull();
         }
     }
 
