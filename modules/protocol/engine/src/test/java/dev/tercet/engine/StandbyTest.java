@@ -70,6 +70,10 @@ class StandbyTest {
         world.runFor(10_000);
         assertThat(whileCopying / ((work() - before) / 30.0)).isBetween(0.5, 0.65);
         cluster.assertExact();
+        cluster.grow(90);
+        // With the question's own wait, that makes the promised 15 s.
+        world.runFor(10_000);
+        cluster.assertExact();
     }
 
     @Test
