@@ -28,6 +28,13 @@ export function toggle(alerts) {
 
 export const chooseNone = () => chosen.size && toggle([...chosen.values()]);
 
+/** A tick lasts only as long as its row, since it would still take the keys. */
+export function keepTicksOf(listed) {
+  const ids = new Set(listed.map(alert => alert.id));
+  const gone = [...chosen.values()].filter(alert => !ids.has(alert.id));
+  if (gone.length) toggle(gone);
+}
+
 export const untick = id => chosen.has(id) && toggle([chosen.get(id)]);
 
 /** `action` is take, give, fraud or benign. Those that could not be changed stay ticked. */

@@ -46,6 +46,7 @@ export async function changeListed(listed, change) {
   if (isColleagues(listed)) return `Alert ${id}: It belongs to ${owner}.`;
   try {
     const present = await get(`/v1/alerts/${id}`);
+    if (present.part_of !== listed.part_of) return `Alert ${id}: It has become a part of alert ${present.part_of}.`;
     return (await edit({...listed, edges: present.edges}, change)).problem;
   } catch (problem) {
     return `Alert ${id}: ${explain(problem)}`;

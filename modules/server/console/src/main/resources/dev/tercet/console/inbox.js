@@ -2,7 +2,7 @@
 
 import {AlertPanel} from './alert.js';
 import {MAX_LIMIT, get} from './api.js';
-import {actOnChosen, anyChosen, chooseNone, isChosen, toggle, untick, whenChosen} from './chosen.js';
+import {actOnChosen, anyChosen, chooseNone, isChosen, keepTicksOf, toggle, untick, whenChosen} from './chosen.js';
 import {DOUBLE_CLICK_MS} from './clicks.js';
 import {button, byId, element, placeholder, toast, update} from './dom.js';
 import {noteColleagues} from './edits.js';
@@ -171,8 +171,7 @@ function show(answer) {
   listing = answer;
   const ids = matching().map(alert => alert.id).filter((id, place) => before[place] && before[place].id !== id);
   if (ids.length) moved = {ids: new Set(ids), at: performance.now()};
-  // Ticks that no row shows would still take the keys.
-  if (!matching().some(alert => isChosen(alert.id))) chooseNone();
+  keepTicksOf(matching());
   readAt = now();
   counts = answer.counts;
   noteNewAlerts(counts.new);

@@ -21,7 +21,7 @@ import org.openqa.selenium.Keys;
 /** The console changes only the alert that is meant, also while saves are slow or their replies are lost. */
 @EnabledIf(value = "dev.tercet.e2e.Browser#isInstalled", disabledReason = "chromium or chromedriver is not on the PATH")
 class ConsoleEditsTest {
-    private static final int RINGS = 20;
+    private static final int RINGS = 21;
     private static final long FIRST = 4_790_000_000L;
 
     @TempDir
@@ -52,6 +52,7 @@ class ConsoleEditsTest {
                     this::aVerdictWhoseReplyWasLostCanBeGivenAgain,
                     this::aTypedNoteGoesWithTheAlert,
                     this::aTickEndsWithItsAlert,
+                    this::aTickEndsWithItsRowThoughAnotherStays,
                     this::aRefusalNamesItsAlert,
                     this::aNewcomerIsNotShownWithAnOldVerdict,
                     this::aNumberWithoutItsCountryIsAskedAbout,
@@ -165,6 +166,17 @@ class ConsoleEditsTest {
         browser.click("#benign");
         browser.awaitCount("#chosen[hidden]", 1);
         assertThat(stateOf(id)).isEqualTo(Alerts.State.BENIGN);
+    }
+
+    private void aTickEndsWithItsRowThoughAnotherStays() {
+        String leaving = openUnused();
+        browser.press("x");
+        browser.awaitText("#chosen", "1 ticked");
+        browser.click("#alerts .tick[aria-checked=false]");
+        browser.awaitText("#chosen", "2 ticked");
+        mark(leaving, Alerts.State.OPEN, "anna");
+        browser.awaitText("#chosen", "1 ticked");
+        browser.click("#chosen [aria-label='Tick none']");
     }
 
     private void aRefusalNamesItsAlert() {
