@@ -95,6 +95,9 @@ final class IdentityProvider {
     private final SignInSettings settings;
     private final ClientID client;
     private final Map<String, Token> verified = new ConcurrentHashMap<>();
+    /** A sign-in's first token stays good here if its key is later withdrawn. */
+    private final Map<String, IDTokenClaimsSet> firsts = new ConcurrentHashMap<>();
+
     private volatile @Nullable Discovered discovered;
 
     IdentityProvider(SignInSettings settings) {
@@ -159,10 +162,14 @@ final class IdentityProvider {
         try {
             Chain chain = Chain.of(bearer);
             IDTokenClaimsSet latest = discover().ofLatest.validate(SignedJWT.parse(chain.latest), null);
-            Token token = new SignInClaims(settings).tokenOf(validateFirst(chain.first, nonce), latest);
+            IDTokenClaimsSet known = nonce == null ? firsts.get(chain.first) : null;
+            IDTokenClaimsSet first = known != null ? known : validateFirst(chain.first, nonce);
+            Token token = new SignInClaims(settings).tokenOf(first, latest);
             if (verified.size() >= MAX_CACHED) {
                 verified.clear();
+                firsts.clear();
             }
+            firsts.put(chain.first, first);
             verified.put(bearer, token);
             return token;
         } catch (KeySourceException e) {

@@ -94,9 +94,14 @@ class SignOnTest extends Served {
     }
 
     @Test
-    void aSignInWhoseKeyIsWithdrawnIsToldAtOnceToBeginAgain() throws IOException {
+    void aSignInOutlivesItsKeyWhereItIsKnownAndIsElsewhereToldToBeginAgain() throws Exception {
         JsonNode session = signIn();
         provider.replaceKey();
+        assertThat(statusWith(
+                        renew(session, Map.of()).json().at("/session/token").asText()))
+                .isEqualTo(200);
+
+        restartWith(Limits.forHeap(0));
         for (int attempt = 0; attempt < 3; attempt++) {
             assertThat(renew(session, Map.of()).status()).isEqualTo(401);
         }
