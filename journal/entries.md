@@ -41,7 +41,7 @@ Files and changes fade 12 hours later than answers do. An answer at T is thus th
 
 That has four consequences.
 
-1. **The running checksum covers entries and ages, as before, and not dates.** So replicas compare equal whenever each has rewritten, and the checksums of format 8 go on unchanged. Dates have the CRCs of pages and logs, and the simulation's judges.
+1. **The running checksum covers entries and ages, as before, and not dates.** So replicas compare equal whenever each has rewritten, and the checksums of format 8 go on unchanged. Dates have the CRCs of pages and logs, the simulation's judges, and [samples that replicas compare](bugs/replicas-did-not-compare-dates.md).
    A sum for each day in the trailer would let a rewrite check them too. It was not built: it covers no minutes, and every comparison would have to agree on which days still count.
 2. **A change sets a date, and does not flip it.** Presence and age are still flipped, so changes could be applied in any order. With dates the order matters, to a salvage and to a read of the past.
 3. **An epoch that is computed again is compared with the log by its checksums**, where the bytes differ. A shard that was rewound far behind its file may have lost some minutes. The same rule lets format 9 compute an epoch again that format 8 has logged.

@@ -1,11 +1,8 @@
 # Replicas could differ in their dates, and nobody would notice
 
-**This bug is open.**
-
 **Found by** the design itself: [dates fade](../entries.md#dates-fade), so the running checksum leaves them out. No difference has been seen on real processes.
 
-**A fix that is not merged yet** is `experiments/date-samples.patch`. A false alarm would stop all answers, so it must first pass all of the simulation's seeds.
-Every five minutes of stamps, each replica that has its shards in memory sums the dates of the same 8,192 entries, as an answer would show them. The stretch changes each time.
+**Fix.** Every five minutes of stamps, each replica that has its shards in memory sums the dates of the same 8,192 entries, as an answer would show them. The stretch changes each time.
 A difference counts as one in the entries does: the replicas give no more answers or copies until one side has been replaced.
 
 | Option that was not taken | Why |
@@ -18,4 +15,4 @@ A difference counts as one in the entries does: the replicas give no more answer
 
 **What would remain.** This is a sample. A bug that misdates many edges is soon noticed, while one wrong date in a large graph is unlikely to be. A restart forgets a difference until another sample meets it.
 
-**Test.** `DamageTest.replicasWhoseDatesDifferGiveNoAnswersUntilOneHasBeenReplaced`, which passes with the patch.
+**Test.** `DamageTest.replicasWhoseDatesDifferGiveNoAnswersUntilOneHasBeenReplaced`.

@@ -6,7 +6,8 @@ import dev.tercet.model.Numbers;
  * The number of a shard's entries, and a checksum of them that does not depend on their order or encoding. A shard
  * carries it from epoch to epoch, so a rewrite can be checked and replicas can be compared at any epoch.
  *
- * <p>It covers ages, but not dates. Those fade when a file is rewritten, which is no change to the graph.
+ * <p>It covers ages, but not dates. Those fade when a file is rewritten, which is no change to the graph. So
+ * replicas compare a {@link DateSample} of them.
  */
 public record Digest(long entries, long checksum) {
     private static final long SALT = 0x5465726365743031L;

@@ -3,6 +3,7 @@ package dev.tercet.store;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.feed.Gap;
 import dev.tercet.feed.Patch;
+import dev.tercet.graph.DateSample;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Rpc;
 
@@ -27,6 +28,11 @@ final class Calls {
 
     /** The reply says whether the receiver's differs. */
     static final Rpc<Checksum, Boolean> COMPARE = new Rpc<>("store.compare", Checksum.class, Boolean.class);
+
+    /** The same for a {@link DateSample}. */
+    static final Rpc<Checksum, Boolean> COMPARE_DATES = new Rpc<>("store.compare-dates", Checksum.class, Boolean.class);
+    /** From this format on, every node knows that call. */
+    static final int COMPARE_DATES_FORMAT = 10;
 
     static final Rpc<Part, Inventory> INVENTORY = new Rpc<>("store.inventory", Part.class, Inventory.class);
 

@@ -414,6 +414,7 @@ public final class PartStore implements AutoCloseable {
         exclusively(_ -> {
             replica.shards.reach(replica.shards.all(), epoch);
             replica.comparer.note(epoch, replica.shards.checksum());
+            replica.dates.note(payload.length == 0 ? position : epoch, epoch);
             return true;
         });
         new Replayer(replica, node).awaitRoom();

@@ -35,6 +35,7 @@ final class Replica {
     final Rewriter rewriter;
     final Mender mender;
     final Comparer comparer;
+    final DateComparer dates;
     final Mirror mirror;
 
     /** Null while the shards are whole in memory, and from a repair until the summing has begun again. */
@@ -79,6 +80,7 @@ final class Replica {
         shards = new LoadedShards(platform, shape, pages, rule);
         others = new OtherReplicas(platform, node.membership, shape.part());
         comparer = new Comparer(platform, others, shape.part());
+        dates = new DateComparer(this, node);
         rewriter = new Rewriter(this, node);
         mender = new Mender(this, node);
         mirror = new Mirror(
@@ -91,7 +93,7 @@ final class Replica {
             requireUndisputed();
             return log.read(after, tags, site);
         });
-        scope.spawn("compare " + folder, comparer::run);
+        scope.spawn("compare " + folder, () -> comparer.run(dates::compare));
         scope.spawn("rewrite " + folder, rewriter::run);
         scope.spawn("mend " + folder, mender::run);
         scope.spawn("mirror " + folder, mirror::run);
@@ -169,6 +171,7 @@ final class Replica {
         isWhole = true;
         forgetSums();
         comparer.restart(log.through(), shards.checksum());
+        dates.restart(log.through());
     }
 
     /** A replica that may be wrong gives nothing to a query or to another replica. */

@@ -69,6 +69,7 @@ public final class Stores {
                         replica -> replica.log.patch(epochs.gap()).upTo(epochs.burstBytes())));
         network.serve(Calls.REWRITE, file -> serve(file.part(), replica -> rewrite(replica, file)));
         network.serve(Calls.COMPARE, other -> opened(other.part()).comparer.differsFrom(other));
+        network.serve(Calls.COMPARE_DATES, other -> opened(other.part()).dates.differsFrom(other));
         network.serveStream(Calls.PAGES, this::sendPages);
         network.serveStream(Calls.LAYER, this::sendLayer);
     }

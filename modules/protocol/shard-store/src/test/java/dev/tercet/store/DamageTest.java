@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.fakes.DiskFaults;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.graph.FileIdentity;
 import dev.tercet.graph.ShardWriter;
 import dev.tercet.platform.Counter;
@@ -173,7 +172,6 @@ class DamageTest {
     }
 
     @Test
-    @KnownBug(page = "replicas-did-not-compare-dates", failsWith = "both sites notice")
     void replicasWhoseDatesDifferGiveNoAnswersUntilOneHasBeenReplaced() {
         try (Rig rig = new Rig(5, true).start()) {
             rig.misdating = "b-1";

@@ -155,6 +155,9 @@ public final class StoreTuning extends DerivedSection {
     /** How often replicas compare their content. */
     public final long compareMillis = shrink(10_000, 3_000);
 
+    /** How often they also take a sample of the dates, which no checksum covers. That holds counting up for some milliseconds. */
+    public final long dateSampleMillis = shrink(300_000, 5_000);
+
     /** A replica remembers its checksum at this many epochs, for replicas that are behind it. */
     public final int rememberedChecksums = 600;
 

@@ -1,0 +1,90 @@
+package dev.tercet.store;
+
+import dev.tercet.graph.DateSample;
+import dev.tercet.graph.Shard;
+import dev.tercet.model.Dates;
+import dev.tercet.model.Numbers;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares dates with the other replicas. The running checksum leaves them out, because they fade. So all replicas that
+ * have their shards in memory take the same {@link DateSample} at the same epochs.
+ */
+final class DateComparer {
+    private static final int REMEMBERED_SAMPLES = 16;
+
+    private final Replica replica;
+    private final Stores node;
+    private final long periodEpochs;
+    private final TreeMap<Long, Calls.Checksum> samples = new TreeMap<>();
+
+    private long through;
+    /** A sample that has differed. It is compared from then on, since the next ones are of other stretches. */
+    private Calls.@Nullable Checksum disputed;
+
+    DateComparer(Replica replica, Stores node) {
+        this.replica = replica;
+        this.node = node;
+        this.periodEpochs = Math.ceilDiv(node.tuning.dateSampleMillis, replica.shape.epochMs());
+    }
+
+    /** For shards that have just been loaded. */
+    void restart(long epoch) {
+        samples.clear();
+        disputed = null;
+        through = epoch;
+    }
+
+    /** Needs the lock of the shards, which have been as they are from the end of one epoch to the end of the other. */
+    void note(long from, long to) {
+        long epoch = to - Math.floorMod(to, periodEpochs);
+        // An epoch that is computed again is left out, since the files may be far ahead of it.
+        boolean isDue = epoch >= from && epoch > through;
+        through = Math.max(through, to);
+        if (!isDue || node.membership.state().record().format() < Calls.COMPARE_DATES_FORMAT) {
+            return;
+        }
+        PartShape shape = replica.shape;
+        List<Integer> numbers = shape.shards();
+        Shard shard = replica.shards.shard(numbers.get(Math.floorMod(epoch / periodEpochs, numbers.size())));
+        if (shard.file().identity().epoch() > epoch) {
+            // A file that was copied from a replica further on may have faded more than an answer at this epoch would.
+            return;
+        }
+        Dates shown = Dates.shownAt(epoch * shape.epochMs());
+        long checksum =
+                node.platform.scheduler().offload(() -> DateSample.of(shard, Numbers.hash(epoch, shape.hash()), shown));
+        samples.put(epoch, new Calls.Checksum(shape.part(), epoch, checksum));
+        if (samples.size() > REMEMBERED_SAMPLES) {
+            samples.pollFirstEntry();
+        }
+    }
+
+    void compare(String other) {
+        if (!samples.isEmpty()) {
+            Calls.Checksum own = disputed == null ? samples.lastEntry().getValue() : disputed;
+            if (replica.others.ask(other, Calls.COMPARE_DATES, own).orElse(false)) {
+                dispute(own, "those on " + other);
+            }
+        }
+    }
+
+    /** False also if this replica cannot tell. */
+    boolean differsFrom(Calls.Checksum other) {
+        Calls.Checksum own =
+                disputed != null && disputed.epoch() == other.epoch() ? disputed : samples.get(other.epoch());
+        if (own == null || own.equals(other)) {
+            return false;
+        }
+        dispute(own, "another replica's");
+        return true;
+    }
+
+    private void dispute(Calls.Checksum own, String whose) {
+        // Both sides end up with the earliest, which each then keeps.
+        disputed = disputed == null || own.epoch() < disputed.epoch() ? own : disputed;
+        replica.comparer.noteDifference("its dates at epoch " + own.epoch() + " differ from " + whose);
+    }
+}
