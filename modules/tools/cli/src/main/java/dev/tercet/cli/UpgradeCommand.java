@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import dev.tercet.api.Releases;
+import dev.tercet.api.Status;
 import dev.tercet.client.NodeClient;
 import dev.tercet.client.TercetClient;
 import dev.tercet.local.LocalCluster;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,6 +27,7 @@ import picocli.CommandLine.Option;
 final class UpgradeCommand {
     private static final Pattern BUILD =
             Pattern.compile("(?m)^tercet_build_info\\{format=\"(\\d+)\",version=\"([^\"]*)\"");
+    private static final Pattern GRAPH_FOLDER = Pattern.compile("graphs/\\d+-(\\d+)");
     private static final Pattern HEAP_POOL =
             Pattern.compile("(?m)^jvm_memory_max_bytes\\{area=\"heap\".*} ([0-9.E]+)$");
 
@@ -85,17 +88,41 @@ final class UpgradeCommand {
     }
 
     /** Metrics do not name the JDK. */
-    private static Releases fromMetrics(
-            TercetClient client, Topology topology, Function<Topology.Node, String> hostOf) {
+    private static Releases fromMetrics(TercetClient client, Topology file, Function<Topology.Node, String> hostOf) {
+        Status status = client.status();
+        Topology topology = withFoundedParts(
+                file,
+                status.nodes().stream()
+                        .flatMap(node -> node.scrubs().stream())
+                        .map(Status.Scrub::name)
+                        .toList());
+        List<String> retired = status.sites().stream()
+                .filter(Status.Site::retired)
+                .map(Status.Site::name)
+                .toList();
         List<Releases.Node> nodes = new ArrayList<>();
         List<String> silent = new ArrayList<>();
         for (String name : topology.nodeNames()) {
+            if (retired.contains(topology.siteName(topology.siteOf(name)))) {
+                continue;
+            }
             Topology.Node node = topology.node(name).orElseThrow();
             described(name, client.nodes().getFirst().at(hostOf.apply(node), node.httpPort()))
                     .ifPresentOrElse(nodes::add, () -> silent.add(name));
         }
         int format = nodes.stream().mapToInt(Releases.Node::format).min().orElse(Build.OLDEST_LIVE_FORMAT - 1);
         return new Releases(format, topology, nodes, silent);
+    }
+
+    /** The file's default may have changed since the founding, but the replicas' folders are named after the parts. */
+    static Topology withFoundedParts(Topology file, List<String> folders) {
+        int parts = folders.stream()
+                .map(GRAPH_FOLDER::matcher)
+                .filter(Matcher::matches)
+                .mapToInt(folder -> Integer.parseInt(folder.group(1)) + 1)
+                .max()
+                .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "the cluster is still starting"));
+        return file.with(file.settings().withParts(parts, file.settings().shardsPerPart()));
     }
 
     private static Optional<Releases.Node> described(String name, NodeClient node) {

@@ -26,6 +26,12 @@ class UpgradeCheckTest {
     }
 
     @Test
+    void anOldClustersPartsAreThoseOfItsReplicasAndNotOfItsFile() {
+        List<String> folders = List.of("storage", "graphs/0-10", "graphs/1-2", "tallies/0-0");
+        assertThat(UpgradeCommand.withFoundedParts(TOPOLOGY, folders).parts()).isEqualTo(11);
+    }
+
+    @Test
     void saysWhetherItTakesAStop() {
         List<Releases.Node> nodes =
                 List.of(new Releases.Node(NODE, "0.1.0", 8, TOPOLOGY.leastHeapMb(NODE), Build.JAVA));
