@@ -17,7 +17,8 @@ An edge whose date changes is listed as leaving and arriving, so that readers wh
 | End a page only after an epoch | An epoch can have millions of changes |
 | Never pass the limit | We built this first. Each page reads its epoch whole, so 7 million edges in pages of 1,000 were not listed after eight minutes. A page now finishes its epoch, up to 32,768 edges |
 
-**Cost.** It takes a new call, and so format 10. Until then, a page ends after the epoch that fills it, and ages can be moved on only one part at a time.
+**Cost.** It takes a new call. Until format 10 is finalized, a move within one part uses the old one, whose page ends after the epoch that fills it.
+A move over several parts was at first refused until then, which a tester showed to stop readers that had worked. It now uses the new call, which any upgraded replica serves. An old node cannot go on with such a move, and a new node refuses one that an old node has half listed.
 An entry that moves to a stretch that is still to come, or to another share, is withdrawn with a `last_seen` of -1, and is listed again there.
 
-**Test.** `MovedExportTest.rowsOfAgesAppliedInTheirOrderGiveTheGraphAfterHubsHaveTurnedAndDatesHaveFallen`.
+**Test.** `MovedExportTest.rowsOfAgesAppliedInTheirOrderGiveTheGraphAfterHubsHaveTurnedAndDatesHaveFallen` and `OldDataTest.anExportOfAgesIsMovedOnOverSeveralPartsBeforeTheUpgradeIsFinalized`.

@@ -16,10 +16,15 @@ public interface Operations {
      * @param name tells this cluster from every other, also from one that is restored from it
      * @param firstStamp the watermark of the backup that it was restored from, rounded down to an epoch, or else 0
      * @param version of the cluster's record, as this node knows it; earlier releases did not say
+     * @param format the one whose rules hold for every batch from now on. Releases before format 10 did not say.
      */
-    record Identity(String name, long firstStamp, @Nullable Integer version) {
+    record Identity(
+            String name,
+            long firstStamp,
+            @Nullable Integer version,
+            @Nullable Integer format) {
         public Identity(String name, long firstStamp) {
-            this(name, firstStamp, null);
+            this(name, firstStamp, null, null);
         }
 
         /** A fingerprint, so that the name does not give the seed away. */
@@ -98,7 +103,7 @@ public interface Operations {
 
     /**
      * Raises the cluster's format, after which no older release can run in it. Fails with CONFLICT unless every node is up
-     * and knows that format. It may be repeated.
+     * and knows that format, and with IN_DOUBT if T does not reach the format's first epoch in time. It may be repeated.
      */
     void raiseFormat(int format);
 

@@ -25,6 +25,9 @@ public record Dates(int minutesFrom, int daysFrom) {
 
     public static final int DAYS_KNOWN = 90;
 
+    /** Before this format, an edge kept the date with which it arrived, even if an earlier call came later. */
+    public static final int FIRST_CALLS_FORMAT = 10;
+
     public static final Dates UNFADED = new Dates(NONE, NONE);
 
     private static final long MINUTE_MILLIS = 60_000;

@@ -15,9 +15,6 @@ final class Shares implements Arrivals {
     /** Records of one date and lane. */
     private record Run(int date, long count, PackedReader bytes) {}
 
-    /** Before this format, an edge kept the date with which it arrived. */
-    private static final int FIRST_CALLS_FORMAT = 10;
-
     private final List<Erasure> erasures = new ArrayList<>();
     private final List<Run> runs = new ArrayList<>();
     private final int format;
@@ -71,7 +68,7 @@ final class Shares implements Arrivals {
 
     @Override
     public boolean changesDates() {
-        return format >= FIRST_CALLS_FORMAT;
+        return format >= Dates.FIRST_CALLS_FORMAT;
     }
 
     @Override

@@ -116,6 +116,16 @@ public final class ClusterState {
                 && record.newestRules().number() >= progress.schedule().newest();
     }
 
+    /** The format of the rules at T. Every batch that is saved from now on is counted in it, or in a later one. */
+    public int formatInForce() {
+        int number = progress.schedule().from(progress.watermark()).oldest();
+        Rules rules = record.rules().stream()
+                .filter(some -> some.number() >= number)
+                .findFirst()
+                .orElse(record.newestRules());
+        return Math.max(Build.OLDEST_LIVE_FORMAT, rules.format());
+    }
+
     /** That of the {@link #pastRules}. */
     public Assignment assignmentAt(long epoch) {
         return pastRules(epoch).assignment();

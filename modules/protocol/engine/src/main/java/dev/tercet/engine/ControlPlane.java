@@ -114,7 +114,10 @@ final class ControlPlane implements Operations {
     public Identity identity() {
         ClusterRecord record = state.record();
         return new Identity(
-                Identity.nameOf(record.seed()), record.settings().stampOf(record.firstEpoch()), record.version());
+                Identity.nameOf(record.seed()),
+                record.settings().stampOf(record.firstEpoch()),
+                record.version(),
+                state.formatInForce());
     }
 
     @Override

@@ -33,6 +33,7 @@ final class Finalizer {
     private final ClusterState state;
     private final RecordEditor editor;
     private final long timeoutMillis;
+    private final long inForceMillis;
 
     Finalizer(Platform platform, Membership membership, RecordEditor editor) {
         this.scheduler = platform.scheduler();
@@ -40,6 +41,8 @@ final class Finalizer {
         this.state = membership.state();
         this.editor = editor;
         this.timeoutMillis = platform.tuning().deadlines().refusalMillis;
+        this.inForceMillis =
+                platform.tuning().engine().horizonMillis + 2 * platform.tuning().deadlines().freshMillis;
     }
 
     Releases releases() {
@@ -48,12 +51,21 @@ final class Finalizer {
         return new Releases(record.format(), record.topology(), List.copyOf(replies.values()), silent(record, replies));
     }
 
+    /** Returns once T has reached the first epoch of the format's rules. */
     void raiseFormat(int format) {
         editor.refresh();
-        ClusterRecord record = state.record();
-        if (record.format() >= format) {
-            return;
+        if (state.record().format() < format) {
+            commit(state.record(), format);
         }
+        if (!state.changed().await(() -> state.formatInForce() >= format, inForceMillis)) {
+            throw new TercetException(
+                    ErrorCode.IN_DOUBT,
+                    "format " + format + " is final, but T has not reached the stamp from which its rules hold. See"
+                            + " `tercet status`, and finalize again to wait for that");
+        }
+    }
+
+    private void commit(ClusterRecord record, int format) {
         Map<String, Releases.Node> releases = askAll(record, Upgrade.RELEASE, true);
         refuseFor(silent(record, releases), "do not answer; start or remove them first");
         refuseFor(

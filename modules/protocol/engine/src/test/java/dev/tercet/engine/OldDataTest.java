@@ -1,8 +1,10 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
@@ -11,7 +13,10 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Tag;
@@ -90,16 +95,84 @@ class OldDataTest {
             assertThat(afterEarlierCalls.get())
                     .hasSizeGreaterThan(25)
                     .allMatch(contact -> contact.firstSeen() > earlier);
-            cluster.call(engine -> {
-                engine.operations().raiseFormat(Build.FORMAT);
-                return true;
-            });
-            cluster.world.runFor(15_000);
+            assertThat(cluster.call(engine -> engine.operations().identity()).format())
+                    .isEqualTo(9);
+            raiseFormat(cluster);
+            assertThat(cluster.call(engine -> engine.operations().identity()).format())
+                    .isEqualTo(Build.FORMAT);
             assertThat(afterEarlierCalls.get())
                     .hasSizeGreaterThan(25)
                     .allMatch(contact -> contact.firstSeen() == earlier);
             assertWhole(cluster);
         }
+    }
+
+    @Test
+    void librariesOfFormat9CanReadLaterPagesUntilTheUpgradeIsFinalized() throws IOException {
+        try (OldData cluster = new OldData(4)) {
+            read(9).stopped().putInto(cluster.world);
+            cluster.startAll();
+            var first = cluster.call(engine -> engine.answers().contacts(OldData.HUB, 1, null, Moment.LATEST));
+            Moment newer = Moment.atLeast(first.watermark() + 1);
+            Supplier<Long> secondPage =
+                    () -> cluster.call(engine -> engine.answers().contacts(OldData.HUB, 1, first.next(), newer))
+                            .watermark();
+
+            assertThat(secondPage.get()).isEqualTo(first.watermark());
+            raiseFormat(cluster);
+            assertThatThrownBy(secondPage::get).hasMessageContaining("leave out min_watermark");
+        }
+    }
+
+    @Test
+    void anExportOfAgesIsMovedOnOverSeveralPartsBeforeTheUpgradeIsFinalized() throws IOException {
+        try (OldData cluster = new OldData(4)) {
+            read(9).stopped().putInto(cluster.world);
+            cluster.startAll();
+            long before = cluster.call(engine -> engine.answers().count(Moment.LATEST))
+                    .watermark();
+            Edges calls = new Edges(0);
+            contactsOfTheHub(cluster, Moment.LATEST)
+                    .forEach(contact -> calls.add(OldData.HUB - 1, contact.subscriber()));
+            long after = cluster.call(engine -> engine.ingest().save(new Ingest.Batch(null, 0, calls)))
+                    .stamp();
+
+            Set<List<Long>> graph = exportedAges(cluster, _ -> after);
+            assertThat(graph).isNotEqualTo(exportedAges(cluster, _ -> before));
+            int[] pages = {0};
+            exportedAges(cluster, page -> {
+                pages[0] = page;
+                return before;
+            });
+            assertThat(exportedAges(cluster, page -> page < pages[0] ? before : after))
+                    .isEqualTo(graph);
+        }
+    }
+
+    private static Set<List<Long>> exportedAges(OldData cluster, IntToLongFunction stampOfPage) {
+        Set<List<Long>> edges = new HashSet<>();
+        String next = "0/1";
+        for (int number = 0; next != null; number++) {
+            String cursor = next;
+            Moment moment = Moment.asOf(stampOfPage.applyAsLong(number));
+            var page = cluster.call(engine -> engine.answers().export(ExportTable.AGES, 1_000, cursor, moment));
+            for (long[] row : page.rows()) {
+                if (row[2] == ExportTable.NONE) {
+                    edges.remove(List.of(row[0], row[1]));
+                } else {
+                    edges.add(List.of(row[0], row[1]));
+                }
+            }
+            next = page.next();
+        }
+        return edges;
+    }
+
+    private static void raiseFormat(OldData cluster) {
+        cluster.call(engine -> {
+            engine.operations().raiseFormat(Build.FORMAT);
+            return true;
+        });
     }
 
     private static List<Answers.Contact> contactsOfTheHub(OldData cluster, Moment moment) {

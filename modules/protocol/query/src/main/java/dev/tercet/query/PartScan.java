@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *          | the edge after which the next epoch goes on (2)
  * </pre>
  *
- * A move that has begun in a cluster of format 9 has no such edge.
+ * In a cluster of format 9 a move has no such edge, unless it lists several parts together.
  */
 final class PartScan implements ExportSource {
     private static final int KEY_BITS = 50;
@@ -138,8 +138,16 @@ final class PartScan implements ExportSource {
                         && parts.get(index).duty() == parts.get((int) first).duty())
                 .boxed()
                 .toList();
-        if (isOfFormat9) {
-            return changesInWholeEpochs(epoch, position, together, limit, withValues);
+        if (isOfFormat9 && together.size() == 1) {
+            return changesInWholeEpochs(epoch, position, (int) first, limit, withValues);
+        } else if (isOfFormat9 && since == position[MOVE_AT]) {
+            // Format 9 cannot merge the parts' lists. A replica of the older release fails the call, and the next is
+            // asked.
+            return changes(epoch, Arrays.copyOf(position, MOVE_AT + MOVE_FIELDS), limit, withValues);
+        } else if (isOfFormat9) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE,
+                    "an older release began this move, in an order that can lose a hub's edges; start the export again");
         }
         var after = new EdgeChanges.Place(since + 1, position[MOVE_AT + 3], position[MOVE_AT + 4]);
         int each = Math.ceilDiv(limit, together.size());
@@ -161,15 +169,7 @@ final class PartScan implements ExportSource {
                         : afterChangesOf(together.getLast(), position));
     }
 
-    private Page changesInWholeEpochs(
-            long epoch, long[] position, List<Integer> together, int limit, boolean withValues) {
-        if (together.size() > 1) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT,
-                    "until the upgrade is finalized, an export of ages can be moved on only if each share is one of the "
-                            + parts().size() + " parts");
-        }
-        int index = together.getFirst();
+    private Page changesInWholeEpochs(long epoch, long[] position, int index, int limit, boolean withValues) {
         GraphCalls.ChangedEdges found = graphs.changesInWholeEpochs(
                 new GraphCalls.ScanChanges(upTo(position, index, epoch, limit), position[MOVE_AT + 2], withValues));
         return new Page(

@@ -18,6 +18,9 @@ final class Watermarks {
     /** @param stamp the answer's watermark, which {@code at} may put between two epochs' ends */
     record Mark(long epoch, long stamp) {}
 
+    /** The libraries of earlier formats send their newest T with every page, and must work throughout an upgrade. */
+    private static final int STRICT_PAGES_FORMAT = 10;
+
     private final ClusterState state;
     private final Barrier barrier;
     private final Scheduler scheduler;
@@ -55,13 +58,22 @@ final class Watermarks {
 
     /** For a later page, which is at its cursor's stamp. Fails with BAD_REQUEST if the moment asks for another. */
     Mark resolvePage(long stamp, Moment moment) {
-        if (moment.at() == null ? moment.minWatermark() > stamp : moment.at() != stamp) {
-            throw new TercetException(
-                    ErrorCode.BAD_REQUEST,
-                    "all pages of this cursor are at " + stamp + "; leave out "
-                            + (moment.at() == null ? "min_watermark" : "at") + ", or start again without the cursor");
+        if (moment.at() != null && moment.at() != stamp) {
+            throw otherMoment(stamp, "at");
+        }
+        if (moment.at() == null
+                && moment.minWatermark() > stamp
+                && state.record().format() >= STRICT_PAGES_FORMAT) {
+            throw otherMoment(stamp, "min_watermark (an outdated Tercet library adds it by itself)");
         }
         return resolve(new Moment(moment.local(), 0, stamp, moment.timeoutMs()));
+    }
+
+    private static TercetException otherMoment(long stamp, String parameter) {
+        return new TercetException(
+                ErrorCode.BAD_REQUEST,
+                "all pages of this cursor are at " + stamp + "; leave out " + parameter
+                        + ", or start again without the cursor");
     }
 
     /** Goes into every cursor, since a restored cluster has other rows at the same watermark. It does not give the seed away. */

@@ -245,7 +245,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
 
     @Override
     public Identity identity() {
-        return new Identity("c1", 0, 3);
+        return new Identity("c1", 0, 3, 10);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.client.Producer;
 import dev.tercet.client.TercetClient;
+import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
@@ -43,14 +44,12 @@ final class IngestCommand implements Callable<Void> {
             description = "Batches under way at once. Default: ${DEFAULT-VALUE}.")
     private int inFlight = Producer.Options.DEFAULT.batchesInFlight();
 
-    // With it a late file raises the alerts that live calls would. It is off because the records must be sorted first,
-    // and a wrong date cannot be corrected. Turn it on if the files have the times of the calls
-    // (journal/call-times.md).
+    // With it a late file raises the alerts that live calls would. It is off because a date that is too early cannot be
+    // corrected. Turn it on if the files have the times of the calls (journal/call-times.md).
     @Option(
             names = "--time-column",
             paramLabel = "NAME",
-            description =
-                    "The column with the time of each call, or DATE,TIME. The records are then sorted before any is sent.")
+            description = "The column with the time of each call, or DATE,TIME.")
     private @Nullable String timeColumn;
 
     @Mixin
@@ -75,6 +74,9 @@ final class IngestCommand implements Callable<Void> {
         TercetClient client = times.sender(target.client(TIMEOUT));
         if (wait) {
             requireMayWait(client);
+        }
+        if (timeColumn != null) {
+            requireFirstCalls(client);
         }
         Producer producer = new Producer(
                 client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()), output::note);
@@ -142,6 +144,17 @@ final class IngestCommand implements Callable<Void> {
                         e.code(),
                         "nothing was sent, because --wait needs a token that may ask for the count: " + e.getMessage());
             }
+        }
+    }
+
+    /** Calls are sent in any order, so the cluster must be one that picks the first of each edge. */
+    private static void requireFirstCalls(TercetClient client) {
+        Integer format = client.identity().format();
+        if (format == null || format < Dates.FIRST_CALLS_FORMAT) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "nothing was sent, because this cluster would give edges the dates of later calls. Upgrade its nodes"
+                            + " and run `tercet upgrade finalize` first, or use --time-column with the previous release's command");
         }
     }
 

@@ -36,6 +36,7 @@ class IngestCommandTest {
 
     private final AtomicLong saved = new AtomicLong();
     private volatile String replyToBatches = "{\"stamp\": 700}";
+    private volatile Integer format = 10;
     private volatile boolean mayAskAtFirst = true;
     private final Set<String> times = new ConcurrentSkipListSet<>();
     private HttpServer node;
@@ -53,6 +54,9 @@ class IngestCommandTest {
                         exchange.getRequestURI().getPath().equals("/v1/count") && (saved.get() > 0 || !mayAskAtFirst);
                 String json =
                         exchange.getRequestURI().getPath().matches("/v1/(edges|batches/.*)") ? replyToBatches : STATUS;
+                if (exchange.getRequestURI().getPath().equals("/v1/cluster")) {
+                    json = "{\"name\": \"one\", \"first_stamp\": 0, \"format\": " + format + "}";
+                }
                 exchange.sendResponseHeaders(isRefused ? 403 : 200, 0);
                 exchange.getResponseBody().write(json.getBytes(StandardCharsets.UTF_8));
             }
@@ -146,6 +150,20 @@ class IngestCommandTest {
         assertThat(ingest(calls, "--time-column=start", "--time-zone=+02:00").exitCode())
                 .isZero();
         assertThat(times).containsExactly(Long.toString(earlier.toEpochMilli()), Long.toString(minute.toEpochMilli()));
+    }
+
+    @Test
+    void noTimesAreSentToAClusterThatWouldKeepTheDatesOfLaterCalls() throws IOException {
+        Path calls = Files.writeString(
+                folder.resolve("calls.csv"), "a,b,start\n+4791234567,+4791234568," + Instant.now() + "\n");
+        for (Integer older : new Integer[] {9, null}) {
+            format = older;
+            Run run = ingest(calls, "--time-column=start");
+            assertThat(run.exitCode()).isNotZero();
+            assertThat(run.err()).contains("nothing was sent", "tercet upgrade finalize");
+        }
+        assertThat(saved).hasValue(0);
+        assertThat(ingest(calls).exitCode()).isZero();
     }
 
     private Path file(int good, int bad) throws IOException {
