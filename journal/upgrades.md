@@ -18,9 +18,10 @@ Waiting for every node would be stricter, but one dead machine would then block 
 
 ## Testing an upgrade
 
-A fixed old commit would go stale at each change of format, and needs the history, which a source archive lacks. So `UpgradeTest` builds a copy of the present sources under another version,
-and moves six nodes to it, one at a time, while records arrive. That proves the procedure, the launcher and the reporting, and took 100 s in one run. It cannot find an incompatibility, because both builds have the same code.
-For that, `bin/upgrade-test FROM TO` runs the same test between any two commits, and belongs before each release. It passed from the last commit without versions (`14edc47`) to the first with them.
+`UpgradeTest` builds the last release from its commit, and moves six nodes from it to the build under test, one at a time, while records arrive. Change `LAST_RELEASE` there after each release.
+At first it used a copy of the present sources under another version, because a fixed commit goes stale, and needs the history, which a source archive lacks. That proves the procedure, the launcher and the reporting, and took 100 s in one run.
+But it cannot find an incompatibility, because both builds have the same code. It remains as what a checkout without that commit runs, and the test is then reported as skipped.
+`bin/upgrade-test FROM TO` runs the same test between any two commits, and belongs before each release. It passed from the last commit without versions (`14edc47`) to the first with them.
 Between formats it now [stops all nodes](entries.md#from-formats-5-and-8). Before that, it failed as it should, with "the file answers/progress has format 1, but this release reads format 2".
 
 A tester ran the upgrades from formats 5 and 7 to format 8 on real processes at `c041d34e`, also with a retired site. Every edge, look-up, alert, note, list, erasure and token was as before, the old backups restored, and mixed versions refused each other.

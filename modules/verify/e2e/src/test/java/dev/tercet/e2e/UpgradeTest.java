@@ -1,6 +1,7 @@
 package dev.tercet.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
@@ -25,17 +26,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Replaces one build by another, a node at a time, while records arrive. bin/upgrade-test gives it the launchers of two
- * commits. Otherwise it goes from the build under test to a second build of the same sources, with another version.
+ * commits. Otherwise it goes from the last release to the build under test. A checkout that lacks the release's commit
+ * goes from the build under test to a second build of the same sources, and reports the test as skipped.
  */
 class UpgradeTest {
     private static final Path ROOT = Path.of("../../..");
     private static final Clique CLIQUE = new Clique(60);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    // With two real commits this test can find an incompatibility, so set both through bin/upgrade-test before each
-    // release; the gain was not measured. They are unset because a fixed old commit would go stale, and needs the
-    // history, which a source archive lacks (journal/upgrades.md).
-    private final String from = System.getProperty("tercet.upgrade.from");
+    private static final String LAST_RELEASE = "3b9a6fe80e441859de25229a96ef98f6f87b6a42";
+
+    /** This and the next are launchers, or null for the build under test. */
+    private String from = System.getProperty("tercet.upgrade.from");
+
     private String to = System.getProperty("tercet.upgrade.to");
 
     @TempDir
@@ -43,15 +46,13 @@ class UpgradeTest {
 
     @Test
     void countsStayExactAndStatusFollowsTheUpgrade() throws Exception {
-        if (to == null) {
-            to = copyOfTheSources().resolve("bin/tercet").toString();
+        boolean hasTwoCommits = from != null || hasTheLastRelease();
+        if (!hasTwoCommits) {
+            to = build("next", "tar -C \"$0\" --exclude target -c bin pom.xml modules");
+        } else if (from == null) {
+            from = build("released", "git --git-dir \"$0/.git\" archive " + LAST_RELEASE + " bin pom.xml modules");
         }
-        // This builds it, at a low priority so that the clusters of other tests do not starve.
-        String version = Program.run(folder, Map.of("TERCET_BUILD_ID", "next"), "nice", "-n", 19, to, "--version")
-                .exitsWith(0)
-                .out()
-                .strip()
-                .split("[ ,]")[1];
+        String version = next("--version").exitsWith(0).out().strip().split("[ ,]")[1];
 
         Path cluster = folder.resolve("cluster");
         Path topology = Files.write(folder.resolve("three.json"), Json.write(Clique.threeSites()));
@@ -61,8 +62,12 @@ class UpgradeTest {
             upgrade(cluster, version);
             finish(cluster);
         } finally {
-            old("cluster", "down", cluster).exitsWith(0);
+            next("cluster", "down", cluster).exitsWith(0);
         }
+        assumeTrue(
+                hasTwoCommits,
+                "this checkout lacks the last release's commit " + LAST_RELEASE
+                        + ", so only an upgrade between equal sources has passed");
     }
 
     private void upgrade(Path cluster, String version) throws Exception {
@@ -112,21 +117,14 @@ class UpgradeTest {
                 .minus(Duration.ofHours(1))
                 .truncatedTo(ChronoUnit.MINUTES)
                 .toEpochMilli();
-        Instant deadline = Instant.now().plus(PATIENCE);
         List<Answers.Contact> contacts;
-        do {
-            assertThat(Instant.now()).as("the rules of the newest format hold").isBefore(deadline);
-            try (Producer calls = new Producer(producer, Producer.Options.DEFAULT, _ -> {})) {
-                IntStream.range(1, CLIQUE.size())
-                        .forEach(other -> calls.add(CLIQUE.member(0), CLIQUE.member(other), earlier));
-                contacts = client.contacts(
-                                CLIQUE.member(0),
-                                CLIQUE.size(),
-                                null,
-                                Moment.atLeast(calls.flush().stamp()))
-                        .contacts();
-            }
-        } while (contacts.getFirst().firstSeen() != earlier);
+        try (Producer calls = new Producer(producer, Producer.Options.DEFAULT, _ -> {})) {
+            IntStream.range(1, CLIQUE.size())
+                    .forEach(other -> calls.add(CLIQUE.member(0), CLIQUE.member(other), earlier));
+            Moment counted = Moment.atLeast(calls.flush().stamp());
+            contacts = client.contacts(CLIQUE.member(0), CLIQUE.size(), null, counted)
+                    .contacts();
+        }
 
         assertThat(contacts).hasSize(CLIQUE.size() - 1).allMatch(contact -> contact.firstSeen() == earlier);
         assertThat(client.count(Moment.LATEST).triangles()).isEqualTo(CLIQUE.triangles());
@@ -160,12 +158,21 @@ class UpgradeTest {
                 .toList();
     }
 
-    private Path copyOfTheSources() throws Exception {
-        Path copy = Files.createDirectory(folder.resolve("next"));
-        String script = "tar -C \"$0\" --exclude target -c bin pom.xml modules | tar -C \"$1\" -x";
-        Program.run(folder, Map.of(), "bash", "-o", "pipefail", "-c", script, ROOT, copy)
+    private boolean hasTheLastRelease() throws Exception {
+        String script = "git --git-dir \"$0/.git\" cat-file -t \"$1\" || true";
+        return Program.run(folder, Map.of(), "bash", "-c", script, ROOT, LAST_RELEASE)
+                .exitsWith(0)
+                .out()
+                .startsWith("commit");
+    }
+
+    /** Returns the launcher. The build has a low priority, so that the clusters of other tests do not starve. */
+    private String build(String name, String packSources) throws Exception {
+        Path copy = Files.createDirectory(folder.resolve(name));
+        String script = packSources + " | tar -C \"$1\" -xm && nice -n 19 \"$1/bin/tercet\" --version";
+        Program.run(folder, Map.of("TERCET_BUILD_ID", name), "bash", "-o", "pipefail", "-c", script, ROOT, copy)
                 .exitsWith(0);
-        return copy;
+        return copy.resolve("bin/tercet").toString();
     }
 
     private Program old(Object... arguments) throws IOException {
@@ -173,6 +180,6 @@ class UpgradeTest {
     }
 
     private Program next(Object... arguments) throws IOException {
-        return Program.run(folder, Map.of(), to, arguments);
+        return to == null ? Program.tercet(folder, arguments) : Program.run(folder, Map.of(), to, arguments);
     }
 }
