@@ -6,7 +6,6 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.StoreTuning;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,12 +61,8 @@ final class Comparer {
         }
     }
 
-    /**
-     * An error stays in a running checksum, so it is enough that the replica that is behind asks the one that is ahead.
-     *
-     * @param more compares whatever else is to be compared with a node
-     */
-    void run(Consumer<String> more) {
+    /** An error stays in a running checksum, so it is enough that the replica that is behind asks the one that is ahead. */
+    void run() {
         while (true) {
             scheduler.sleep(tuning.compareMillis);
             for (String node : others.nodes()) {
@@ -78,7 +73,6 @@ final class Comparer {
                         noteDifference("its entries at epoch " + own.epoch() + " differ from those on " + node);
                     }
                 }
-                more.accept(node);
             }
         }
     }

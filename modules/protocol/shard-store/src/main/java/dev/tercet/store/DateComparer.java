@@ -43,7 +43,7 @@ final class DateComparer {
         // An epoch that is computed again is left out, since the files may be far ahead of it.
         boolean isDue = epoch >= from && epoch > through;
         through = Math.max(through, to);
-        if (!isDue || node.membership.state().record().format() < Calls.COMPARE_DATES_FORMAT) {
+        if (!isDue || node.membership.state().record().format() < Calls.NEWER_CALLS_FORMAT) {
             return;
         }
         PartShape shape = replica.shape;
@@ -62,7 +62,14 @@ final class DateComparer {
         }
     }
 
-    void compare(String other) {
+    void run() {
+        while (true) {
+            node.platform.scheduler().sleep(node.tuning.compareMillis);
+            replica.others.nodes().forEach(this::compare);
+        }
+    }
+
+    private void compare(String other) {
         if (!samples.isEmpty()) {
             Calls.Checksum own = disputed == null ? samples.lastEntry().getValue() : disputed;
             if (replica.others.ask(other, Calls.COMPARE_DATES, own).orElse(false)) {

@@ -93,7 +93,8 @@ final class Replica {
             requireUndisputed();
             return log.read(after, tags, site);
         });
-        scope.spawn("compare " + folder, () -> comparer.run(dates::compare));
+        scope.spawn("compare " + folder, comparer::run);
+        scope.spawn("compare dates " + folder, dates::run);
         scope.spawn("rewrite " + folder, rewriter::run);
         scope.spawn("mend " + folder, mender::run);
         scope.spawn("mirror " + folder, mirror::run);
