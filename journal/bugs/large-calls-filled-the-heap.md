@@ -17,6 +17,8 @@ A request that does not fit is refused with `NOT_READY`, which tells the caller 
 
 Replies were at first limited only in number. One of over 1 kB now holds room of its connection until it has left the heap, and is dropped with `NO_REPLY` if there is none.
 
-**What remains.** A reply counts for at most an eighth of the heap, so that the patch of a very large epoch can still be sent. And a peer that fills many connections can leave too little room for the others.
+A peer could then still take nearly all of the room, half of the rest with each new connection. Now its connections together hold at most three quarters of what the others leave, which is what its usual two could hold. Callers with unknown names count as one peer.
 
-**Tests.** `HostRuntimeTest.repliesBeyondAConnectionsRoomAreDroppedUntilItsCallerReads`, `HostRuntimeTest.requestsBeyondAConnectionsRoomAreRefusedUntilItsHandlersEnd` and `aRequestThatIsCancelledOrHasNoHandlerGivesItsRoomBack`.
+**What remains.** A reply counts for at most an eighth of the heap, so that a node of format 9 can still get the patch of a very large epoch. A peer is known by the name in its greeting, so an intruder who poses as several nodes gets the room of each.
+
+**Tests.** `HostRuntimeTest.aPeerThatFillsManyConnectionsLeavesRoomForTheOthers`, `HostRuntimeTest.repliesBeyondAConnectionsRoomAreDroppedUntilItsCallerReads`, `HostRuntimeTest.requestsBeyondAConnectionsRoomAreRefusedUntilItsHandlersEnd` and `aRequestThatIsCancelledOrHasNoHandlerGivesItsRoomBack`.

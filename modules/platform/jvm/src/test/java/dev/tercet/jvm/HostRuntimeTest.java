@@ -23,6 +23,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -187,8 +188,37 @@ class HostRuntimeTest extends RuntimeContract {
         }
     }
 
+    @Test
+    void aPeerThatFillsManyConnectionsLeavesRoomForTheOthers() throws IOException {
+        far.network().limitRequests(16 << 20);
+        far.network().serve(RPC, _ -> SMALL);
+        List<Socket> callers = new ArrayList<>();
+        try {
+            for (int bytes = 4 << 20; bytes > 1 << 15; bytes -= bytes / 8) {
+                callers.add(new Socket(
+                        "localhost", topology.node("b-1").orElseThrow().port()));
+                DataOutputStream out = new DataOutputStream(callers.getLast().getOutputStream());
+                out.write(greetingOf(Build.PROTOCOL));
+                writeCall(out, 1, bytes, new byte[16 << 10]);
+                writeCall(out, 2);
+                failuresAmong(1, new DataInputStream(callers.getLast().getInputStream()));
+            }
+            var call = near.network().call("b-1", RPC, new Blob(0, new byte[1 << 20]), LONG_MILLIS);
+            assertThat(call).succeedsWithin(Duration.ofMinutes(1));
+        } finally {
+            for (Socket caller : callers) {
+                caller.close();
+            }
+        }
+    }
+
     private static void writeCall(DataOutputStream out, int call) throws IOException {
         byte[] request = Wire.encode(SMALL);
+        writeCall(out, call, request.length, request);
+    }
+
+    private static void writeCall(DataOutputStream out, int call, int announcedBytes, byte[] request)
+            throws IOException {
         out.writeByte('O');
         out.writeInt(call);
         out.writeInt(Long.BYTES + RPC.name().length());
@@ -196,7 +226,7 @@ class HostRuntimeTest extends RuntimeContract {
         out.writeBytes(RPC.name());
         out.writeByte('M');
         out.writeInt(call);
-        out.writeInt(request.length);
+        out.writeInt(announcedBytes);
         out.write(request);
     }
 

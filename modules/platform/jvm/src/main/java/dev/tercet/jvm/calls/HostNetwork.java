@@ -122,6 +122,10 @@ public final class HostNetwork implements Network, AutoCloseable {
         handlers.put(rpc.name(), new Handler<>(serving, rpc, true, handler));
     }
 
+    boolean knows(@Nullable String node) {
+        return node != null && peers.containsKey(node);
+    }
+
     Handler<?, ?> handlerOf(String name) {
         Handler<?, ?> handler = handlers.get(name);
         if (handler == null || handler.scope().isClosed()) {

@@ -15,9 +15,11 @@ final class Serving extends Endpoint {
     private static final long KEEPALIVE_MILLIS = 10_000;
     /** So heartbeats and acknowledgements never lack room. Their number is limited. */
     private static final int SMALL_REPLY_BYTES = 1 << 10;
+    /** All callers that this node does not know count as one peer, so that a new name gains no room. */
+    private static final String STRANGERS = "";
 
     final HostNetwork network;
-    final RequestRoom.Share share;
+    RequestRoom.Share share;
 
     private final Map<Integer, Served> calls = new HashMap<>();
     /** By call, the room that is held for replies which have not left the heap. */
@@ -29,7 +31,7 @@ final class Serving extends Endpoint {
     Serving(Loop loop, HostNetwork network) {
         super(loop);
         this.network = network;
-        this.share = network.requestRoom.new Share();
+        this.share = network.requestRoom.new Share(STRANGERS);
     }
 
     boolean isOverfull() {
@@ -75,6 +77,9 @@ final class Serving extends Endpoint {
     void onGreeting(Greeting theirs) {
         if (windowBytes > 0) {
             throw new CorruptedFrameException("a second greeting");
+        }
+        if (network.knows(theirs.node())) {
+            share = network.requestRoom.new Share(theirs.node());
         }
         sentBytes = network.sentTo(theirs.site());
         windowBytes = Window.between(theirs.site(), network.greeting.site());
