@@ -78,7 +78,7 @@ public final class GraphCalls {
     /** @param through it has all changes up to this epoch; an edge is listed each time that it arrived or departed */
     public record ChangedEdges(long[] ends, long through) {}
 
-    /** From this format on, every node knows {@link #CHANGES}. */
+    /** From this format on, every node knows {@link #CHANGES} and {@link #PACKED_EDGES}. */
     public static final int CHANGES_FORMAT = 10;
 
     public static final Rpc<ListChanges, EdgeChanges.Listed> CHANGES =
@@ -88,6 +88,8 @@ public final class GraphCalls {
     public static final Rpc<ListTriangles, Triangles> TRIANGLES =
             new Rpc<>("duty.triangles", ListTriangles.class, Triangles.class);
     public static final Rpc<ListEdges, EdgeList> EDGES = new Rpc<>("duty.edges", ListEdges.class, EdgeList.class);
+    public static final Rpc<ListEdges, PackedEdgeList> PACKED_EDGES =
+            new Rpc<>("duty.packed-edges", ListEdges.class, PackedEdgeList.class);
     public static final Rpc<ListContacts, ContactLists> CONTACTS =
             new Rpc<>("duty.contacts", ListContacts.class, ContactLists.class);
     public static final Rpc<DateEdges, EdgeDates> DATES = new Rpc<>("duty.dates", DateEdges.class, EdgeDates.class);

@@ -10,11 +10,13 @@ import dev.tercet.graph.Sharding;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.QueryTuning;
 
 /** Sends {@link GraphCalls} to the nearest replicas that have reached the epoch. */
 public final class GraphClient {
     private final ClusterState state;
+    private final Scheduler scheduler;
     private final Hedge hedge;
     private final Nearest nearest;
     private final Hedge.Patience withPart;
@@ -23,6 +25,7 @@ public final class GraphClient {
     public GraphClient(Platform platform, Membership membership) {
         QueryTuning tuning = platform.tuning().query();
         this.state = membership.state();
+        this.scheduler = platform.scheduler();
         this.hedge = new Hedge(platform, membership);
         this.nearest = new Nearest(platform, membership);
         this.withPart = new Hedge.Patience(tuning.graphSlowMillis, tuning.graphTimeoutMillis);
@@ -35,7 +38,11 @@ public final class GraphClient {
 
     /** There must be at least one number. */
     public GraphCalls.EdgeList edges(GraphCalls.ListEdges ask) {
-        return askDuty(ask.duty(), ask.numbers()[0], ask.epoch(), GraphCalls.EDGES, ask);
+        if (state.record().format() < GraphCalls.CHANGES_FORMAT) {
+            return askDuty(ask.duty(), ask.numbers()[0], ask.epoch(), GraphCalls.EDGES, ask);
+        }
+        PackedEdgeList packed = askDuty(ask.duty(), ask.numbers()[0], ask.epoch(), GraphCalls.PACKED_EDGES, ask);
+        return scheduler.offload(() -> packed.unpack(ask));
     }
 
     /** There must be at least one number. */

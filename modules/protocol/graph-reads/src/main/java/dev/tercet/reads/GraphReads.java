@@ -51,7 +51,8 @@ public final class GraphReads {
                 GraphCalls.CHANGES_IN_WHOLE_EPOCHS,
                 ask -> reader(ask.upTo().part()).changesInWholeEpochs(ask));
         network.serve(GraphCalls.TRIANGLES, this::triangles);
-        network.serve(GraphCalls.EDGES, this::edges);
+        network.serve(GraphCalls.EDGES, ask -> edges(ask, list -> list));
+        network.serve(GraphCalls.PACKED_EDGES, ask -> edges(ask, list -> PackedEdgeList.of(ask, list)));
         network.serve(GraphCalls.CONTACTS, this::contacts);
         network.serve(GraphCalls.DATES, this::dates);
     }
@@ -62,10 +63,10 @@ public final class GraphReads {
         return new TriangleSearch(platform, read, state, rows, ask).run();
     }
 
-    private GraphCalls.EdgeList edges(GraphCalls.ListEdges ask) {
+    private <T> T edges(GraphCalls.ListEdges ask, Function<GraphCalls.EdgeList, T> reply) {
         Read read = begin();
         return budget.heap()
-                .holding(HeapRoom.Level.DUTY, bytesOfAnEdgeList(platform), read, () -> listEdges(ask, read));
+                .holding(HeapRoom.Level.DUTY, bytesOfAnEdgeList(platform), read, () -> listEdges(ask, read, reply));
     }
 
     /** The most that a node with this heap lists for one {@link GraphCalls#EDGES}. */
@@ -74,7 +75,7 @@ public final class GraphReads {
         return platform.heapBytes() / tuning.heapBytesPerListedEdge * tuning.bytesPerSuspectsEdge;
     }
 
-    private GraphCalls.EdgeList listEdges(GraphCalls.ListEdges ask, Read read) {
+    private <T> T listEdges(GraphCalls.ListEdges ask, Read read, Function<GraphCalls.EdgeList, T> reply) {
         Plan plan = state.planAt(ask.epoch());
         Homes homes = state.homes();
         long[] lows = Arrays.stream(ask.numbers())
@@ -100,7 +101,7 @@ public final class GraphReads {
                     }
                 }
             }
-            return new GraphCalls.EdgeList(edges, flips);
+            return reply.apply(new GraphCalls.EdgeList(edges, flips));
         });
     }
 

@@ -12,8 +12,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeSet;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,10 @@ final class DenseGroups implements Read.Job {
     private long reopened(BitSet group) {
         BitSet[] then = Stream.of(linked).map(row -> both(row, group)).toArray(BitSet[]::new);
         BitSet[] lasting = Stream.of(then).map(BitSet::clone).toArray(BitSet[]::new);
+        BitSet counting = (BitSet) group.clone();
+        Queue<Integer> restarted = new PriorityQueue<>(
+                Comparator.<Integer>comparingLong(member -> restarts[member]).reversed());
+        group.stream().forEach(restarted::add);
         long reopened = 0;
         bytes += (long) VISIT_BYTES * newestFirst.size();
         for (GraphCalls.Flip flip : newestFirst) {
@@ -120,11 +125,11 @@ final class DenseGroups implements Read.Job {
             int b = Arrays.binarySearch(numbers, flip.high());
             if (group.get(a) && group.get(b)) {
                 if (flip.arrived()) {
-                    IntPredicate counts = member -> restarts[member] <= flip.epoch();
-                    reopened += (counts.test(a) && counts.test(b)
-                                    ? both(then[a], then[b]).stream()
-                                            .filter(counts)
-                                            .count()
+                    while (!restarted.isEmpty() && restarts[restarted.element()] > flip.epoch()) {
+                        counting.clear(restarted.remove());
+                    }
+                    reopened += (counting.get(a) && counting.get(b)
+                                    ? both(both(then[a], then[b]), counting).cardinality()
                                     : 0)
                             - (lasting[a].get(b) ? both(lasting[a], lasting[b]).cardinality() : 0);
                     lasting[a].clear(b);
@@ -167,7 +172,10 @@ final class DenseGroups implements Read.Job {
                 int[] edge = edges.pop();
                 cluster.set(edge[0]);
                 cluster.set(edge[1]);
-                apexes(edge[0], edge[1], within).stream().forEach(apex -> {
+                BitSet apexes = apexes(edge[0], edge[1], within);
+                // Otherwise a large group would take a step for each of its triangles, and never end in time.
+                apexes.andNot(both(seen[edge[0]], seen[edge[1]]));
+                apexes.stream().forEach(apex -> {
                     visit(edge[0], apex);
                     visit(edge[1], apex);
                 });
@@ -191,8 +199,9 @@ final class DenseGroups implements Read.Job {
 
         private void visit(int a, int b) {
             bytes += VISIT_BYTES;
-            if (!seen[Math.min(a, b)].get(Math.max(a, b))) {
-                seen[Math.min(a, b)].set(Math.max(a, b));
+            if (!seen[a].get(b)) {
+                seen[a].set(b);
+                seen[b].set(a);
                 edges.push(new int[] {a, b});
             }
         }

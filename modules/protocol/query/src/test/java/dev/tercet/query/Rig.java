@@ -37,6 +37,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
 import dev.tercet.reads.GraphCalls;
+import dev.tercet.reads.PackedEdgeList;
 import dev.tercet.tally.Tallies;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -142,14 +143,17 @@ final class Rig implements AutoCloseable {
     /** Makes a site's nodes answer searches of its graph in this way. */
     void serveGraph(int site, Function<GraphCalls.ListEdges, GraphCalls.EdgeList> handler) {
         world.machines(site)
-                .forEach(machine -> memberships.get(machine.name()).network().serve(GraphCalls.EDGES, handler));
+                .forEach(machine -> memberships
+                        .get(machine.name())
+                        .network()
+                        .serve(GraphCalls.PACKED_EDGES, ask -> PackedEdgeList.of(ask, handler.apply(ask))));
     }
 
     /** Makes every search of a graph take this long, and find nothing. */
     void slowGraphs(long millis) {
-        memberships.forEach((node, membership) -> membership.network().serve(GraphCalls.EDGES, _ -> {
+        memberships.forEach((node, membership) -> membership.network().serve(GraphCalls.PACKED_EDGES, ask -> {
             world.machine(node).platform().scheduler().sleep(millis);
-            return new GraphCalls.EdgeList(List.of(), List.of());
+            return PackedEdgeList.of(ask, new GraphCalls.EdgeList(List.of(), List.of()));
         }));
     }
 
