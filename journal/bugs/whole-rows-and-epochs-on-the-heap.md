@@ -10,6 +10,6 @@ A feed's server cuts chunks of over 2 MB for its neighbours too. Readers of form
 
 **Cost.** An epoch of over 2 MB is copied twice more on its way to a neighbour. That was not timed.
 
-**What remains.** The patch that repairs a log is still one message.
+From format 10 on, the patch that repairs or copies a log comes in pieces of 32 MB too (`PatchPiece`). They are plain calls, and no stream, so that they can go round through a third site. The other replica reads the epoch again for each.
 
-**Tests.** `LayerTest.packingAndRewritingAHubsRowTakesLessHeapThanOneListOfIt` and `aRowOfManyPiecesHoldsTheSameAfterPackingsAndRewrites`, and `FollowerFeedTest.aLargeEpochReachesANeighbourInPieces`.
+**Tests.** `PatchPieceTest`, `LayerTest.packingAndRewritingAHubsRowTakesLessHeapThanOneListOfIt` and `aRowOfManyPiecesHoldsTheSameAfterPackingsAndRewrites`, and `FollowerFeedTest.aLargeEpochReachesANeighbourInPieces`.

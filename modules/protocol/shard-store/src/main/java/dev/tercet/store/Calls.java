@@ -31,12 +31,14 @@ final class Calls {
 
     /** The same for a {@link DateSample}. */
     static final Rpc<Checksum, Boolean> COMPARE_DATES = new Rpc<>("store.compare-dates", Checksum.class, Boolean.class);
-    /** From this format on, every node knows that call. */
-    static final int COMPARE_DATES_FORMAT = 10;
+    /** From this format on, every node knows that call and {@link #PATCH_PIECE}. */
+    static final int NEWER_CALLS_FORMAT = 10;
 
     static final Rpc<Part, Inventory> INVENTORY = new Rpc<>("store.inventory", Part.class, Inventory.class);
 
     static final Rpc<Epochs, Patch> PATCH = new Rpc<>("store.patch", Epochs.class, Patch.class);
+    static final Rpc<PatchPiece.Ask, PatchPiece> PATCH_PIECE =
+            new Rpc<>("store.patch-piece", PatchPiece.Ask.class, PatchPiece.class);
 
     /** A stream of pages as they are on the disk. The receiver checks them. */
     static final Rpc<Range, Pages> PAGES = new Rpc<>("store.pages", Range.class, Pages.class);

@@ -112,15 +112,22 @@ final class OtherReplicas {
     }
 
     private Patch patch(String node, Calls.Epochs ask) {
+        Optional<Patch> patch = state.record().format() < Calls.NEWER_CALLS_FORMAT
+                ? askPatiently(node, Calls.PATCH, ask)
+                : PatchPiece.fetch(ask, piece -> askPatiently(node, Calls.PATCH_PIECE, piece));
+        return patch.orElse(Patch.NONE);
+    }
+
+    private <Q, R> Optional<R> askPatiently(String node, Rpc<Q, R> rpc, Q ask) {
         long askedMillis = scheduler.monotonicMillis();
-        Optional<Patch> patch = await(membership.crossSite().call(node, Calls.PATCH, ask, patchMillis));
+        Optional<R> patch = await(membership.crossSite().call(node, rpc, ask, patchMillis));
         if (patch.isPresent()) {
             patchMillis = Math.max(tuning.silenceMillis, 2 * (scheduler.monotonicMillis() - askedMillis));
         } else if (scheduler.monotonicMillis() - askedMillis >= patchMillis
                 && membership.peers().isAlive(node)) {
             patchMillis = Math.min(2 * patchMillis, tuning.maxPatchMillis);
         }
-        return patch.orElse(Patch.NONE);
+        return patch;
     }
 
     private <R> Optional<R> await(CompletableFuture<R> reply) {

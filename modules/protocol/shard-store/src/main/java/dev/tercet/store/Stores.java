@@ -5,6 +5,7 @@ import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.feed.Feeds;
+import dev.tercet.feed.Patch;
 import dev.tercet.graph.FileIdentity;
 import dev.tercet.graph.PageReader;
 import dev.tercet.model.ErrorCode;
@@ -62,16 +63,24 @@ public final class Stores {
         takes = new Permits(platform.scheduler(), tuning.concurrentCopies);
         Network network = membership.network();
         network.serve(Calls.INVENTORY, part -> serve(part, Replica::inventory));
-        network.serve(
-                Calls.PATCH,
-                epochs -> serve(
-                        epochs.part(),
-                        replica -> replica.log.patch(epochs.gap()).upTo(epochs.burstBytes())));
+        network.serve(Calls.PATCH, this::patch);
+        network.serve(Calls.PATCH_PIECE, this::patchPiece);
         network.serve(Calls.REWRITE, file -> serve(file.part(), replica -> rewrite(replica, file)));
         network.serve(Calls.COMPARE, other -> opened(other.part()).comparer.differsFrom(other));
         network.serve(Calls.COMPARE_DATES, other -> opened(other.part()).dates.differsFrom(other));
         network.serveStream(Calls.PAGES, this::sendPages);
         network.serveStream(Calls.LAYER, this::sendLayer);
+    }
+
+    private Patch patch(Calls.Epochs epochs) {
+        return serve(epochs.part(), replica -> replica.log.patch(epochs.gap()).upTo(epochs.burstBytes()));
+    }
+
+    private PatchPiece patchPiece(PatchPiece.Ask ask) {
+        Patch patch = patch(ask.epochs());
+        return patch.chunk().bytes() <= tuning.patchPieceBytes
+                ? new PatchPiece(patch, 0, 0)
+                : platform.scheduler().offload(() -> PatchPiece.of(patch, ask.offset(), tuning.patchPieceBytes));
     }
 
     /** Does not wait. */

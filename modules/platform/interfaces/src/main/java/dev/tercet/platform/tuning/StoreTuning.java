@@ -152,6 +152,9 @@ public final class StoreTuning extends DerivedSection {
     /** It wakes and writes its own files once it has failed to take one for this long. */
     public final long mirrorPatienceMillis = deadlines.freshMillis;
 
+    /** A larger epoch is patched in pieces. They are large, since the other replica reads the whole epoch for each. */
+    public final int patchPieceBytes = shrink(32 << 20, 4 << 10);
+
     /** How often replicas compare their content. */
     public final long compareMillis = shrink(10_000, 3_000);
 
