@@ -37,7 +37,7 @@ Every new field comes last and is left out when it is empty. So **a page, a chan
 Option 3 is the purest: checksums would cover dates, and every undo would be exact. But each edge would change twice more, which is a third more changes than we are left with, and a cluster without retention would need sweeps.
 
 So a date *fades*, by `Dates`: it keeps its minute today and yesterday (UTC), its day for 90 days, and is then gone. Fading twice is the same as fading once at the later moment, so a file's bytes still follow from its epoch and its entries.
-Files and changes fade 12 hours later than answers do. An answer at T is thus the same from every replica, unless T is over 12 hours behind the graph. Then it may be coarser than T would allow, though never coarser than the clock allows.
+Files and changes fade 12 hours later than answers do. If T is further behind than that, [fading waits for it](bugs/dates-fade-behind-a-frozen-t.md). An answer at T is thus the same from every replica.
 
 That has four consequences.
 

@@ -1,5 +1,7 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Dates;
+import dev.tercet.model.Fading;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Sweep;
@@ -24,6 +26,7 @@ public final class Calendar {
     private final RetentionPolicy policy;
     private final Grouping grouping;
     private final Settings settings;
+    private final Fading fading;
     private final @Nullable Era[] bySlot = new Era[RetentionPolicy.SLOTS + 1];
     private final @Nullable Era present;
 
@@ -31,6 +34,11 @@ public final class Calendar {
     private final long turnedOn;
 
     public Calendar(RetentionPolicy policy, Settings settings, Grouping grouping) {
+        this(policy, settings, grouping, Fading.ON_TIME);
+    }
+
+    private Calendar(RetentionPolicy policy, Settings settings, Grouping grouping, Fading fading) {
+        this.fading = fading;
         this.policy = policy;
         this.grouping = grouping;
         this.settings = settings;
@@ -44,6 +52,14 @@ public final class Calendar {
         }
         present = last;
         turnedOn = eras.isEmpty() ? 0 : eras.getFirst().from() - 1;
+    }
+
+    public Calendar with(Fading other) {
+        return other.equals(fading) ? this : new Calendar(policy, settings, grouping, other);
+    }
+
+    Dates datesKeptAt(long epoch) {
+        return fading.keptAt(stampOf(epoch));
     }
 
     boolean isOn() {

@@ -21,7 +21,7 @@ public final class Valuation {
     Valuation(@Nullable Calendar calendar, long epoch, int usualDate, Parcel otherDates) {
         this.calendar = calendar;
         this.epoch = epoch;
-        this.kept = calendar == null ? Dates.UNFADED : Dates.keptAt(calendar.stampOf(epoch));
+        this.kept = calendar == null ? Dates.UNFADED : calendar.datesKeptAt(epoch);
         this.usualDate = usualDate;
         this.otherDates = otherDates;
     }

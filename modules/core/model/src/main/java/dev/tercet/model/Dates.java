@@ -41,7 +41,7 @@ public record Dates(int minutesFrom, int daysFrom) {
         return new Dates(today - DAYS_WITH_MINUTES * DAY, today - DAYS_KNOWN * DAY);
     }
 
-    /** What a file or a change of this stamp keeps. */
+    /** What a file or a change of this stamp keeps, unless {@link Fading} is delayed. */
     public static Dates keptAt(long stamp) {
         return shownAt(stamp - KEPT_LONGER_MILLIS);
     }

@@ -219,12 +219,13 @@ final class Leader {
                 Transfers transfers = new Transfers(node, scope, part, opened, assignment, store.position())) {
             // The lanes read ahead again while a step is computed, so it should hold little more than one epoch.
             long stepBytes = platform.tuning().feed().chunkBytes;
-            Stint stint = new Stint(opened, calendar, transfers, rules.format());
             while (opened.isOpen()) {
                 Optional<RulesInForce> next = awaitNextRules();
                 if (next.isPresent() && next.get().rules().number() != rules.number()) {
                     return;
                 }
+                calendar = calendar.with(state.progress().schedule().fading());
+                Stint stint = new Stint(opened, calendar, transfers, rules.format());
                 next.ifPresent(inForce -> compute(stint, lanes.next(stepBytes, pollMillis(), inForce.through())));
             }
         }

@@ -2,6 +2,7 @@ package dev.tercet.cluster;
 
 import dev.tercet.model.Assignment;
 import dev.tercet.model.Build;
+import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
@@ -124,6 +125,13 @@ public final class ClusterState {
                 .findFirst()
                 .orElse(record.newestRules());
         return Math.max(Build.OLDEST_LIVE_FORMAT, rules.format());
+    }
+
+    /** What a file of this epoch keeps. If this node has not heard yet, the file keeps more rather than less. */
+    public Dates datesKeptAt(long epoch) {
+        Schedule schedule = progress.schedule();
+        return schedule.fading()
+                .keptAt(record.settings().stampOf(Math.min(epoch, Math.max(record.firstEpoch(), schedule.horizon()))));
     }
 
     /** That of the {@link #pastRules}. */

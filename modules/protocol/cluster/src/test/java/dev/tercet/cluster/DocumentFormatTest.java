@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Fading;
 import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
@@ -20,6 +21,12 @@ class DocumentFormatTest {
         assertFormat(
                 new Progress(9, 18_000_000_000L, 17_999_999_900L, true, new Schedule(90, 3, List.of(7L, 80L))), """
                 {"version":9,"watermark":18000000000,"archived":17999999900,"disputed":true,"schedule":[90,3,[7,80]]}""");
+    }
+
+    @Test
+    void scheduleWhoseFadingIsDelayed() {
+        Fading delayed = new Fading(List.of(new Fading.Delay(5_760, 8_640, 2_880)));
+        assertFormat(new Schedule(90, 3, List.of(7L), delayed), "[90,3,[7],[[[5760,8640,2880]]]]");
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Schedule;
+import dev.tercet.model.Settings;
 
 /**
  * Keeps the {@link Schedule}'s horizon ahead of the lanes, and gives new rules their epoch. A horizon that is too near
@@ -22,10 +23,19 @@ record Horizon(ClusterState state, LaneTime time, Leaps leaps, Pacer pacer, long
         ClusterRecord record = state.record();
         Schedule schedule = hasNewRules(present) ? present.schedule().withNextRules() : present.schedule();
         long now = time.now(present);
-        return schedule.reaching(target(schedule, now))
-                .from(Math.min(
-                        present.archived() - record.historyEpochs(),
-                        state.exportHolds().oldest()));
+        long held = state.exportHolds().oldest();
+        Schedule next = schedule.reaching(target(schedule, now))
+                .from(Math.min(present.archived() - record.historyEpochs(), held));
+        if (record.format() < Schedule.FADING_FORMAT) {
+            return next;
+        }
+        Settings settings = record.settings();
+        return next.with(next.fading()
+                .settling(
+                        settings.stampOf(
+                                Math.max(record.firstEpoch(), present.schedule().horizon())),
+                        settings.stampOf(next.horizon()),
+                        settings.stampOf(Math.min(present.watermark() - record.historyEpochs(), held))));
     }
 
     private long target(Schedule schedule, long now) {

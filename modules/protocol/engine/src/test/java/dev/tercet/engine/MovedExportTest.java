@@ -7,7 +7,6 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -79,7 +78,6 @@ class MovedExportTest {
     }
 
     @Test
-    @KnownBug(page = "dates-fade-behind-a-frozen-t", failsWith = "the dates at the frozen T")
     void datesKeepTheirMinutesWhileTStandsStillForDays() {
         long stamp = call(0, 5, minute - 60_000);
         cluster.awaitWhole();

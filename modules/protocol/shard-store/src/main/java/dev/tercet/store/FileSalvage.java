@@ -49,7 +49,7 @@ final class FileSalvage {
             byte[] lastPage = own.read(damaged.pages - 1, 1);
             Salvage salvage = new Salvage(
                     replica.shape.identity(damaged.shard, damaged.epoch),
-                    replica.shape.datesKeptAt(damaged.epoch),
+                    node.membership.state().datesKeptAt(damaged.epoch),
                     damaged.pages,
                     lastPage,
                     draft);

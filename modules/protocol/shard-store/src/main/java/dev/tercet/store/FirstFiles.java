@@ -93,7 +93,7 @@ public final class FirstFiles {
             writer = new ShardWriter(identity, page -> files.forEach(draft -> draft.append(page)));
             calendar = new Calendar(record.newestRules().retention(), record.settings(), shape.grouping());
             classes = record.layout().plan().counted(part.duty());
-            kept = shape.datesKeptAt(epoch);
+            kept = Dates.keptAt(record.settings().stampOf(epoch));
             renewedShare =
                     2 * mostRenewed * RewriteRule.thresholdFactor(shard, shape.hash()) * fraction(shard, shape.hash());
             period = Sweep.of(record.settings().retentionS(), record.settings()).period();

@@ -286,6 +286,9 @@ final class Mender {
     /** A salvage would then not give the damaged file's bytes. But the other replica can mend its file with this one. */
     private boolean hasFadedSince(StoredFile old, Inventory.File donor) {
         return donor.epoch() > old.epoch
-                && !replica.shape.datesKeptAt(donor.epoch()).equals(replica.shape.datesKeptAt(old.epoch));
+                && !node.membership
+                        .state()
+                        .datesKeptAt(donor.epoch())
+                        .equals(node.membership.state().datesKeptAt(old.epoch));
     }
 }

@@ -50,11 +50,6 @@ record PartShape(Part part, Grouping grouping, long origin, long firstEpoch, lon
         return Dates.of(epoch * epochMs);
     }
 
-    /** What a file of this epoch keeps. */
-    Dates datesKeptAt(long epoch) {
-        return Dates.keptAt(epoch * epochMs);
-    }
-
     /** Different for each part of each cluster. */
     long hash() {
         return Numbers.hash(

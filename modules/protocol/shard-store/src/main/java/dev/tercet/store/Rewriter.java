@@ -283,8 +283,8 @@ final class Rewriter {
         try {
             Draft draft = new Draft(replica.pages.file(handle));
             scheduler.offload(() -> draft.file.truncate(0));
-            Rewrite rewrite = shards.locked(
-                    () -> loaded.shard.rewrite(replica.pages, draft, replica.shape.datesKeptAt(loaded.frozenAt)));
+            Rewrite rewrite = shards.locked(() -> loaded.shard.rewrite(
+                    replica.pages, draft, node.membership.state().datesKeptAt(loaded.frozenAt)));
             while (!loaded.isDropped) {
                 if (!advance(loaded, rewrite)) {
                     scheduler.offload(draft::finish);
