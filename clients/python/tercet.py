@@ -171,9 +171,6 @@ class Client:
         if frame.shape[1] != 2:
             raise ValueError("name the two columns that hold the numbers, as in columns=('caller', 'callee')")
         pairs = np.column_stack([_numbers(frame.iloc[:, side]) for side in (0, 1)]).astype("<i8")
-        for column in (frame.iloc[:, side] for side in (0, 1)):
-            if not pd.api.types.is_integer_dtype(column) and (found := next(filter(_TRUNK_ZERO.match, map(str, column)), None)):
-                raise ValueError(f"{found} has a 0 after its country code, and would become a second subscriber; take the 0 out")
         if not international and not _are_plain_pairs(records):
             if not all(str(number).startswith("+") for side in (0, 1) for number in frame.iloc[:, side]):
                 raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
@@ -367,6 +364,11 @@ class Client:
         """Erases a subscriber for good. This client's later answers are without it."""
         receipt = self.call("DELETE", f"/v1/subscribers/{_number(number)}")
         self.watermark = max(self.watermark, receipt.get("done") or receipt["stamp"])
+        written = f"+{_number(number)}"
+        if trunk := _TRUNK_ZERO.match(written):
+            other = trunk[1] + written[trunk.end(1) + 1:]
+            if self.subscriber(other)["contacts"]:
+                raise TercetError("conflict", f"files and Kafka save {number} as {other}, which is still in the graph; erase it too if it is meant")
         return receipt
 
     def status(self) -> Json:
@@ -428,14 +430,15 @@ class Client:
 
     def _live(self, url: str) -> str:
         """Any server may say 200, and a paused node would carry a change out whenever it woke."""
-        if self._json("GET", url + "/livez", {}, timeout_s=_PROBE_TIMEOUT_S) != {"live": True}:
+        if self._load(urllib.request.Request(url + "/livez", headers=self._headers), _PROBE_TIMEOUT_S) != {"live": True}:
             raise TercetError("no_reply", f"{url} does not reply as a Tercet node does")
         return url
 
-    def _json(self, method: str, url: str, query: Json, body: Json | None = None, timeout_s: float = _REQUEST_TIMEOUT_S) -> Json:
+    def _json(self, method: str, url: str, query: Json, body: Json | None = None) -> Json:
         data = None if body is None else json.dumps(body).encode()
         headers = {**self._headers, "Content-Type": "application/json"}
-        return self._load(urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", data, headers, method=method), timeout_s)
+        request = urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", data, headers, method=method)
+        return self._while_live(url, lambda: self._load(request, _REQUEST_TIMEOUT_S), lambda: method != "GET")
 
     def _listing(self, path: str, field: str, columns: list[str], at: int | None) -> pd.DataFrame:
         pages = list(_pages(lambda cursor: self._ask(path, limit=_NUMBERS_PER_QUESTION, at=at, cursor=cursor)))
@@ -621,22 +624,27 @@ class Client:
             pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
 
     def _request(self, url, query, body=None):
-        """Waits for the reply for as long as the node answers probes. A paused one still accepts connections and bytes."""
-        outcome = concurrent.futures.Future()
         # It is taken either to send the body or to give up, so a batch that is given up in time is never sent.
         claim = threading.Lock()
+        return self._while_live(url, lambda: self._exchange(url, query, body, claim), lambda: not claim.acquire(blocking=False))
 
-        def exchange():
+    def _while_live(self, url: str, exchange: typing.Callable[[], Json], give_up: typing.Callable[[], bool]) -> Json:
+        """Waits for the reply for as long as the node answers probes. A paused one still accepts connections and bytes.
+
+        `give_up` says whether the request may be carried out all the same.
+        """
+        outcome: concurrent.futures.Future[Json] = concurrent.futures.Future()
+
+        def run() -> None:
             try:
-                outcome.set_result(self._exchange(url, query, body, claim))
+                outcome.set_result(exchange())
             except Exception as error:
                 outcome.set_exception(error)
 
-        threading.Thread(target=exchange, daemon=True).start()
+        threading.Thread(target=run, daemon=True).start()
         while not concurrent.futures.wait([outcome], _PROBE_EVERY_S).done:
             if self._is_paused(url) and not outcome.done():
-                was_sent = not claim.acquire(blocking=False)
-                raise TercetError("no_reply", f"{url}: it does not answer /livez either, and seems to be paused", may_be_saved=was_sent)
+                raise TercetError("no_reply", f"{url}: it does not answer /livez either, and seems to be paused", may_be_saved=give_up())
         return outcome.result()
 
     def _is_paused(self, url):
@@ -766,6 +774,8 @@ def _numbers(column):
     if not valid.all():
         row = int(np.argmin(valid.to_numpy(dtype=bool)))
         raise ValueError(f"row {column.index[row]}: {column.iloc[row]} is not an international number, as an integer or digits")
+    if not pd.api.types.is_integer_dtype(column) and (found := next(filter(_TRUNK_ZERO.match, column), None)):
+        raise ValueError(f"{found} has a 0 after its country code, so it is not the subscriber's own number; take the 0 out")
     return column.astype("int64").to_numpy()
 
 

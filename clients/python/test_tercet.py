@@ -8,6 +8,7 @@ import os
 import pathlib
 import socket
 import threading
+import time
 import unittest
 import unittest.mock
 import urllib.parse
@@ -105,7 +106,7 @@ class StandInTest(unittest.TestCase):
         self.assertEqual(len(sent), 3)
 
     def test_later_questions_wait_until_an_erasure_is_done(self):
-        replies = {"/livez?": {"live": True}, "/v1/subscribers/47?": {"stamp": 700, "done": 900}}
+        replies = {"/livez": {"live": True}, "/v1/subscribers/47?": {"stamp": 700, "done": 900}}
         client = tercet.Client(self.serve(lambda path: (200, replies[path])))
         client.erase("+47")
         self.assertEqual(client.watermark, 900)
@@ -211,6 +212,27 @@ class StandInTest(unittest.TestCase):
         client = tercet.Client(self.healthy())
         client.ingest([(1, 2), (3, 4)], called_at=pd.Series([1772636760000, 1772636820000], index=[1, 0]))
         self.assertEqual({held.body[0]: held.about["called_at"] for held in client._held.values()}, {1: 1772636760000, 3: 1772636820000})
+
+    def test_no_erasure_or_question_misses_a_number_that_was_saved_without_its_national_zero(self):
+        client = tercet.Client(self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"stamp": 5, "watermark": 5, "contacts": 2})))
+        for call in [client.erase, client.subscriber, lambda number: client.add_to_list("watch", number)]:
+            self.assertRaisesRegex(ValueError, "after its country code", call, "+4402079460958")
+        self.assertRaisesRegex(tercet.TercetError, "as 442079460958", client.erase, 4402079460958)
+
+    def test_any_call_leaves_a_node_that_pauses_during_it(self):
+        woken, requests = threading.Event(), itertools.count()
+
+        def pausing(_):
+            if next(requests):
+                woken.wait()
+            return 200, {"live": True}
+
+        healthy = self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"after": 7}))
+        client = tercet.Client([self.serve(pausing), healthy])
+        self.addCleanup(woken.set)
+        began = time.monotonic()
+        self.assertEqual(client.call("GET", "/v1/alert-feed"), {"after": 7})
+        self.assertLess(time.monotonic() - began, 25)
 
     def test_a_ranking_that_was_cut_short_says_so(self):
         client = tercet.Client(self.serve(lambda _: (200, {"watermark": 500, "subscribers": [], "cut_short": True})))

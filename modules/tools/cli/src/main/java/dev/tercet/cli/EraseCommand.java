@@ -80,7 +80,7 @@ final class EraseCommand implements Callable<Integer> {
         }
     }
 
-    @Parameters(paramLabel = "NUMBER", converter = SubscriberNumber.class)
+    @Parameters(paramLabel = "NUMBER", converter = SubscriberNumber.AsWritten.class)
     private List<Long> given = List.of();
 
     @Option(names = "--file", paramLabel = "FILE", description = "One number on each line, or - for standard input.")
@@ -183,7 +183,7 @@ final class EraseCommand implements Callable<Integer> {
                 count++;
                 try {
                     if (!line.isBlank()) {
-                        numbers.add(new SubscriberNumber().convert(line.strip()));
+                        numbers.add(new SubscriberNumber.AsWritten().convert(line.strip()));
                     }
                 } catch (TypeConversionException e) {
                     throw input.badRecord("line " + count + ": " + e.getMessage());

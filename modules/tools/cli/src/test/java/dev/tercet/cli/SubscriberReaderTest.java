@@ -86,6 +86,13 @@ class SubscriberReaderTest {
     }
 
     @Test
+    void noQuestionIsAskedAboutASpellingThatIsNeverSaved() {
+        assertThatThrownBy(() -> new SubscriberNumber().convert("+4402079460958"))
+                .hasMessageContaining("give +442079460958");
+        assertThat(new SubscriberNumber().convert("4402079460958")).isEqualTo(4402079460958L);
+    }
+
+    @Test
     void anAddressOrADateIsNoNumber() {
         for (String field : List.of("22.01.2027", "91.23.45.67")) {
             assertThatThrownBy(() -> reader("--region=NO").read(field)).hasMessageContaining("only digits");
