@@ -25,7 +25,7 @@
 
 **What no writer can mend.** The cleaner swaps segments one by one, oldest first, and a reader's fetches are no snapshot. So a reader can meet a cleaned segment, which has lost a row, before one that still has the watermark which vouched for that row. The watermark must come after its rows, and only the cleaner can remove it, so no order of messages avoids this. The cleaner leaves everything alone that is younger than `min.compaction.lag.ms`, so a watermark of that age is whole.
 
-**The topic of alerts** had the same fault in small: if it was created again while the command ran, it got only the later events. The command now looks at the partitions' ends before each poll, and sends every event again if one has gone back.
+**The topic of alerts** had the same fault in small: if it was created again or lost its tail while the command ran, it got only the later events. A tester saw that on real processes. The command now looks at the partitions' ends before each poll, and sends every event again if one has gone back. Each event also carries the sum of those ends, by which a restart notices that one partition has lost events which are older than another's last.
 
 **Test.** `ChangeTopicChecks`, which `OtherSystemsTest` runs against a real broker that compacts. The readers in the older tests and in the testers' scripts failed on a withdrawal, and now skip exactly that message. A reviewer found them as strict as before.
 

@@ -12,6 +12,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.carrotsearch</groupId>
+      <artifactId>hppc</artifactId>
+      <version>0.10.0</version>
+    </dependency>
+    <dependency>
       <groupId>dev.tercet</groupId>
       <artifactId>tercet-client</artifactId>
     </dependency>

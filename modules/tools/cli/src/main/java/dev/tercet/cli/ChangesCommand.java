@@ -13,7 +13,6 @@ import io.micrometer.core.instrument.Gauge;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
@@ -32,8 +31,6 @@ final class ChangesCommand implements Callable<Void> {
     private static final Duration FOR_EVER = Duration.ofDays(365_000);
     private static final int MAX_SHARES = 256;
     private static final int MOST_SPOILT_ROUNDS = 3;
-
-    private record Row(long subscriber, long triangles, long contacts) {}
 
     private record Mark(long watermark, FeedPosition position) {}
 
@@ -107,7 +104,9 @@ final class ChangesCommand implements Callable<Void> {
         ChangeFeed feed = new ChangeFeed(target.clients(shares, FOR_EVER));
         if (topic == null) {
             FeedPosition first = after == null || after.equals("0") ? null : printed.resolve(after);
-            follow(cluster, first, (since, end) -> print(feed, since, end), _ -> true);
+            try (PrintedRows sink = new PrintedRows(output)) {
+                follow(cluster, first, (since, end) -> print(feed, sink, since, end), _ -> true);
+            }
             return;
         }
         try (ChangeTopic sink = new ChangeTopic(kafka.settings(), topic, cluster)) {
@@ -184,26 +183,38 @@ final class ChangesCommand implements Callable<Void> {
         }
     }
 
-    /** A snapshot does not say who has left, so only the reader can decide to begin again, by emptying its store. */
-    private void print(ChangeFeed feed, @Nullable FeedPosition since, FeedPosition end) {
-        Consumer<long[][]> sink = rows -> output.printAll(
-                Arrays.stream(rows).map(row -> new Row(row[0], row[1], row[2])).toList(),
-                row -> row.subscriber + "," + row.triangles + "," + row.contacts);
-        if (since == null) {
-            feed.snapshot(end, sink);
-        } else if (!catchUp(feed, since, end, sink)) {
+    /** A snapshot does not say who has left, so a reader whose rows are not known must first empty its store. */
+    private void print(ChangeFeed feed, PrintedRows sink, @Nullable FeedPosition since, FeedPosition end) {
+        if (since == null && once) {
+            feed.snapshot(end, sink::print);
+        } else if (since == null || !catchUp(feed, since, end, sink::print)) {
+            if (since != null) {
+                requireKnownReader(sink, since);
+                noteSnapshot(since);
+            }
+            sink.overwrite(rows -> feed.snapshot(end, rows));
+        }
+        sink.endRound();
+        printed.add(end);
+    }
+
+    private void noteSnapshot(FeedPosition since) {
+        output.note("Starting from a new snapshot, because " + tooFarBehind(since) + ".");
+    }
+
+    private static void requireKnownReader(PrintedRows sink, FeedPosition since) {
+        if (!sink.knowsItsReader()) {
             throw new TercetException(
                     ErrorCode.HISTORY_GONE,
                     tooFarBehind(since)
                             + "; discard the rows that you have, and start from a new snapshot by leaving out --after");
         }
-        printed.add(end);
     }
 
     private void publish(ChangeFeed feed, ChangeTopic sink, @Nullable FeedPosition since, FeedPosition end) {
         if (since == null || !catchUp(feed, since, end, sink::send)) {
             if (since != null) {
-                output.note("Starting from a new snapshot, because " + tooFarBehind(since) + ".");
+                noteSnapshot(since);
             }
             sink.overwrite(rows -> feed.snapshot(end, rows));
         }

@@ -17,7 +17,9 @@ final class StandIn implements AutoCloseable {
                 byte[] body = replies.apply(exchange.getRequestURI().toString())
                         .replace('\'', '"')
                         .getBytes(StandardCharsets.UTF_8);
-                exchange.sendResponseHeaders(200, body.length);
+                exchange.sendResponseHeaders(
+                        new String(body, StandardCharsets.UTF_8).startsWith("{\"status\": 410") ? 410 : 200,
+                        body.length);
                 exchange.getResponseBody().write(body);
             }
         });

@@ -40,6 +40,10 @@ public final class AlertTopic implements AutoCloseable {
     private static final String CLUSTER = "tercet.cluster";
     private static final String POSITION = "tercet.position";
     private static final String EVENT = "tercet.event";
+
+    /** The sum of all partitions' ends once the message is written. If they add up to less, one has lost its end. */
+    private static final String ENDS = "tercet.ends";
+
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -70,7 +74,7 @@ public final class AlertTopic implements AutoCloseable {
     }
 
     /**
-     * The position of this cluster's last event in the topic, or 0.
+     * The position of this cluster's last event in the topic, or 0 if it has none or has lost some.
      *
      * @param inherited a restored cluster's events by the ids of their alerts, which its origin may have sent
      */
@@ -107,6 +111,8 @@ public final class AlertTopic implements AutoCloseable {
         consumer.beginningOffsets(partitions)
                 .forEach((partition, first) ->
                         consumer.seek(partition, Math.max(first, ends.getOrDefault(partition, 0L) - messages)));
+        long allEnds = ends.values().stream().mapToLong(Long::longValue).sum();
+        boolean hasLost = false;
         long highest = 0;
         while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
             for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
@@ -115,9 +121,10 @@ public final class AlertTopic implements AutoCloseable {
                     return UNKNOWN;
                 }
                 highest = Math.max(highest, id);
+                hasLost |= header(message, ENDS).map(Long::valueOf).orElse(0L) > allEnds;
             }
         }
-        return highest;
+        return hasLost ? 0 : highest;
     }
 
     /** Returns once all replicas have it. */
@@ -128,6 +135,8 @@ public final class AlertTopic implements AutoCloseable {
             message.headers().add(POSITION, Long.toString(event.position()).getBytes(StandardCharsets.UTF_8));
             message.headers().add(EVENT, event.event().id().getBytes(StandardCharsets.UTF_8));
             message.headers().add(CLUSTER, cluster.name().getBytes(StandardCharsets.UTF_8));
+            long ends = 1 + reached.values().stream().mapToLong(Long::longValue).sum();
+            message.headers().add(ENDS, Long.toString(ends).getBytes(StandardCharsets.UTF_8));
             RecordMetadata place = producer.send(message).get();
             if (place.hasOffset()) {
                 noteEnd(place.partition(), place.offset());

@@ -3,7 +3,6 @@ package dev.tercet.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tercet.api.Answers;
 import dev.tercet.api.Operations;
 import dev.tercet.kafka.TopicAdmin.Extent;
 import dev.tercet.model.ErrorCode;
@@ -152,35 +151,23 @@ public final class ChangeTopic implements AutoCloseable {
         }
         withdraw(0);
         inKafka(() -> {
-            try (Leavers leavers = new Leavers();
+            try (NumberSet leavers = new NumberSet();
                     KafkaConsumer<byte[], byte[]> consumer = consumer()) {
                 for (TopicPartition partition : partitions()) {
                     read(consumer, partition, Long.MAX_VALUE, message -> {
                         if (message.value() != null && !Arrays.equals(message.key(), WATERMARK_KEY)) {
-                            leavers.was(numberOf(message));
+                            leavers.add(numberOf(message));
                         }
                     });
                 }
                 snapshot.accept(rows -> {
                     send(rows);
-                    leavers.stay(rows);
+                    Arrays.stream(rows).forEach(row -> leavers.remove(row[0]));
                 });
-                sendTombstones(leavers);
+                leavers.zerosTo(this::send);
             }
             return true;
         });
-    }
-
-    private void sendTombstones(Leavers leavers) {
-        List<long[]> zeros = new ArrayList<>();
-        leavers.forEach(number -> {
-            zeros.add(new long[] {number, 0, 0});
-            if (zeros.size() == Answers.MAX_EXPORT_ROWS) {
-                send(zeros.toArray(long[][]::new));
-                zeros.clear();
-            }
-        });
-        send(zeros.toArray(long[][]::new));
     }
 
     /**

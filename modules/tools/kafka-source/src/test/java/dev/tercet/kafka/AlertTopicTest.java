@@ -66,11 +66,17 @@ class AlertTopicTest {
                 .isEqualTo(AlertTopic.UNKNOWN);
     }
 
+    @Test
+    void itBeginsAgainIfTheTopicIsShorterThanItsLastEventKnewIt() {
+        assertThat(lastIdAmong("restored 1001 1", "restored 1002 2")).isEqualTo(1_002);
+        assertThat(lastIdAmong("restored 1001 1", "restored 1003 3")).isZero();
+    }
+
     private static Map<Long, List<Mark>> raised(Long... ids) {
         return Stream.of(ids).map(id -> new Mark(id, id, Happening.RAISED)).collect(Collectors.groupingBy(Mark::id));
     }
 
-    /** Each message is its author and its id. The restored cluster has inherited the alerts 1 to 3. */
+    /** Each message is its author, its id and perhaps the sum of the ends. The restored cluster has inherited the alerts 1 to 3. */
     private static long lastIdAmong(String... messages) {
         TopicPartition partition = new TopicPartition("alerts", 0);
         var consumer = new MockConsumer<byte[], byte[]>("earliest") {
@@ -79,9 +85,12 @@ class AlertTopicTest {
             public synchronized void seek(TopicPartition sought, long from) {
                 super.seek(sought, from);
                 for (int offset = (int) from; offset < messages.length; offset++) {
-                    String[] words = messages[offset].split(" ", 2);
+                    String[] words = messages[offset].split(" ", 3);
                     var message = new ConsumerRecord<>("alerts", 0, offset, words[1].getBytes(UTF_8), new byte[0]);
                     message.headers().add("tercet.cluster", words[0].getBytes(UTF_8));
+                    if (words.length > 2) {
+                        message.headers().add("tercet.ends", words[2].getBytes(UTF_8));
+                    }
                     addRecord(message);
                 }
             }

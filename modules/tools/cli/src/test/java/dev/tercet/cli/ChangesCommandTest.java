@@ -1,0 +1,39 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class ChangesCommandTest {
+    /** The third round finds its changes gone, and another cluster's answer ends the fourth. */
+    @Test
+    @Timeout(60)
+    void aRunningFeedWhoseHistoryIsGoneSaysWhoHasLeft(@TempDir Path folder) throws IOException {
+        AtomicInteger rounds = new AtomicInteger();
+        try (StandIn node = new StandIn(request -> {
+            int round = request.matches(".*limit=1(&.*)?") ? rounds.incrementAndGet() : rounds.get();
+            if (request.startsWith("/v1/cluster")) {
+                return "{'name': 'live'}";
+            } else if (round == 3 && !request.contains("since=0&")) {
+                return "{'status': 410, 'code': 'history_gone', 'detail': 'too old'}";
+            }
+            String rows = round == 1 ? "[1,0,1],[2,0,1],[3,0,1]" : round == 2 ? "[3,0,0],[4,0,1]" : "[1,0,2]";
+            return "{'watermark': %d, 'position': '%1$d@%s', 'rows': [%s]}"
+                    .formatted(round, round < 4 ? "live" : "other", rows);
+        })) {
+            Files.writeString(
+                    folder.resolve("cluster.json"),
+                    ("{'nodes': [{'name': 'oslo-1', 'site': 'oslo', 'url': '" + node.url() + "'}]}")
+                            .replace('\'', '"'));
+            Run run = Run.tercet("changes", "--every=1s", "--shares=1", "-c", folder);
+            assertThat(run.out().split("Complete at .*\n")).as(run.err()).hasSize(3);
+            assertThat(run.out().lines().skip(7).limit(3)).containsExactlyInAnyOrder("1,0,2", "2,0,0", "4,0,0");
+        }
+    }
+}
