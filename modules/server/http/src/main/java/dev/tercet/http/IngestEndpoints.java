@@ -26,6 +26,8 @@ final class IngestEndpoints {
     /** A false date could hide a ring, so an ordinary producer's calls may be only this much older than their stamp. */
     private static final long ORDINARY_DELAY_MILLIS = 300_000;
 
+    private static final long MINUTE_MILLIS = 60_000;
+
     /** A time in seconds has this many digits from 2001 to 2286. */
     private static final int DIGITS_OF_SECONDS = 10;
 
@@ -141,11 +143,13 @@ final class IngestEndpoints {
      * batch that is already saved gets its stamp however late it is sent again.
      */
     private Ingest.Receipt saveAs(Role role, Ingest.Batch batch, LongSupplier spentMillis) {
-        if (role != Role.INGEST || batch.calledAt() >= batch.notAfter() - ORDINARY_DELAY_MILLIS) {
+        // Clients that gather calls by their minutes give a minute's start, which stands for all of it.
+        long latestCall = batch.calledAt() + (batch.calledAt() % MINUTE_MILLIS == 0 ? MINUTE_MILLIS - 1 : 0);
+        if (role != Role.INGEST || latestCall >= batch.notAfter() - ORDINARY_DELAY_MILLIS) {
             return ingest.save(batch, spentMillis);
         }
         try {
-            return ingest.save(batch.withNotAfter(batch.calledAt() + ORDINARY_DELAY_MILLIS), spentMillis);
+            return ingest.save(batch.withNotAfter(latestCall + ORDINARY_DELAY_MILLIS), spentMillis);
         } catch (TercetException e) {
             throw e.code() != ErrorCode.TOO_LATE
                     ? e

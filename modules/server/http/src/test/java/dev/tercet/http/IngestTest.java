@@ -59,6 +59,7 @@ class IngestTest extends Served {
     @CsvSource({
         "INGEST, '', 9223372036854775807",
         "INGEST, called_at=700000, 700000",
+        "INGEST, called_at=660000, 660000",
         "INGEST, called_at=9000000, 9000000",
         "BACKFILL, called_at=5, 5",
         "OPERATOR, called_at=5&backfill=true, 5",
@@ -75,6 +76,7 @@ class IngestTest extends Served {
 
     @ParameterizedTest
     @CsvSource({
+        "called_at=600000, 403 forbidden refused",
         "called_at=699999, 403 forbidden refused",
         "called_at=0&not_after=2000000, 403 forbidden refused",
         "called_at=900000&not_after=999999, 409 too_late refused",
