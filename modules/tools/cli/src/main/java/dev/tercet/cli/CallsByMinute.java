@@ -1,9 +1,9 @@
 package dev.tercet.cli;
 
 import dev.tercet.api.RecordSink;
+import dev.tercet.client.CallTimeLimits;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
-import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
@@ -25,7 +25,7 @@ final class CallsByMinute implements RecordSink {
      */
     CallsByMinute(int mostHeld, long now, LongFunction<RecordSink> sink) {
         this.mostHeld = mostHeld;
-        this.kept = Dates.keptAt(now - Duration.ofDays(1).toMillis());
+        this.kept = CallTimeLimits.keptAt(now);
         this.sink = sink;
     }
 
@@ -36,9 +36,7 @@ final class CallsByMinute implements RecordSink {
 
     @Override
     public RecordSink at(long calledAt) {
-        // A call that is too old to keep its day still needs a date, since one without would leave a later date
-        // standing.
-        long minute = Dates.stampOf(Math.max(kept.fade(Dates.of(calledAt)), kept.daysFrom() - Dates.DAY));
+        long minute = CallTimeLimits.ofBatch(calledAt, kept);
         return (first, second) -> {
             held.computeIfAbsent(minute, _ -> new Edges(0)).add(first, second);
             if (++heldRecords == mostHeld) {

@@ -1,5 +1,6 @@
 package dev.tercet.client;
 
+import dev.tercet.model.Dates;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -12,6 +13,19 @@ public final class CallTimeLimits {
     private static final Duration MOST_AHEAD = Duration.ofDays(1);
 
     private CallTimeLimits() {}
+
+    /** The dates that a cluster may still keep by the time a batch arrives, even if this machine's clock is ahead. */
+    public static Dates keptAt(long nowMillis) {
+        return Dates.keptAt(nowMillis - MOST_AHEAD.toMillis());
+    }
+
+    /**
+     * The time of the batch that takes a call: its minute, or its day once no more is kept. A call that is too old to
+     * keep its day still needs a date, since one without would leave a later date standing.
+     */
+    public static long ofBatch(long calledAt, Dates kept) {
+        return Dates.stampOf(Math.max(kept.fade(Dates.of(calledAt)), kept.daysFrom() - Dates.DAY));
+    }
 
     public static Optional<String> problemWith(Instant time) {
         if (time.isBefore(EARLIEST)) {

@@ -79,7 +79,8 @@ final class Delivery {
             for (Message message : cut.messages()) {
                 if (message instanceof Message.Good good) {
                     Edges parsed = good.recordsLeftBy(erased);
-                    byMinute.computeIfAbsent(good.calledAt(), _ -> new Edges(0)).addAll(parsed);
+                    byMinute.computeIfAbsent(good.batchTimeIn(cut.slice()), _ -> new Edges(0))
+                            .addAll(parsed);
                     records += isNew ? parsed.size() : 0;
                 } else if (isNew && message instanceof Message.Bad(var original, var problem)) {
                     rejected.add(deadLetters.send(original, problem.getMessage()));

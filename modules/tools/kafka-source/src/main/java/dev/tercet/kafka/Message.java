@@ -3,6 +3,7 @@ package dev.tercet.kafka;
 import dev.tercet.api.BadRecord;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.RecordSink;
+import dev.tercet.client.CallTimeLimits;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import java.util.Map;
@@ -17,6 +18,11 @@ sealed interface Message {
 
     /** @param calledAt the start of the minute of its calls, or {@link Ingest#ANY_TIME} */
     record Good(ConsumerRecord<byte[], byte[]> original, Edges records, long calledAt) implements Message {
+        /** The time of its batch. It follows from the slice, so a replay gives the same. */
+        long batchTimeIn(Slice slice) {
+            return calledAt == Ingest.ANY_TIME ? calledAt : CallTimeLimits.ofBatch(calledAt, slice.keptDates());
+        }
+
         LongStream numbers() {
             return IntStream.range(0, records.size())
                     .boxed()

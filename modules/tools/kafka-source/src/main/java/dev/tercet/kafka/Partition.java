@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -144,7 +145,10 @@ final class Partition {
             found = found.plus(content);
         }
         if (expected == null || expected.hasMessagesOf(found)) {
-            if (expected != null && !expected.equals(found)) {
+            if (expected == null) {
+                // An earlier release may have read these messages differently, or cut other batches from them.
+                repeatsBefore = Math.max(repeatsBefore, slices.getLast().end());
+            } else if (!expected.equals(found)) {
                 same.replaceAll(slice ->
                         slice.holding(Objects.requireNonNull(slice.content()).withoutReading()));
             }
@@ -190,6 +194,15 @@ final class Partition {
 
     private boolean hasReplayedAll() {
         return inherited != null && inherited.isEmpty() && replays.isEmpty();
+    }
+
+    /** Its next slice then goes as a bundle even if it is alone, since a bundle's batches are sent side by side. */
+    boolean hasSeveralMinutes() {
+        LongSummaryStatistics minutes = waiting.stream()
+                .filter(Message.Good.class::isInstance)
+                .mapToLong(message -> ((Message.Good) message).calledAt())
+                .summaryStatistics();
+        return minutes.getMin() < minutes.getMax();
     }
 
     long waitingBytes() {

@@ -310,16 +310,16 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         long now = System.currentTimeMillis();
         List<Partition.Cut> cuts = new ArrayList<>();
         for (Partition partition : together) {
-            int place = together.size() == 1 && minutes <= 1 ? 0 : cuts.size() + 1;
+            int place = together.size() == 1 && !partition.hasSeveralMinutes() ? 0 : cuts.size() + 1;
             cuts.add(partition.cutNew(end -> new Slice(producer, nextSequence + place, end, now, place, 0)));
             partitions.remove(partition.name);
             partitions.put(partition.name, partition);
         }
         nextSequence = cuts.getLast().slice().sequence() + 1;
         minutes = (int) cuts.stream()
-                .flatMap(cut -> cut.messages().stream())
-                .filter(Message.Good.class::isInstance)
-                .mapToLong(message -> ((Message.Good) message).calledAt())
+                .flatMapToLong(cut -> cut.messages().stream()
+                        .filter(Message.Good.class::isInstance)
+                        .mapToLong(message -> ((Message.Good) message).batchTimeIn(cut.slice())))
                 .distinct()
                 .count();
         deliver(cuts, true);

@@ -1,5 +1,7 @@
 package dev.tercet.kafka;
 
+import dev.tercet.client.CallTimeLimits;
+import dev.tercet.model.Dates;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +70,10 @@ record Slice(
     /** Whether its messages may have given other records when it was first sent. */
     boolean isReadDifferently() {
         return content != null && content.messages() > 0 && content.reading() == 0;
+    }
+
+    Dates keptDates() {
+        return CallTimeLimits.keptAt(cutMillis);
     }
 
     boolean mayBeForgotten() {
@@ -139,7 +145,9 @@ record Slice(
     }
 
     private boolean isLike(Slice earlier) {
-        return producer.equals(earlier.producer) && Math.abs(cutMillis - earlier.cutMillis) < SAME_TIME_MILLIS;
+        return producer.equals(earlier.producer)
+                && Math.abs(cutMillis - earlier.cutMillis) < SAME_TIME_MILLIS
+                && keptDates().equals(earlier.keptDates());
     }
 
     static List<Slice> decode(String text) {

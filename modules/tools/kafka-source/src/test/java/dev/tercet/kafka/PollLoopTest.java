@@ -791,8 +791,9 @@ class PollLoopTest {
 
     @Test
     void callsOfSeveralMinutesGoInABatchForEachAndTheEarliestGoesFirst() throws InterruptedException {
+        long minute = System.currentTimeMillis() / 60_000 * 60_000;
         format = (message, sink) ->
-                TEXT.read(message, sink.at(message.offset() == 1 ? 61_000 : 125_000 + message.offset()));
+                TEXT.read(message, sink.at(minute + (message.offset() == 1 ? 61_000 : 125_000 + message.offset())));
         loop = loop("production");
         oneMessageInEachOf(2);
         nextOffset = 1;
@@ -801,8 +802,20 @@ class PollLoopTest {
 
         assertThat(bundles).containsExactly("2 whole");
         assertThat(datedBatches)
-                .map(batch -> batch.first() + "+" + batch.records().size() + " at " + batch.calledAt())
+                .map(batch -> batch.first() + "+" + batch.records().size() + " at " + (batch.calledAt() - minute))
                 .containsExactlyInAnyOrder("0+1 at 60000", "1+2 at 120000", "0+1 at 120000");
+    }
+
+    @Test
+    void oldCallsOfOnePartitionGoInABundleWithABatchForEachDay() throws InterruptedException {
+        long day = (System.currentTimeMillis() / 86_400_000 - 20) * 86_400_000;
+        format = (message, sink) -> TEXT.read(message, sink.at(day + message.offset() * 3_600_000));
+        loop = loop("production");
+        poll(copies(48, "1,2"));
+        stepUntil(progress -> progress.records() == 48);
+
+        assertThat(bundles).containsExactly("1 whole");
+        assertThat(datedBatches).map(Destination.Batch::calledAt).containsExactly(day, day + 86_400_000);
     }
 
     @Test
