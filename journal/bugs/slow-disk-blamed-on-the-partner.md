@@ -17,9 +17,14 @@ On real processes, with three sites, a trickle of batches and `a-1` slow:
 | Two | 2 s | 0 | T stayed fresh | 2.6 s |
 | One | 4 s | 0 of 167 | `a-1`, `slow to store its copy of lane a/0` | 34.8 s |
 
-Each row is one run. A site of one node has no other disk, so its lanes and T go at that disk's pace. A lane still tries a disk that has lagged again after 20 s.
+Each row is one run. A site of one node has no other disk, so its lanes and T went at that disk's pace. A lane tries a disk that has lagged again after 20 s.
 A late partner may have a slow disk or a slow link, and the lane cannot tell which.
 
-**Still open.** The stale T of the last row. No fix was tried.
+**A second fix.** If a site has no other bookie to turn to, and its own lags twice within 20 s, one at a third site stands in for it (`Bookies.standIn`). The records are then at two other sites, so they still survive the loss of any one.
+On the simulated runtime, with syncs of up to 12 s, T was at most 6.5 s old with each of twelve seeds.
 
-**Test.** `SlowDiskTest`, in which `theOnlyDiskOfASiteMayBeSlowAndLeaveTFresh` is expected to fail.
+**What is left.** With only two sites within reach, there is no stand-in.
+
+**Cost.** Meanwhile the lane sends each record over two links instead of one.
+
+**Test.** `SlowDiskTest` in `ingest`. `theOnlyDiskOfASiteMayBeSlowAndLeaveTFresh` is for the second fix.

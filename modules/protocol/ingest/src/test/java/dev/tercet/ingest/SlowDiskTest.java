@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Status;
 import dev.tercet.cluster.LaneReport;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Topology;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One machine's disk is slow, and all else is sound. */
 class SlowDiskTest {
@@ -58,10 +58,10 @@ class SlowDiskTest {
         }
     }
 
-    @Test
-    @KnownBug(page = "slow-disk-blamed-on-the-partner", failsWith = "the age of T")
-    void theOnlyDiskOfASiteMayBeSlowAndLeaveTFresh() {
-        try (Cluster cluster = new Cluster(1, Topologies.of(3, 1))) {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theOnlyDiskOfASiteMayBeSlowAndLeaveTFresh(int seed) {
+        try (Cluster cluster = new Cluster(seed, Topologies.of(3, 1))) {
             cluster.awaitRedundant();
             cluster.world.machine("a-1").disk().slowSyncs(12_000);
             new Senders(cluster, 10, 10).offer(90, "a-1", 2, "b-1", 2);

@@ -17,9 +17,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -40,6 +42,8 @@ final class Bookies {
     private final Map<String, Long> deadSinceMillis = new TreeMap<>();
     /** When each node of this site last failed to take a copy. One that has restarted since is another key. */
     private final Map<Copy, Long> failedLocalMillis = new HashMap<>();
+    /** Those of them that had failed just before, too. */
+    private final Set<Copy> failedAgain = new HashSet<>();
 
     Bookies(Platform platform, ClusterState state, Peers peers, LinkHealth links) {
         this.platform = platform;
@@ -58,13 +62,28 @@ final class Bookies {
      * @param suspects nodes that may have died unnoticed, and so get no spare
      */
     Optional<List<Copy>> best(List<String> suspects) {
-        return partnerSites().stream()
+        List<Partner> partners = partnerSites().stream()
                 .filter(site -> links.isLinkUp(state.site(), site))
                 .flatMap(site -> partnerAt(site).stream())
-                .min(Comparator.comparing((Partner partner) -> links.needsRelay(partner.node))
+                .sorted(Comparator.comparing((Partner partner) -> links.needsRelay(partner.node))
                         .thenComparingLong(partner -> links.suspectSinceMillis(partner.site)))
-                .map(partner -> Stream.concat(localCopies(suspects).stream(), Stream.of(copyAt(partner.node)))
-                        .toList());
+                .toList();
+        return partners.stream().findFirst().map(partner -> {
+            List<Copy> local = localCopies(suspects);
+            List<Copy> first = standIn(local, partners).map(List::of).orElse(local);
+            return Stream.concat(first.stream(), Stream.of(copyAt(partner.node)))
+                    .toList();
+        });
+    }
+
+    /** A bookie at a third site stands in for this site's only one if that keeps lagging, since T would wait for it. */
+    private Optional<Copy> standIn(List<Copy> local, List<Partner> partners) {
+        return partners.stream()
+                .skip(1)
+                .filter(_ -> local.size() == 1 && failedAgain.contains(local.getFirst()))
+                .filter(partner -> !links.needsRelay(partner.node) && !links.isSlow(state.site(), partner.site))
+                .findFirst()
+                .map(partner -> copyAt(partner.node));
     }
 
     boolean couldAddSpare(List<Copy> copies) {
@@ -84,7 +103,7 @@ final class Bookies {
      */
     void reportFailure(List<Copy> copies, List<String> laggards) {
         String partner = copies.getLast().node();
-        boolean isLocal = !laggards.isEmpty() && !laggards.contains(partner);
+        boolean isFirst = !laggards.isEmpty() && !laggards.contains(partner);
         if (copies.size() > 2 && laggards.contains(copies.get(1).node())) {
             failedLocalMillis.put(copies.get(1), scheduler.monotonicMillis());
             if (laggards.size() == 1) {
@@ -92,10 +111,11 @@ final class Bookies {
             }
         }
         failures.fail();
-        if (isLocal) {
-            failedLocalMillis.put(copies.getFirst(), scheduler.monotonicMillis());
-        } else {
-            siteOf(partner).ifPresent(site -> links.writeFailed(site, partner));
+        Copy failed = isFirst ? copies.getFirst() : copies.getLast();
+        if (countLocal(List.of(failed)) == 0) {
+            siteOf(failed.node()).ifPresent(site -> links.writeFailed(site, failed.node()));
+        } else if (failedLocalMillis.put(failed, scheduler.monotonicMillis()) != null) {
+            failedAgain.add(failed);
         }
     }
 
@@ -216,6 +236,7 @@ final class Bookies {
     private List<Copy> localCopies(List<String> suspects) {
         long now = scheduler.monotonicMillis();
         failedLocalMillis.values().removeIf(failedMillis -> now - failedMillis >= tuning.failureMemoryMillis);
+        failedAgain.retainAll(failedLocalMillis.keySet());
         String first = localNode();
         List<String> nodes = new ArrayList<>(usable(state.site()));
         Collections.rotate(nodes, -nodes.indexOf(first));
