@@ -10,7 +10,7 @@ A batch waits in its lane's queue (`LaneGate`), without a stamp, until counting,
 
 **Counting has room while the lane's records above T are fewer than T passes in 3.5 s** (`BacklogLimit`). The speed is
 measured from the arrival of the newest counted batch up to now, so it fades while T stands still and is not overstated
-when T jumps. An idle lane has no measured speed, and [begins with 1,000 records](seen-counted.md). That least backlog grows to 10,000 as records are counted in time, and shrinks again [in an overload that keeps T over 10 s old](bugs/least-backlog-on-slow-machines.md). Quieter lanes may hold up to 7.5 s of work, so they
+when T jumps. An idle lane has no measured speed, and [begins with 1,000 records](seen-counted.md). That least backlog grows to 10,000 as records are counted in time, and shrinks again [when they are late](bugs/least-backlog-outlived-its-speed.md). Quieter lanes may hold up to 7.5 s of work, so they
 grow at the busier lanes' cost until the shares are even, and a site that keeps to its usual rate is not refused for another's backlog.
 
 The time for which T stands still beyond its usual half second counts three times in that speed. While it counted twice, `AdmissionTest`'s sudden slowing by thirty times passed only narrowly, and a change in the order in which tasks wake took T to 15.4 s. It is now 13.6 s.

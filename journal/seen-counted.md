@@ -7,7 +7,7 @@ That was lost on [costly records](bugs/first-allowance-too-large.md), on [cold c
 
 - A lane begins with room for 1,000 records. Its measured limit does the rest: a round that is counted in 0.7 s makes room for five times as much.
 - If a full backlog passes within 0.6 s of the time that the way alone takes, the lane may hold 7.5 s of work at that speed for 4 s, which is up to six times as much. So distant sites begin almost as quickly as near ones.
-- Its *least backlog* grows to twice what it has seen counted at once, or four times if that hardly delayed T, as far as that would take under 7.5 s, and up to 10,000 records. The lane keeps that through a pause.
+- Its *least backlog* grows to twice what it has seen counted at once, or four times if that hardly delayed T, as far as that would take under 7.5 s, and up to 10,000 records. The lane keeps that while T stands still, and [loses it when records are counted late](bugs/least-backlog-outlived-its-speed.md).
 - For its first 4 s, a lane's new leader has the room that the last one had left, by the speed and the backlog in gossip. So a handover under load does not begin again at 1,000, and one in an overload gains nothing.
 - A batch may still overdraw its lane's limit, so [very large ones](bugs/slow-batch-in-every-lane.md) need a ticket too.
 
@@ -34,4 +34,4 @@ The change gave every simulated test a new course, and two of them then showed o
 
 ## Cost
 
-A sudden load on an idle cluster is held back for a few rounds, and what has waited for 4.5 s is refused with `falling_behind`. A lane with little traffic holds its batches sooner in a pause than it did with room for 10,000.
+A sudden load on an idle cluster is held back for a few rounds, and what has waited for 4.5 s is refused with `falling_behind`. On three crowded cores, while [costly batches among hubs](bugs/small-batches-among-hubs.md) kept T up to 8.3 s old, another site's producer had 47 of 81 batches refused. A lane with little traffic holds its batches sooner in a pause than it did with room for 10,000.

@@ -13,7 +13,7 @@ A later check gave ten nodes a memory budget of 6 MB, so that they counted 2,200
 **A first fix.** A long overload no longer keeps T stale. While batches are waiting, records that took over 10 s to be counted make room for only half as many, until the lane holds 1,000 (`BacklogLimit`).
 Records that take under 7.5 s let that least backlog grow back. On the simulated runtime T had stayed 20 s old, and is now fresh again within a minute. This was not tried on real processes.
 
-**Fix.** T could still be stale as the overload began, since the first backlog was taken before anything was known. The least backlog now [begins at 1,000, and grows by what has been counted](../seen-counted.md).
+**Fix.** T could still be stale as the overload began, since the first backlog was taken before anything was known. The least backlog now [begins at 1,000, and grows by what has been counted](../seen-counted.md). [A quicker way of shrinking it](least-backlog-outlived-its-speed.md) has replaced the first fix.
 Each lane still takes one whole batch of up to 10,000 records. So machines that need over 15 s for one such batch from every lane need smaller batches.
 
 **Cost.** A lane that has refused batches while T was over 10 s old may hold a burst back sooner, until up to 9,000 more of its records have been counted promptly.

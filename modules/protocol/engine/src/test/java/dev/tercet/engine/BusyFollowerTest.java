@@ -30,6 +30,7 @@ class BusyFollowerTest {
             new Cluster(5, Topologies.of(3, 2, Settings.DEFAULT.withParts(1, 4).withEpochs(500, 1))).withLittleMemory();
     private final World world = cluster.world;
     private final Random random = new Random(1);
+    private long oldestMillis;
 
     @AfterEach
     void stop() {
@@ -54,6 +55,7 @@ class BusyFollowerTest {
 
         cluster.await(Status::redundant, 300_000);
         assertThat(wasRedundant).as("redundant within five minutes").isTrue();
+        assertThat(oldestMillis).as("the age of T").isLessThan(15_000);
     }
 
     /** Batches that are refused are not sent again. */
@@ -71,6 +73,8 @@ class BusyFollowerTest {
                 }
             });
             world.runFor(500);
+            Status status = cluster.status();
+            oldestMillis = Math.max(oldestMillis, status.now() - status.watermark());
         }
     }
 

@@ -65,7 +65,7 @@ final class BacklogLimit {
             } else if (wasFull) {
                 pace.noteFull(nowMillis);
             }
-            adjustLeast(passed, nowMillis - passed.atMillis, isWanted);
+            adjustLeast(passed, nowMillis - passed.atMillis);
             newestCounted = passed;
         }
         double backlogMillis = share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
@@ -91,18 +91,14 @@ final class BacklogLimit {
     }
 
     /**
-     * In an overload, records that have waited too long make room for only half as many, so the lane still acknowledges
-     * while its least backlog shrinks. A backlog that passes in time makes room for twice as much, and a prompt one for
-     * four times, as far as that would be in time too.
+     * A backlog that has passed makes room for twice as much, and a prompt one for four times, as far as that would be in
+     * time too. One that was late takes away the room that faster times had made.
      */
-    private void adjustLeast(Totals passed, long waitedMillis, boolean isWanted) {
-        if (waitedMillis < tuning.quietestBacklogMillis) {
-            double growth = Math.min(
-                    isPrompt(waitedMillis) ? 4 : 2, (double) tuning.quietestBacklogMillis / Math.max(1, waitedMillis));
-            least = Math.clamp((long) (growth * (passed.admitted - passed.counted)), least, tuning.minBacklogRecords);
-        } else if (isWanted && waitedMillis > tuning.failoverMillis) {
-            least = Math.max(tuning.firstBacklogRecords, least - (passed.admitted - newestCounted.admitted) / 2);
-        }
+    private void adjustLeast(Totals passed, long waitedMillis) {
+        double inTime = (double) tuning.quietestBacklogMillis / Math.max(1, waitedMillis);
+        double growth = Math.min(isPrompt(waitedMillis) ? 4 : 2, inTime);
+        long kept = waitedMillis < tuning.busiestBacklogMillis ? least : tuning.firstBacklogRecords;
+        least = Math.clamp((long) (growth * (passed.admitted - passed.counted)), kept, tuning.minBacklogRecords);
     }
 
     /** Whether one more batch may come in. It may overdraw the limit. */

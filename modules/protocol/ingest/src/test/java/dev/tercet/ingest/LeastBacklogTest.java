@@ -46,7 +46,7 @@ class LeastBacklogTest {
         assertThat(oldestMillis).as("the age of T once it had been fresh").isLessThan(FRESH_MILLIS);
     }
 
-    /** The nodes count 2,000 records a second, and are offered 10,000. The lanes may hold 40,000 at first. */
+    /** The nodes count 2,000 records a second, and are offered 10,000. */
     @Test
     void aLongOverloadOfSlowMachinesDoesNotKeepTStale() {
         cluster.millisPerBatch = 250;
