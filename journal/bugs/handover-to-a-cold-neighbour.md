@@ -10,4 +10,4 @@ At the real size, 2M records a second held for under 13 minutes, and batches wer
 
 **Cost.** Such a node sets its team's pace while it is two to ten times as slow, and status does not mark it.
 
-**Test.** `HandoverTest.aSomewhatSlowMachineKeepsAGraphThatItsNeighbourWouldReadFromDisk`.
+**Test.** `HandoverTest.aSomewhatSlowMachineKeepsAGraphThatItsNeighbourWouldReadFromDisk`. `statusMarksItAllTheSame` shows that cost, and is expected to fail.

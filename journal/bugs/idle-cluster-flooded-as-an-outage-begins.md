@@ -13,4 +13,6 @@ A later attempt applied [the rule of the backlog limit](../seen-counted.md) here
 But three tests failed that send to an idle cluster as a site is cut off, and demand that nothing is refused as `falling_behind`. One of them, in `AdmissionTest`, offers 80,000 records a second, and this bug's test offers 60,000.
 Before counting resumes, a lane cannot tell those two clusters apart. We kept ingest going, since T is frozen then in any case.
 
+A third attempt ended the trust as soon as the tallies were 2 s past the frozen T, instead of 7.5 s. It changed nothing, since they did not move at all until 16 s after the loss, when the flood was over.
+
 **Test.** `UnpacedWorkTest.aRetirementMakesTFreshAfterSuchAFloodOfAnIdleCluster` is expected to fail.

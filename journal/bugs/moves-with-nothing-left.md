@@ -20,3 +20,5 @@ while its share of the link is 37 kB/s. It gains ground only as the test's graph
 **Second fix.** The last row. Computing sooner gained less, and would have changed who leads. A fixed 80% could crowd out live traffic, which the test's links are too wide to show.
 
 **Not solved.** A load that adds to the logs faster than that share, for good, can still keep a move from ending. Status then shows how far behind T each new replica is.
+
+**Test.** `SlowMoveTest.redundancyReturnsAfterARetirementUnderLoad`. `alsoIfTheGraphNeverFillsUp` is expected to fail.

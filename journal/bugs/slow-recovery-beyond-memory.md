@@ -27,4 +27,4 @@ The tester's run came before that bug was partly fixed. Whether it explains the 
 
 A hot replica can still lose ground while its node does the work of a dead one, or is slower than the others. That is a lack of machines, and lanes do not refuse batches for it while T is fresh.
 
-**Test.** `BusyFollowerTest.aNodeThatReturnsCatchesUpUnderLoad`. The tester's run on real processes was not repeated.
+**Test.** `BusyFollowerTest.aNodeThatReturnsCatchesUpUnderLoad`. `aSiteWithSlowerDisksKeepsUp` is expected to fail. The tester's run on real processes was not repeated.

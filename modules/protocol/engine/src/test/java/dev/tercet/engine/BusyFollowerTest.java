@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.DiskOperation;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -31,6 +32,7 @@ class BusyFollowerTest {
     private final World world = cluster.world;
     private final Random random = new Random(1);
     private long oldestMillis;
+    private int slowerSite = -1;
 
     @AfterEach
     void stop() {
@@ -39,9 +41,7 @@ class BusyFollowerTest {
 
     @Test
     void aNodeThatReturnsCatchesUpUnderLoad() {
-        world.machines().forEach(this::startWithSlowWrites);
-        world.runFor(8_000);
-        cluster.awaitWhole();
+        start();
         Machine returning = world.machine("b-2");
         offerLoad(30);
         returning.kill();
@@ -56,6 +56,27 @@ class BusyFollowerTest {
         cluster.await(Status::redundant, 300_000);
         assertThat(wasRedundant).as("redundant within five minutes").isTrue();
         assertThat(oldestMillis).as("the age of T").isLessThan(15_000);
+    }
+
+    @Test
+    @KnownBug(page = "slow-recovery-beyond-memory", failsWith = "redundant in the last minute")
+    void aSiteWithSlowerDisksKeepsUp() {
+        slowerSite = 1;
+        start();
+        offerLoad(300);
+        boolean wasRedundant = false;
+        for (int second = 0; second < 60; second++) {
+            offerLoad(1);
+            wasRedundant |= cluster.status().redundant();
+        }
+
+        assertThat(wasRedundant).as("redundant in the last minute").isTrue();
+    }
+
+    private void start() {
+        world.machines().forEach(this::startWithSlowWrites);
+        world.runFor(8_000);
+        cluster.awaitWhole();
     }
 
     /** Batches that are refused are not sent again. */
@@ -81,11 +102,12 @@ class BusyFollowerTest {
     /** Writes to shard files take turns at the machine's one disk. */
     private void startWithSlowWrites(Machine machine) {
         Platform platform = machine.boot();
+        long writeMillis = WRITE_MILLIS * (machine.site() == slowerSite ? 8 : 1);
         AtomicLong busyUntilMillis = new AtomicLong(Long.MIN_VALUE);
         Disk disk = new WatchedDisk(platform.disk(), (operation, path) -> {
             if (operation == DiskOperation.APPEND && Disk.holdsBlocks(path)) {
                 long now = platform.scheduler().monotonicMillis();
-                long until = busyUntilMillis.updateAndGet(busy -> Math.max(busy, now) + WRITE_MILLIS);
+                long until = busyUntilMillis.updateAndGet(busy -> Math.max(busy, now) + writeMillis);
                 platform.scheduler().block(until - now);
             }
         });

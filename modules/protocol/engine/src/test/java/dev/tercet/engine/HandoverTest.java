@@ -2,6 +2,7 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -60,6 +61,20 @@ class HandoverTest {
     @ParameterizedTest(name = "with {0} bytes of memory, it hands over {1} times")
     @CsvSource({"100000000, 1", "1000, 0"})
     void aSomewhatSlowMachineKeepsAGraphThatItsNeighbourWouldReadFromDisk(long memoryBytes, int handovers) {
+        loadWithASomewhatSlowMachine(memoryBytes);
+
+        assertThat(cluster.count(Counter.SLOW_NODE_HANDOVERS)).isEqualTo(handovers);
+    }
+
+    @Test
+    @KnownBug(page = "handover-to-a-cold-neighbour", failsWith = "the roles of the slow node")
+    void statusMarksItAllTheSame() {
+        loadWithASomewhatSlowMachine(1_000);
+
+        assertThat(cluster.node("b-2").roles()).as("the roles of the slow node").contains("slow");
+    }
+
+    private void loadWithASomewhatSlowMachine(long memoryBytes) {
         cluster.fill(20);
         Machine slow = world.machine("b-2");
         slow.kill();
@@ -69,8 +84,6 @@ class HandoverTest {
         world.machines().forEach(machine -> machine.setSlowness(20));
         slow.setSlowness(100);
         cluster.grow(80);
-
-        assertThat(cluster.count(Counter.SLOW_NODE_HANDOVERS)).isEqualTo(handovers);
     }
 
     @Test

@@ -2,12 +2,15 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Move;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.model.Edges;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Settings;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -132,6 +136,27 @@ class SlowMoveTest {
                 .anyMatch(move -> move.bytesLeft() > 0);
 
         cluster.assertExact();
+    }
+
+    /** Every record is a new edge, so the change logs never grow more slowly. */
+    @Test
+    @KnownBug(page = "moves-with-nothing-left", failsWith = "redundant under load")
+    void alsoIfTheGraphNeverFillsUp() {
+        start(4, 1, 24);
+        world.machines(duty).forEach(Machine::wipe);
+        world.runFor(10_000);
+        cluster.operate(operations -> operations.retire(cluster.topology.siteName(duty)));
+
+        Ingest ingest = cluster.call("a-1", Engine::ingest);
+        Random random = new Random(1);
+        for (int second = 0; second < 120 && !cluster.status().redundant(); second++) {
+            Edges records = Edges.wrap(
+                    random.longs(8_000, 100_000_000_000L, 500_000_000_000L).toArray());
+            var _ = world.machine("a-1").start(() -> ingest.save(new Ingest.Batch(null, 0, records)));
+            world.runFor(1_000);
+        }
+
+        assertThat(cluster.status().redundant()).as("redundant under load").isTrue();
     }
 
     private void start(int sites, int nodes, int parts) {

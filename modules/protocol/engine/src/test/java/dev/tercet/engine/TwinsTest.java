@@ -3,9 +3,14 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Status;
+import dev.tercet.fakes.DiskOperation;
+import dev.tercet.fakes.KnownBug;
+import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Platform;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -18,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TwinsTest {
     private final Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS)).withLittleMemory();
     private final World world = cluster.world;
+    private boolean isCold;
 
     @BeforeEach
     void start() {
@@ -70,6 +76,20 @@ class TwinsTest {
         cluster.assertExact();
     }
 
+    /** Reads of saved layers and logs are slow, which only a waking has to wait for. */
+    @Test
+    @KnownBug(page = "slow-waking-at-both-sites", failsWith = "the age of T")
+    void alsoIfTheTwinsAreSlowToWake() {
+        startWithColdLogs(world.machine("b-2"));
+        startWithColdLogs(world.machine("c-1"));
+        cluster.grow(30);
+        isCold = true;
+        world.machine("b-1").losePower();
+        world.machine("c-2").losePower();
+
+        assertThat(worstAgeMillis()).as("the age of T").isLessThanOrEqualTo(15_000);
+    }
+
     /** The second tallies trail the first ones, and no credits reach them any more. */
     @Test
     void bothNodesOfASiteThatIsCutOffReachItsT() {
@@ -82,6 +102,20 @@ class TwinsTest {
                 .filteredOn(Status.Node::up)
                 .hasSize(2)
                 .allMatch(node -> status.now() - node.lagMs() >= status.watermark());
+    }
+
+    private void startWithColdLogs(Machine machine) {
+        Platform platform = machine.boot();
+        Disk disk = new WatchedDisk(platform.disk(), (operation, path) -> {
+            if (isCold
+                    && operation == DiskOperation.READ
+                    && (path.contains("/changes/") || path.contains("/layers/"))) {
+                platform.scheduler().block(5_000);
+            }
+        });
+        cluster.start(machine.name(), platform.withDisk(disk), cluster.topology);
+        world.runFor(20_000);
+        cluster.awaitWhole();
     }
 
     private long worstAgeMillis() {

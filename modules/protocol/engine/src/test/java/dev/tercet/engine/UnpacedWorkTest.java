@@ -210,6 +210,19 @@ class UnpacedWorkTest {
     }
 
     @Test
+    void aRetirementMakesTFreshIfTheSiteWasLostInAnOverload() {
+        startWithSlowCounting();
+        assertThat(offer(6, 40)).as("the age of T in the overload").isLessThan(FRESH_MILLIS);
+        assertThat(refusals).isPositive();
+        world.machines(2).forEach(Machine::wipe);
+        offer(6, 60);
+
+        cluster.operate(operations -> operations.retire("c"));
+        offer(6, 30);
+        assertThat(offer(6, 5)).as("the age of T after the retirement").isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
     void aRetirementMakesTFreshAfterAFloodAsTheOutageBegins() {
         startWithSlowCounting();
         assertThat(offer(1, 20)).as("the age of T while loading").isLessThan(5_000);

@@ -99,8 +99,16 @@ class AdmissionTest {
             cluster.millisPerBatch = 25 * timesTooSlow;
             offer(cluster, 40, 40, 1);
             assertThat(outcomes).containsOnlyKeys("saved", "falling_behind");
-            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+            assertThat(cluster.worstLagMillis)
+                    .as("the oldest T after the slowing")
+                    .isLessThan(15_000);
         }
+    }
+
+    @Test
+    @KnownBug(page = "capacity-that-falls-at-once", failsWith = "the oldest T after the slowing")
+    void alsoIfItBecomesFiftyTimesTooSlow() {
+        theWatermarkStaysFreshWhenCountingSuddenlySlows(50);
     }
 
     @Test
