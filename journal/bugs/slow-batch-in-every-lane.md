@@ -9,6 +9,7 @@ That can also happen after a retirement: T was fresh, the flood went on, and T w
 
 **Fixed while all links are up.** A batch is *large* if it has over 10,000 records, and more than an average lane has lately had counted in 5 s. It then needs a ticket from one node for the whole cluster, as [a costly one](../costly-batches.md) does (`Tickets`).
 The first gets in alone, and its time decides how many may follow. Nodes ask for these tickets only once format 10 is final.
+Three real nodes on three cores were then flooded with batches of 500,000 records, which took about 2.5 s each. T was at most 9.1 s old.
 
 **What was tried.** During a fault, T says nothing about a batch's cost.
 

@@ -21,7 +21,7 @@ Each row is one run. A site of one node has no other disk, so its lanes and T we
 A late partner may have a slow disk or a slow link, and the lane cannot tell which.
 
 **A second fix.** If a site has no other bookie to turn to, and its own lags twice within 20 s, one at a third site stands in for it (`Bookies.standIn`). The records are then at two other sites, so they still survive the loss of any one.
-On the simulated runtime, with syncs of up to 12 s, T was at most 6.5 s old with each of twelve seeds.
+On the simulated runtime, with syncs of up to 12 s, T was at most 6.5 s old with each of twelve seeds. In one run on real processes, with one node a site and 4 s added, it was at most 6.9 s old.
 
 **What is left.** With only two sites within reach, there is no stand-in.
 
