@@ -9,7 +9,8 @@ With retention on, a restored edge may outstay a long window by 7.4%. If retenti
 **Still open.** No fix has been built.
 
 - Rounding down would let edges leave early, which is a loss.
+- The last record may have come at either end of its period. So the only moment that is neither early nor more than one slack late is the old sweep's own visit, and no other timetable can keep both bounds.
 - The second slack would vanish if the sweep kept its phases. That takes the old seed, which is a secret that backups do not hold, and the same number of parts.
-- While retention is off, repeats leave no trace, so ages that were kept through that time would be too early. The reason to turn it off is that T goes through the missed time step by step, so that is what has to be mended.
+- While retention is off, repeats leave no trace, so ages that were kept through that time would be too early. The manual once advised turning it off, because [T crossed the missed time slowly](slow-catch-up-under-retention.md). It no longer does.
 
 **Test.** `RestoreTest.restoredEdgesLeaveWithinOneSlackOfTheirWindow` is expected to fail.

@@ -10,9 +10,15 @@ Windows of up to about five days have a step every 500 ms, which is 172,800 for 
 We first suspected that T was waiting for the surveys that pace expiry. But the profile of a restored node showed its leaders taking steps, and the rest of its time spread over feeds and calls.
 So the speed depends on the processors. Three nodes with 197,000 edges, on three cores that another cluster shared, advanced at 35 times real time at first, and later at 65. They crossed 4.2 hours in under five minutes.
 
-**Still open.** Nothing was built, because neither cure is small.
+**Fix, in part.** When a step finds nothing in an epoch without records, each part of the duty tries the coming steps by itself, which takes no message. The parts then agree in one round on the last epoch before any edge is due, and skip the steps until then. No edge leaves at another epoch than before.
 
-- Fewer steps would change when each edge leaves. The stored ages name visits of that timetable, so it would take a new kind of era.
-- Leaders could agree on the next epoch in which any of them has an edge due, and leap to it. That needs a new round, which must give the same messages wherever a leader starts. It would not help a large graph, in which every step finds edges.
+This *lull* is kept in the agenda's rows, so a leader that starts or rewinds in the middle of one takes the same rounds. It is never longer than the window, so no later record can make an edge due within it. A new era ends it, and so does a step of a transfer. A look covers 64 steps at first, and up to 1,024 or 262,144 edges.
 
-**Test.** `LongStopTest.alsoUnderRetention` is expected to fail: 30 s after a stop of 12 hours, T has crossed 20 minutes. Without retention it is fresh by then.
+**Still open.** A step in which an edge is due still takes its rounds, since T may be published at any epoch, and must be exact there. So a graph in which most steps find edges is no faster. These were weighed, and not built.
+
+- An era with a very long window for the time of the stop would make T fresh at once. But its answers would then count edges that are hours beyond their window, and it would use two of the seven slots.
+- Taking many steps in one epoch would change when edges leave, which recounts rely on. It would be exact only if T leapt over those epochs, and no question could name one.
+
+**Test.** `LongStopTest.alsoUnderRetention` crosses 12 hours within 30 s, where it had crossed 20 minutes. `AgesTest.lullsSaveStepsAndChangeNoDeparture` and `aNewEraEndsALull` check the rule. `LongStopTest.alsoIfEdgesFallDueAllTheWay` is expected to fail.
+
+**Cost.** It needs format 10. An idle cluster logs two small rows for each lull. A step without records that finds nothing takes one more round, which is wasted if the next step finds an edge.

@@ -15,13 +15,15 @@ import java.util.Set;
  *
  * @param activeThrough while retention is on, no record has come after this epoch. So sweeps end once the graph is empty.
  */
-public record Agenda(List<Pending> erasures, long activeThrough) {
-    public static final Agenda EMPTY = new Agenda(List.of(), 0);
+public record Agenda(List<Pending> erasures, long activeThrough, Lull lull) {
+    public static final Agenda EMPTY = new Agenda(List.of(), 0, Lull.NONE);
 
     /** An erased hub gets this many more steps, whose passes take its number off the list of hubs. */
     public static final int SETTLING_STEPS = 16;
 
     private static final long ACTIVE = Numbers.MAX + 1_000;
+    private static final long LULL_FOUND = ACTIVE - 2;
+    private static final long LULL_THROUGH = ACTIVE - 1;
 
     /** Lists the slots that are in use. Each has the four rows that {@link Pending#row} names. */
     private static final long SLOTS = ACTIVE + 1;
@@ -68,7 +70,13 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
             Erasure erasure = new Erasure(group.row(Pending.row(slot, NUMBER))[0], (int) steps[0], steps.length > 1);
             erasures.add(new Pending(slot, group.row(Pending.row(slot, EPOCH))[0], erasure));
         }
-        return new Agenda(erasures, Arrays.stream(group.row(ACTIVE)).sum());
+        return new Agenda(
+                erasures, epochIn(group, ACTIVE), new Lull(epochIn(group, LULL_FOUND), epochIn(group, LULL_THROUGH)));
+    }
+
+    /** Such a row has one entry, or none for 0. */
+    private static long epochIn(ShardGroup group, long row) {
+        return Arrays.stream(group.row(row)).sum();
     }
 
     /** The first epoch after the given one that has a step of departures, or the largest long. */
@@ -81,10 +89,16 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
     }
 
     long nextSweep(long after, Calendar calendar) {
-        long next = calendar.isOn()
-                ? after + 1 + Math.floorMod(-after - 1, calendar.sweep().stride())
-                : Long.MAX_VALUE;
-        return calendar.isOn() && next <= calendar.lastDeparture(activeThrough) ? next : Long.MAX_VALUE;
+        if (!calendar.isOn()) {
+            return Long.MAX_VALUE;
+        }
+        long first = Math.max(after, lull.endUnder(calendar)) + 1;
+        long next = first + Math.floorMod(-first, calendar.sweep().stride());
+        return next <= calendar.lastDeparture(activeThrough) ? next : Long.MAX_VALUE;
+    }
+
+    Agenda with(Lull next) {
+        return new Agenda(erasures, activeThrough, next);
     }
 
     Agenda beginning(List<Erasure> more, long epoch) {
@@ -92,20 +106,19 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
         for (Erasure erasure : more) {
             all.add(new Pending(all.isEmpty() ? 1 : all.getLast().slot + 1, epoch, erasure));
         }
-        return new Agenda(all, activeThrough);
+        return new Agenda(all, activeThrough, lull);
     }
 
     Agenda activeAt(long epoch) {
-        return epoch <= activeThrough ? this : new Agenda(erasures, epoch + ACTIVE_EPOCHS);
+        return epoch <= activeThrough ? this : new Agenda(erasures, epoch + ACTIVE_EPOCHS, lull);
     }
 
     /** Notes the entries that turn this agenda's rows into the other's. */
     void compare(Agenda next, ShardGroup group, Entries lost, Entries gained) {
         Sharding sharding = group.sharding;
-        if (next.activeThrough != activeThrough) {
-            Arrays.stream(group.row(ACTIVE)).forEach(old -> lost.add(sharding.key(ACTIVE), old));
-            gained.add(sharding.key(ACTIVE), next.activeThrough);
-        }
+        compareEpochs(group, ACTIVE, activeThrough, next.activeThrough, lost, gained);
+        compareEpochs(group, LULL_FOUND, lull.found(), next.lull.found(), lost, gained);
+        compareEpochs(group, LULL_THROUGH, lull.through(), next.lull.through(), lost, gained);
         Set<Pending> had = new HashSet<>(erasures);
         Set<Pending> kept = new HashSet<>(next.erasures);
         for (Pending pending : erasures) {
@@ -118,6 +131,17 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
         next.erasures.stream()
                 .filter(pending -> !had.contains(pending))
                 .forEach(pending -> describe(pending, sharding, gained));
+    }
+
+    private static void compareEpochs(ShardGroup group, long row, long old, long next, Entries lost, Entries gained) {
+        if (old == next) {
+            return;
+        }
+        long key = group.sharding.key(row);
+        Arrays.stream(group.row(row)).forEach(epoch -> lost.add(key, epoch));
+        if (next != 0) {
+            gained.add(key, next);
+        }
     }
 
     private static void describe(Pending pending, Sharding sharding, Entries entries) {

@@ -22,6 +22,9 @@ final class Ages {
     /** A sweep lists the keys of at most this many pages at a time. */
     private static final int KEY_PAGES = 64;
 
+    /** A look ahead ends with the step in which it has read this many, so that it does not hold T back. */
+    private static final int EDGES_AHEAD = 1 << 18;
+
     interface Visitor {
         void edge(long key, long larger, int age);
     }
@@ -113,7 +116,30 @@ final class Ages {
 
     /** Visits the edges of this group that are due at this epoch's step of the sweep. {@link HalfPages} do for that. */
     void forEachDue(Visitor visitor) {
-        Entries keys = keysOf(calendar.sweep().stepAt(half.epoch()));
+        sweep(half.epoch(), visitor);
+    }
+
+    /**
+     * Tries the steps after this epoch's. Returns an epoch, at most the given one, through which none of this group's edges
+     * falls due. It follows from the edges alone, and so is the same on every replica.
+     */
+    long lullThrough(long reach) {
+        long stride = calendar.sweep().stride();
+        boolean[] isDue = {false};
+        long read = 0;
+        for (long epoch = half.epoch() + stride; epoch <= reach; epoch += stride) {
+            read += sweep(epoch, (_, _, _) -> isDue[0] = true);
+            if (isDue[0] || read >= EDGES_AHEAD) {
+                return isDue[0] ? epoch - 1 : epoch;
+            }
+        }
+        return reach;
+    }
+
+    /** Returns how many edges it has read. */
+    private long sweep(long epoch, Visitor visitor) {
+        long read = 0;
+        Entries keys = keysOf(calendar.sweep().stepAt(epoch));
         Arrays.fill(keys.neighbours.values, Numbers.MAX);
         LongList larger = new LongList();
         for (int start = 0, end; start < keys.size(); start = end) {
@@ -121,16 +147,18 @@ final class Ages {
             for (int row = 0; row < rows.size(); row++) {
                 for (long after = sharding.number(rows.key(row)); after != Rows.END; ) {
                     after = rows.readPiece(row, after, group.grouping.piece(), larger);
-                    judge(row, larger, visitor);
+                    read += larger.size;
+                    judge(row, larger, epoch, visitor);
                 }
             }
         }
+        return read;
     }
 
     /** Takes some of a row's larger neighbours, of which it keeps those of this lap. */
-    private void judge(int row, LongList larger, Visitor visitor) {
+    private void judge(int row, LongList larger, long epoch, Visitor visitor) {
         Sweep sweep = calendar.sweep();
-        int lap = sweep.lapAt(half.epoch());
+        int lap = sweep.lapAt(epoch);
         long[] visited = larger.values;
         int count = 0;
         for (int i = 0; i < larger.size; i++) {
@@ -140,7 +168,7 @@ final class Ages {
         long[] states = new long[count];
         rows.readStates(row, visited, 0, count, false, states);
         for (int i = 0; i < count; i++) {
-            if (calendar.isDue(rows.key(row), visited[i], Value.age(states[i]), half.epoch())) {
+            if (calendar.isDue(rows.key(row), visited[i], Value.age(states[i]), epoch)) {
                 visitor.edge(rows.key(row), visited[i], Value.age(states[i]));
             }
         }

@@ -86,9 +86,14 @@ public final class Calendar {
         return present().sweep;
     }
 
+    /** The first epoch of the present era. */
+    long eraStart() {
+        return policy.eras().getLast().from();
+    }
+
     /** The last epoch at which an edge can be left, if no record has come after the given one. */
     long lastDeparture(long lastRecord) {
-        long seen = Math.max(lastRecord, policy.eras().getLast().from());
+        long seen = Math.max(lastRecord, eraStart());
         return seen == 0 ? 0 : seen + sweep().window() + sweep().period();
     }
 

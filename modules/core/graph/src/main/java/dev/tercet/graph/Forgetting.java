@@ -3,6 +3,8 @@ package dev.tercet.graph;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
+import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -48,6 +50,7 @@ public final class Forgetting {
     private final Agenda before;
     private final Erasures erasures;
     private Agenda agenda;
+    private boolean sweptInVain;
 
     /** @param begun the erasures that the lanes have in this epoch */
     public Forgetting(Team team, Calendar calendar, Agenda before, long epoch, List<Erasure> begun) {
@@ -67,6 +70,7 @@ public final class Forgetting {
         DueEdges found = team.compute(group -> findDue(group, sweeps));
         Parcel first = receive(found);
         if (first.rounds() == 0 && !erasures.hasStep()) {
+            sweptInVain = true;
             return Credits.NONE;
         }
         HalfEpoch half = HalfEpoch.departuresOf(epoch);
@@ -76,6 +80,28 @@ public final class Forgetting {
         });
         team.apply(outcome.changes());
         return outcome.credits();
+    }
+
+    /** In an epoch without records, this may follow {@link #depart}. If that found nothing, the groups agree on a {@link Lull}. */
+    public void lookAhead() {
+        if (!sweptInVain) {
+            return;
+        }
+        long reach = agenda.lull().nextReach(epoch, calendar.sweep());
+        long own = team.compute(group -> new Ages(group, calendar, HalfEpoch.departuresOf(epoch)).lullThrough(reach));
+        byte[] message = ByteBuffer.allocate(Long.BYTES).putLong(own).array();
+        long through = team.swap(Collections.nCopies(calendar.grouping().groups(), message)).stream()
+                .mapToLong(bytes -> ByteBuffer.wrap(bytes).getLong())
+                .min()
+                .orElseThrow();
+        if (through >= epoch + calendar.sweep().stride()) {
+            agenda = agenda.with(new Lull(epoch, through));
+        }
+    }
+
+    /** For an epoch that ends with a step of a transfer, whose edges may be due at any time. */
+    public void endLull() {
+        agenda = agenda.with(Lull.NONE);
     }
 
     /** Returns the credits, and the changes that have not been applied yet, which are for {@link #finish}. */
@@ -172,7 +198,7 @@ public final class Forgetting {
             return;
         }
         team.apply(team.compute(group -> {
-            agenda = new Agenda(erasures.unfinished(group), agenda.activeThrough());
+            agenda = new Agenda(erasures.unfinished(group), agenda.activeThrough(), agenda.lull());
             Entries lost = new Entries();
             Entries gained = erasures.spared;
             before.compare(agenda, group, lost, gained);

@@ -74,6 +74,47 @@ class AgesTest {
         }
     }
 
+    @Property(tries = 20, seed = "1")
+    void lullsSaveStepsAndChangeNoDeparture(@ForAll long seed) {
+        Random random = new Random(seed);
+        long seconds = 30L << random.nextInt(8);
+        Settings settings = Settings.DEFAULT.withEpochs(250, 1);
+        Grouping grouping = Grouping.ofParts(new Sharding(seed, 2), 1);
+        Calendar calendar = new Calendar(RetentionPolicy.first(seconds, 0), settings, grouping);
+        try (Replica one = new Replica(grouping.sharding(), EVERYTHING, Samples.ALL_CLASSES, Samples.LARGE_CACHE);
+                Replica other =
+                        new Replica(grouping.sharding(), EVERYTHING, Samples.ALL_CLASSES, Samples.LARGE_CACHE)) {
+            Alone stepping = new Alone(one, grouping, calendar);
+            Alone leaping = new Alone(other, grouping, calendar);
+            leaping.looksAhead = true;
+            long epoch = 1_000_000;
+            for (int batch = 0; batch < 10; batch++) {
+                int people = 2 + random.nextInt(4);
+                stepping.close(epoch, clique(people));
+                leaping.close(epoch, clique(people));
+                long end = epoch + 1 + random.nextLong(8 * seconds);
+                for (; epoch < end; epoch++) {
+                    assertThat(leaping.departuresUntil(epoch)).isEqualTo(stepping.departuresUntil(epoch));
+                }
+                assertThat(Agenda.read(other.group(grouping, 0))).isEqualTo(leaping.agenda);
+            }
+            assertThat(leaping.closed).isLessThan(stepping.closed / 3);
+        }
+    }
+
+    @Test
+    void aNewEraEndsALull() {
+        Settings settings = Settings.DEFAULT.withEpochs(500, 1);
+        Grouping grouping = Grouping.ofParts(new Sharding(7, 1), 1);
+        RetentionPolicy first = RetentionPolicy.first(3_600, 0);
+        RetentionPolicy shorter = first.changedTo(10, null, 1_000, settings).startingAt(1_100);
+        Agenda agenda = Agenda.EMPTY.activeAt(900).with(new Lull(1_000, 2_000));
+        assertThat(agenda.nextStep(1_099, new Calendar(first, settings, grouping)))
+                .isEqualTo(2_001);
+        assertThat(agenda.nextStep(1_099, new Calendar(shorter, settings, grouping)))
+                .isEqualTo(1_100);
+    }
+
     @Test
     void halfPagesDoForTheSweep() {
         long seconds = 4 * 3_600;

@@ -14,6 +14,8 @@ final class Alone implements Forgetting.Team {
     private final Calendar calendar;
     Agenda agenda = Agenda.EMPTY;
     long position;
+    boolean looksAhead;
+    int closed;
 
     Alone(Replica replica, Grouping grouping, Calendar calendar) {
         this(replica, replica.group(grouping, 0), calendar);
@@ -42,6 +44,12 @@ final class Alone implements Forgetting.Team {
     Credits close(long epoch, Edges records, List<Erasure> erasures, boolean hasTransfer) {
         Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, erasures);
         Credits departures = forgetting.depart();
+        if (hasTransfer) {
+            forgetting.endLull();
+        } else if (looksAhead && records.size() == 0) {
+            forgetting.lookAhead();
+        }
+        closed++;
         forgetting.finish(
                 records.size() == 0 && erasures.isEmpty() && !hasTransfer
                         ? List.of()

@@ -36,6 +36,9 @@ final class EpochCloser implements Forgetting.Team {
     /** What one step of a pass leaves: either messages to send, or the outcome. */
     private record Step(Pass pass, List<Message> messages, List<byte[]> encoded, Pass.@Nullable Outcome outcome) {}
 
+    /** Before this format, leaders took every step of the sweep. */
+    private static final int LULLS_FORMAT = 10;
+
     private final Scheduler scheduler;
     private final Scope scope;
     private final PartStore store;
@@ -84,6 +87,11 @@ final class EpochCloser implements Forgetting.Team {
         // Copied edges count as records do, in that the sweep for expired edges must not end before they have left.
         boolean hasTransfer = transfers.hasStep(epoch);
 
+        if (hasTransfer) {
+            forgetting.endLull();
+        } else if (shares.isEmpty() && format >= LULLS_FORMAT) {
+            forgetting.lookAhead();
+        }
         long beforeArrivals = millisOutsidePasses();
         Pass.Outcome arrivals =
                 shares.isEmpty() && !hasTransfer ? new Pass.Outcome(Credits.NONE, List.of()) : forgetting.arrive(dealt);

@@ -3,7 +3,6 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import org.junit.jupiter.api.Tag;
@@ -20,7 +19,6 @@ class LongStopTest {
     }
 
     @Test
-    @KnownBug(page = "slow-catch-up-under-retention", failsWith = "the age of T after the start")
     void alsoUnderRetention() {
         stopAndExpectAFreshT(DAY_S);
     }

@@ -86,8 +86,7 @@ final class RestoreCommand implements Callable<Void> {
         }
         output.note("The new cluster accepts only tokens that are created after this restore.");
         if (now > 0) {
-            output.note(
-                    "With retention on, T goes through the time since the backup step by step, which takes minutes for each day.");
+            output.note("T is fresh once the edges that have expired since the backup have left.");
         }
         NewFolders.fill(dataFolders, output, restore::onto);
     }
