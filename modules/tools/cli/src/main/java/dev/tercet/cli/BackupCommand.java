@@ -285,6 +285,13 @@ final class BackupCommand implements Callable<Void> {
                             + ". It is stored, and a restore with that --watermark gives the graph as it was then."
                             + " Take another once T moves; `tercet status` says what holds it back");
         }
+        if (start.isLaterThan(result.watermark, target.client())) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY,
+                    "this node has no part to save, and the other machines' backup is at " + result.watermark
+                            + ", which is before this command began. It is whole, but may lack batches or erasures that"
+                            + " were acknowledged since. To have those too, run the command on every machine again");
+        }
         output.print(result, () -> "The " + result.text());
         if (keepMillis != null && hasFirstPart) {
             new Pruning(location, backup.manifest(), keepMillis)

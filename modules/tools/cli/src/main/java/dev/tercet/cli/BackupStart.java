@@ -27,13 +27,9 @@ record BackupStart(Moment moment, long dueStamp) {
 
     /** Waits for T to reach the stamp that is due, for as long as T moves. */
     static BackupStart await(TercetClient cluster, Consumer<String> note) {
-        long lastDone = cluster.allErasures().erasures().stream()
-                .mapToLong(Privacy.Order::done)
-                .max()
-                .orElse(0);
         return choose(
                 cluster::status,
-                lastDone,
+                lastDone(cluster),
                 stamp -> mayHaveSavedAfter(cluster, stamp),
                 () -> LockSupport.parkNanos(Duration.ofMillis(POLL_MILLIS).toNanos()),
                 note);
@@ -75,6 +71,18 @@ record BackupStart(Moment moment, long dueStamp) {
     /** Whether T was held back, and had not reached the stamp that is due by the backup's watermark. */
     boolean isUnmetAt(long watermark) {
         return Math.max(moment.minWatermark(), watermark) < dueStamp;
+    }
+
+    /** Whether a backup that other machines have taken at this watermark lacks something that was due by this start. */
+    boolean isLaterThan(long watermark, TercetClient cluster) {
+        return watermark < dueStamp && (watermark < lastDone(cluster) || mayHaveSavedAfter(cluster, watermark));
+    }
+
+    private static long lastDone(TercetClient cluster) {
+        return cluster.allErasures().erasures().stream()
+                .mapToLong(Privacy.Order::done)
+                .max()
+                .orElse(0);
     }
 
     /** A cluster that is in too bad a state to say is in the most need of its backup. */

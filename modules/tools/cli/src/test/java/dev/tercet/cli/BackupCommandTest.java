@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.backup.Backup;
@@ -42,6 +43,36 @@ class BackupCommandTest {
         hasLaterBatches = false;
         backUp();
         assertThat(Run.tercet("backup", "verify", place).err()).doesNotContain("may lack");
+    }
+
+    @Test
+    @Timeout(120)
+    void aMachineWithoutPartsDoesNotVouchForABackupFromBeforeItsCommand() throws IOException {
+        AtomicInteger statuses = new AtomicInteger();
+        try (StandIn earlier = new StandIn(this::withTwoNodes);
+                StandIn later = new StandIn(target -> {
+                    // By then the idle machine has begun to watch.
+                    if (target.startsWith("/v1/status") && statuses.incrementAndGet() == 4) {
+                        backUpAs("busy", earlier);
+                        hasLaterBatches = true;
+                    }
+                    return withTwoNodes(target).replace("1000000", "1005000");
+                })) {
+            Run run = backUpAs("idle", later);
+            assertThat(run.exitCode()).as(run.err()).isEqualTo(Exit.UNAVAILABLE.code());
+            assertThat(run.err()).contains("before this command began");
+        }
+    }
+
+    private String withTwoNodes(String target) {
+        return reply(target)
+                .replace("1060000", "1000000")
+                .replace("'frozen'", "'fresh', 'nodes': [{'name': 'busy', 'roles': ['part a/0']}, {'name': 'idle', 'roles': []}]")
+                .replace("{'regions'", "{'name': 'a', 'regions'");
+    }
+
+    private Run backUpAs(String node, StandIn cluster) {
+        return Run.tercet("backup", "--url", cluster.url(), "--to", folder.resolve("place"), "--node", node, "--scratch", folder, "--without-alerts");
     }
 
     @Test
