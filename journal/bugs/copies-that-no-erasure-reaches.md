@@ -8,6 +8,6 @@ The drafts of a failed backup stay in its scratch folder, and a restore that is 
 
 **Fix, in part.** Every backup deletes the other drafts in its scratch folder that no command holds and that have not changed for an hour. `BackupTest.abandonedDraftsGoWithTheNextBackupToAnyPlace` shows that.
 
-**Still open.** If no further command runs, nothing can delete the drafts or the piles. Encrypting the piles with a key from the restore's seed would make them worthless once that is deleted. That has not been built.
+The piles are encrypted with a key from the restore's seed, which the operator deletes afterwards, and which no cluster keeps. The encryption is deterministic, since a machine that deals a part again must not spoil the piles that others are reading. `RestoreTest.aRestoreThatIsGivenUpLeavesPilesThatOnlyItsSeedOpens` shows that. It costs one pass of AES over the piles on each side, which was not timed. The key is no stronger than the seed's 64 bits.
 
-**Test.** `RestoreTest.aRestoreThatIsGivenUpLeavesNoNumbersInItsExchange` is expected to fail.
+**Still open.** If no further backup runs, nothing deletes the drafts. A key that only the command knows would end the promise that a failed backup goes on from where it was. So the cluster would have to keep the key, and forget it with the backup's history. That has not been built.

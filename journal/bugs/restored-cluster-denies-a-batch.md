@@ -6,13 +6,20 @@ A named batch is in a backup, and the restored cluster counts its triangle. Its 
 
 **Cause.** A backup holds no receipts, and a restored lane begins with nothing marked as forgotten.
 
-**Still open.** No fix has been built. These were weighed by reading the clients.
+**Fix.** A backup asks each lane for its batches through the watermark, as runs of sequences, together with those that it has forgotten. The lane goes through its receipts a slice at a time, off its turn. The node that founds the restored cluster puts these lists into the registry before the cluster's record, so no look-up can come before them, and no lost disk takes them along. A look-up that finds no receipt gets a 410 if a list has the batch, and otherwise the 404 that makes clients send it again.
+
+Each list keeps the number of lanes under which it was made. Merging them into the new lanes' own lists would have been less code, but a run stands for every so many sequences, so with another number of lanes it would cover batches that were never saved. A restored cluster's backups carry the inherited lists on.
+
+**Not chosen.**
 
 | Option | What speaks against it |
 |---|---|
 | Answer 410 for every unknown batch, for good or for two hours | Clients do not send a forgotten batch again. They would drop the batches that came after the backup, which they now save. |
 | Keep each producer's highest sequence in the backup | The same, for a batch that was overtaken at the watermark. |
 | Give the 404 the stamp from which it holds | Released clients would still take it as final. |
-| Keep each lane's exact `ForgottenRuns`, with the receipts through the watermark added, and answer 410 for just those | This looks right. It needs a way to read up to two million receipts without holding up a lane, a new file in the backup, and a lasting place in the new cluster. Older backups would stay as they are. |
 
-**Test.** `RestoreTest.aRestoredClusterDoesNotDenyABatchOfItsBackup` is expected to fail.
+**What is left.** A backup that was taken before format 10 was finalized has no list, and nothing can make one afterwards. If a lane cannot answer, the backup names it, and goes on without its list. That is not so for a lost site, whose lanes its partner leads.
+
+**Test.** `RestoreTest.aRestoredClusterDoesNotDenyABatchOfItsBackup`, `itDeniesJustTheOthersAlsoWithOtherLanesAndAfterASecondRestore`, `theBatchesOfALostSiteAreListedToo` and `BatchRunsTest`.
+
+**Cost.** Backups with a list have format 7, which earlier releases refuse. A backup makes one more request for each lane. Each run takes 32 bytes in the backup and in the restored registry, for good. A lane has a few runs for each producer, and about 200,000 at most.

@@ -102,6 +102,11 @@ public interface Ingest {
         return true;
     }
 
+    /** Lists at least the named batches with this stamp or an earlier one. The pages count from 0. */
+    default SavedBatches savedThrough(long stamp, int page) {
+        return SavedBatches.NONE;
+    }
+
     /** Like {@link #lookUp}, but fails with NOT_FOUND if the batch is not saved. */
     default long stampOf(String site, String producer, long sequence) {
         if (lookUp(site, producer, sequence, 0) instanceof Saved(long stamp)) {

@@ -1,7 +1,9 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
+import dev.tercet.ingest.InheritedBatches;
 import dev.tercet.model.Crc;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -14,6 +16,7 @@ import dev.tercet.platform.Counters;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.LabelledDisk;
 import dev.tercet.platform.Owner;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -26,6 +29,7 @@ import java.util.Optional;
  */
 public final class Founding {
     private static final String PROPOSAL = "founding";
+    private static final String BATCHES = "first-batches";
 
     private Founding() {}
 
@@ -45,9 +49,37 @@ public final class Founding {
 
     /** Must come after all other files are durable. */
     public static void propose(Disk labelled, ClusterRecord record) {
-        byte[] json = Json.write(record);
+        write(labelled, PROPOSAL, record);
+    }
+
+    /** Adds a piece of the backup's list of batches to the proposal. They are numbered from 0. */
+    public static void inherit(Disk labelled, int number, SavedBatches.Piece piece) {
+        write(labelled, BATCHES + "/" + number, piece);
+    }
+
+    /** It must come before the record is in the registry, so that no look-up can do without them. It runs on a task. */
+    static void publishBatches(Platform platform, Disk labelled, ClusterRecord record) {
+        Scheduler scheduler = platform.scheduler();
+        new InheritedBatches(platform, record)
+                .publish(
+                        scheduler.offload(() -> labelled.list(BATCHES)).size(),
+                        number -> scheduler.offload(
+                                () -> read(labelled, BATCHES + "/" + number, SavedBatches.Piece.class)));
+    }
+
+    private static <T> T read(Disk labelled, String path, Class<T> type) {
+        byte[] stored = labelled.readAll(path);
+        byte[] json = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
+        if (json.length == 0 || ByteBuffer.wrap(stored).getInt(json.length) != Crc.of(json)) {
+            throw new TercetException(ErrorCode.CONFLICT, "the file " + path + " is damaged; restore again");
+        }
+        return Json.read(json, type);
+    }
+
+    private static void write(Disk labelled, String path, Object content) {
+        byte[] json = Json.write(content);
         labelled.replace(
-                PROPOSAL,
+                path,
                 ByteBuffer.allocate(json.length + Integer.BYTES)
                         .put(json)
                         .putInt(Crc.of(json))
@@ -59,12 +91,7 @@ public final class Founding {
         if (!hasProposal(labelled)) {
             return Optional.empty();
         }
-        byte[] stored = labelled.readAll(PROPOSAL);
-        byte[] json = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
-        if (json.length == 0 || ByteBuffer.wrap(stored).getInt(json.length) != Crc.of(json)) {
-            throw new TercetException(ErrorCode.CONFLICT, "the file " + PROPOSAL + " is damaged; restore again");
-        }
-        ClusterRecord record = Json.read(json, ClusterRecord.class);
+        ClusterRecord record = read(labelled, PROPOSAL, ClusterRecord.class);
         return Optional.of(ClusterRecord.first(
                 record.seed(),
                 record.origin(),
@@ -83,6 +110,7 @@ public final class Founding {
     static void withdraw(Disk labelled) {
         if (hasProposal(labelled)) {
             labelled.delete(PROPOSAL);
+            labelled.list(BATCHES).forEach(name -> labelled.delete(BATCHES + "/" + name));
         }
     }
 

@@ -31,7 +31,11 @@ record BatchId(long producer, long batch) {
      * lane as the first attempt, so only that lane has to recognise it.
      */
     static int laneOf(String producer, long sequence, int lanes) {
-        return (Math.floorMod(of(producer, 0).producer, lanes) + Math.floorMod(sequence, lanes)) % lanes;
+        return of(producer, sequence).laneOf(sequence, lanes);
+    }
+
+    int laneOf(long sequence, int lanes) {
+        return (Math.floorMod(producer, lanes) + Math.floorMod(sequence, lanes)) % lanes;
     }
 
     /** A token, reduced to the 16 bits by which its receipts are counted. Zero stands for none, or an unknown one. */

@@ -34,8 +34,16 @@ final class BatchLookup {
     private final Peers peers;
     private final CrossSiteCalls crossSite;
     private final Leadership leadership;
+    private final InheritedBatches inherited;
 
-    BatchLookup(Platform platform, ClusterState state, Peers peers, CrossSiteCalls crossSite, Leadership leadership) {
+    BatchLookup(
+            Platform platform,
+            ClusterState state,
+            Peers peers,
+            CrossSiteCalls crossSite,
+            Leadership leadership,
+            InheritedBatches inherited) {
+        this.inherited = inherited;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning();
         this.state = state;
@@ -101,6 +109,13 @@ final class BatchLookup {
     private Answer answer(Question question) {
         Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis);
         Answer answer = leadership.lane(question.lane).lookUp(question.batch, question.sequence, deadline);
+        String site = state.record().topology().siteName(question.lane.site());
+        if (answer.stamp == null && inherited.mayInclude(site, question.batch, question.sequence)) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE,
+                    "this batch may be in the backup from which the cluster was restored, which has no receipts."
+                            + " To be sure that it is saved, send it again");
+        }
         if (answer.stamp == null && question.lane.site() == state.site()) {
             leadership.confirmNotRetired();
         }

@@ -43,6 +43,16 @@ final class ForgottenBatches {
                 && sequence <= mark.sequence;
     }
 
+    void listIn(BatchRuns list) {
+        marks.forEach((slot, mark) -> {
+            if (mark.producer == SEVERAL_PRODUCERS) {
+                list.add(slot, BatchRuns.WHOLE_SLOT, mark.sequence);
+            } else {
+                list.add(mark.producer, 0, mark.sequence);
+            }
+        });
+    }
+
     boolean isEmpty() {
         return marks.isEmpty();
     }

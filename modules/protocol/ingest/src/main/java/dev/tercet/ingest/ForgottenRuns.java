@@ -64,6 +64,13 @@ final class ForgottenRuns {
         return (run != null && sequence <= run.getValue()) || inexact.mayInclude(producer, sequence);
     }
 
+    /** Adds all that it {@link #mayInclude}. */
+    void listIn(BatchRuns list) {
+        byProducer.forEach((producer, runs) -> runs.forEach((first, last) -> list.add(
+                producer, first, first == BatchId.NO_SEQUENCE ? runs.lastEntry().getValue() : last)));
+        inexact.listIn(list);
+    }
+
     boolean isEmpty() {
         return size == 0 && inexact.isEmpty();
     }

@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
@@ -176,6 +177,16 @@ final class Lane {
         // A leader that has been deposed unawares does not know its successor's batches.
         scheduler.await(stamper.barrier(), tuning.replyMillis);
         return lastBatch.isAfter(epoch);
+    }
+
+    /** @param epoch one that T has reached */
+    SavedBatches savedThrough(long epoch) {
+        awaitReceipts(Deadline.after(scheduler, tuning.replyMillis));
+        // A leader that has been deposed unawares does not know its successor's batches.
+        boolean isWhole = feed.sealed() >= epoch && receipts().isComplete();
+        SavedBatches.Origin origin = new SavedBatches.Origin(
+                state.record().topology().siteName(id.site()), id.index(), settings.lanesPerSite());
+        return new SavedBatches(receipts().listThrough(epoch).pieces(origin), isWhole ? null : name, false);
     }
 
     TrafficMix traffic() {

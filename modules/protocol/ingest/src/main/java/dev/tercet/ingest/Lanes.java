@@ -2,6 +2,7 @@ package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Operations;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CrossSiteCalls;
@@ -48,6 +49,7 @@ public final class Lanes implements Ingest {
     private final Leadership leadership;
     private final BatchRouter router;
     private final BatchLookup lookup;
+    private final BatchListing listing;
     private final CostGate costs;
     private Function<List<Long>, Map<Long, Long>> contacts = _ -> Map.of();
     private ErasureLister erasureLister = (_, _, _) -> {};
@@ -90,7 +92,9 @@ public final class Lanes implements Ingest {
                         new SavedErasures(
                                 platform, (erasures, epoch) -> erasureLister.list(erasures, epoch, id.logKey()))));
         router = new BatchRouter(platform, state, peers, network, membership.clock(), health, leadership);
-        lookup = new BatchLookup(platform, state, peers, crossSite, leadership);
+        InheritedBatches inherited = new InheritedBatches(platform, state.record());
+        lookup = new BatchLookup(platform, state, peers, crossSite, leadership, inherited);
+        listing = new BatchListing(platform, membership, inherited);
         String site = state.record().topology().sites().get(state.site()).name();
         CostLimit limit = new CostLimit(
                 platform,
@@ -122,6 +126,7 @@ public final class Lanes implements Ingest {
         router.serve();
         costs.serve(network);
         lookup.serve(network);
+        listing.serve(leadership);
         Uplink.serve(network);
         readers.serve(network, feeds, leadership);
         network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
@@ -162,6 +167,11 @@ public final class Lanes implements Ingest {
     @Override
     public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
         return lookup.lookUp(site, producer, sequence, spentMillis);
+    }
+
+    @Override
+    public SavedBatches savedThrough(long stamp, int page) {
+        return listing.page(stamp, page);
     }
 
     @Override

@@ -76,7 +76,15 @@ final class ReceiptTable {
 
     /** The receipts from the given number on, as far as they are not forgotten. */
     List<Receipt> since(long number) {
-        return LongStream.range(Math.max(number, oldest), end)
+        return between(number, end);
+    }
+
+    long oldest() {
+        return oldest;
+    }
+
+    List<Receipt> between(long from, long below) {
+        return LongStream.range(Math.max(from, oldest), Math.min(below, end))
                 .mapToObj(this::receipt)
                 .toList();
     }

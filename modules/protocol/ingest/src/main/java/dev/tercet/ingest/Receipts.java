@@ -45,6 +45,7 @@ final class Receipts {
     private static final byte VERSION = 3;
     private static final int RECEIPT_BYTES = 40;
     private static final int EPOCH_BITS = 48;
+    private static final int LISTED_AT_ONCE = 1 << 14;
 
     private record Pause(long from, long to) {}
 
@@ -163,6 +164,22 @@ final class Receipts {
     /** Whether a batch without a receipt may have had one that has expired. */
     boolean mayHaveForgotten(BatchId id, long sequence) {
         return forgotten.mayInclude(id.producer(), sequence);
+    }
+
+    /** All batches through a sealed epoch, and all forgotten ones. The lane goes on meanwhile. */
+    BatchRuns listThrough(long epoch) {
+        ForgottenRuns recent = new ForgottenRuns(settings.lanesPerSite());
+        for (long from = table.oldest(), end = table.end(); from < end; from += LISTED_AT_ONCE) {
+            List<ReceiptTable.Receipt> some = table.between(from, from + LISTED_AT_ONCE);
+            scheduler.offload(() -> some.stream()
+                    .filter(receipt -> receipt.epoch() <= epoch)
+                    .forEach(receipt -> recent.add(receipt.id().producer(), receipt.sequence())));
+        }
+        BatchRuns list = new BatchRuns();
+        recent.listIn(list);
+        // These come last, since they include the receipts that have left the table meanwhile.
+        forgotten.listIn(list);
+        return list;
     }
 
     boolean isRedundant() {

@@ -63,7 +63,14 @@ final class IngestEndpoints {
                         Role.INGEST,
                         Role.BACKFILL,
                         Role.ANALYST),
-                Route.get("/v1/batches-after/{stamp}", this::laterBatches));
+                Route.get("/v1/batches-after/{stamp}", this::laterBatches),
+                Route.get("/v1/batches-through/{stamp}/{page}", this::savedBatches));
+    }
+
+    private void savedBatches(Exchange exchange) throws IOException {
+        long stamp = exchange.parameters().integer("stamp", 0, Long.MAX_VALUE);
+        int page = (int) exchange.parameters().integer("page", 0, Integer.MAX_VALUE);
+        exchange.reply(ingest.savedThrough(stamp, page));
     }
 
     private void laterBatches(Exchange exchange) throws IOException {

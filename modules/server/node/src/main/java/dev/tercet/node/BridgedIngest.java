@@ -1,6 +1,7 @@
 package dev.tercet.node;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.platform.tuning.IngestTuning;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.function.LongSupplier;
@@ -34,6 +35,11 @@ record BridgedIngest(Bridge bridge) implements Ingest {
             backend.ingest().checkRoom(producer, sequence, likelyRecords);
             return true;
         });
+    }
+
+    @Override
+    public SavedBatches savedThrough(long stamp, int page) {
+        return bridge.call(backend -> backend.ingest().savedThrough(stamp, page));
     }
 
     @Override

@@ -2,10 +2,12 @@ package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Operations;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -190,6 +192,7 @@ public final class Backup {
         readCounts(progress, _ -> (_, _) -> {});
         IntStream.range(0, parts()).parallel().forEach(part -> readEdges(part, progress, (_, _) -> {}));
         readAlerts(_ -> {});
+        readBatches();
     }
 
     void verifyPart(int part) {
@@ -231,6 +234,13 @@ public final class Backup {
             byte[] json = fetch(manifest().watermark() + "/" + file.name(), file, new Progress());
             pieces.accept(Json.read(json, AlertArchive.class));
         }
+    }
+
+    List<SavedBatches.Piece> readBatches() {
+        return manifest().batchFiles().stream()
+                .map(file -> fetch(manifest().watermark() + "/" + file.name(), file, new Progress()))
+                .flatMap(json -> Arrays.stream(Json.read(json, SavedBatches.Piece[].class)))
+                .toList();
     }
 
     long tableBytes() {

@@ -1,9 +1,11 @@
 package dev.tercet.backup;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.nio.file.Path;
@@ -69,6 +71,9 @@ public final class BackupWorker implements AutoCloseable {
 
         /** They should include those of all rings up to the watermark, since restored edges raise none. */
         void addAlertsTo(BackupWriter writer, long watermark);
+
+        /** See {@link Ingest#savedThrough}. */
+        SavedBatches savedThrough(long watermark, int page);
 
         /** Runs after each page of edges, and may pause while the cluster is busy. */
         void giveWay();
@@ -362,6 +367,7 @@ public final class BackupWorker implements AutoCloseable {
             board.await(refusals.getFirst().part());
             return false;
         }
+        writer.addBatches(page -> source.savedThrough(at, page));
         // Any earlier, and they could name somebody who was erased before the watermark.
         source.addAlertsTo(writer, at);
         writer.publish(codeAt(at), sumOf(notes), stored, at < job.dueStamp);

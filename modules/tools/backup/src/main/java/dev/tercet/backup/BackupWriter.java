@@ -2,6 +2,7 @@ package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Operations;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -17,7 +18,10 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class BackupWriter {
     /** A restore holds one file of each backup of a chain in memory, for each part that it is reading. */
     static final int FILE_BYTES = 8 << 20;
+
+    private static final int PIECES_A_FILE = 50;
 
     private static final String LACKS_BATCHES_TEXT =
             "T was held back, so this backup may lack batches or erasures that were acknowledged before it began.\n";
@@ -47,6 +53,7 @@ public final class BackupWriter {
     private final boolean full;
     private final Consumer<String> warnings;
     private final List<byte[]> alerts = new ArrayList<>();
+    private final List<SavedBatches.Piece> batches = new ArrayList<>();
     private final Map<Long, Optional<Backup>> baseByWatermark = new ConcurrentHashMap<>();
 
     /** Ends the name of each file, unless this writer has made the folder, so that no file of another backup is ever overwritten. */
@@ -54,6 +61,8 @@ public final class BackupWriter {
 
     /** False if the alerts were left out, which is not the same as there being none. */
     private boolean hasAlerts;
+
+    private boolean listsAllBatches = true;
 
     /**
      * Fails with CONFLICT if the location is another cluster's.
@@ -75,6 +84,22 @@ public final class BackupWriter {
         hasAlerts = true;
         alerts.clear();
         source.accept(piece -> alerts.add(Json.write(piece)));
+    }
+
+    /** The edges matter more, so a lane that cannot list its batches does not fail the backup. */
+    void addBatches(IntFunction<SavedBatches> pages) {
+        batches.clear();
+        SavedBatches page;
+        int number = 0;
+        do {
+            page = pages.apply(number++);
+            batches.addAll(page.pieces());
+            if (page.unlisted() != null) {
+                listsAllBatches = false;
+                warnings.accept("Lane " + page.unlisted() + " cannot list its batches. Their edges are in this backup,"
+                        + " but after a restore a look-up may not find them.");
+            }
+        } while (page.more());
     }
 
     Stored store(EdgeCode code, int part, int parts, PartRows rows) {
@@ -104,6 +129,7 @@ public final class BackupWriter {
                                     Sums.ZERO,
                                     stored.previous,
                                     Collections.nCopies(parts, stored.share),
+                                    List.of(),
                                     List.of()))
                     .verifyPart(part);
             return Optional.empty();
@@ -140,7 +166,8 @@ public final class BackupWriter {
                 sums,
                 bases.isEmpty() ? null : bases.getFirst(),
                 parts.stream().map(Stored::share).toList(),
-                storeAlerts(code.watermark()));
+                storeAlerts(code.watermark()),
+                storeBatches(code.watermark()));
         String folder = Long.toString(code.watermark());
         if (lacksBatches) {
             location.write(folder + "/" + Backup.LACKS_BATCHES, LACKS_BATCHES_TEXT.getBytes(StandardCharsets.UTF_8));
@@ -150,6 +177,7 @@ public final class BackupWriter {
         Backup found = Backup.open(location, code.watermark());
         if (found.manifest().equals(published)) {
             found.readAlerts(_ -> {});
+            found.readBatches();
         } else {
             found.verify(new Progress());
         }
@@ -174,7 +202,12 @@ public final class BackupWriter {
                     sums,
                     isJoined ? null : kept.previous(),
                     isJoined ? joinChain(Backup.of(location, kept)) : kept.shares(),
-                    hasAlerts ? own.alertFiles() : kept.alertFiles());
+                    hasAlerts ? own.alertFiles() : kept.alertFiles(),
+                    listsAllBatches
+                            ? own.batchFiles()
+                            : Stream.concat(kept.batchFiles().stream(), own.batchFiles().stream())
+                                    .distinct()
+                                    .toList());
             if (isJoined) {
                 Backup.of(location, manifest).verify(new Progress());
             }
@@ -260,11 +293,12 @@ public final class BackupWriter {
             Sums sums,
             @Nullable Long previous,
             List<Manifest.Share> shares,
-            List<Manifest.File> alertFiles) {
+            List<Manifest.File> alertFiles,
+            List<Manifest.File> batchFiles) {
         shares =
                 previous == null ? shares.stream().map(Manifest.Share::unmarked).toList() : shares;
         return new Manifest(
-                Manifest.FORMAT,
+                batchFiles.isEmpty() ? Manifest.FORMAT_WITHOUT_BATCHES : Manifest.FORMAT,
                 code.watermark(),
                 sums.corners() / 3,
                 sums.ends() / 2,
@@ -274,6 +308,7 @@ public final class BackupWriter {
                 shares.getFirst().countTable(),
                 shares.subList(1, shares.size()),
                 alertFiles,
+                batchFiles,
                 catalogue.cluster().name(),
                 System.currentTimeMillis(),
                 catalogue.cluster().firstStamp());
@@ -304,6 +339,14 @@ public final class BackupWriter {
     private List<Manifest.File> storeAlerts(long watermark) {
         List<Manifest.File> files = new ArrayList<>();
         alerts.forEach(bytes -> storeFile(watermark, "alerts", bytes, files));
+        return files;
+    }
+
+    private List<Manifest.File> storeBatches(long watermark) {
+        List<Manifest.File> files = new ArrayList<>();
+        batches.stream()
+                .gather(Gatherers.windowFixed(PIECES_A_FILE))
+                .forEach(pieces -> storeFile(watermark, "batches", Json.write(pieces), files));
         return files;
     }
 

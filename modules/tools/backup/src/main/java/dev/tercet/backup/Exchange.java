@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * A folder through which the machines of a restore share the reading of a backup. Each deals some of its parts into piles,
  * by class and by the new cluster's groups, so that the others fetch only what they keep. Nobody waits for it: a part that
  * has not been dealt is read from the backup.
+ *
+ * @param cipher makes the piles of a restore that is given up worthless once its seed is deleted
  */
-record Exchange(Location place, String folder) {
+record Exchange(Location place, String folder, PileCipher cipher) {
     /** Some edges of one class that have an end in one group, in the backup's own {@link EdgeCode}. */
-    record Pile(int group, int edgeClass, String name, String sha256) {}
+    record Pile(int group, int edgeClass, String name, String tag) {}
 
     /** It is written after the piles. */
     private record Index(List<Pile> piles, String sha256) {
@@ -32,12 +34,13 @@ record Exchange(Location place, String folder) {
     }
 
     /** The folder's name tells one restore from another, and does not give the seed away. */
-    static Exchange of(Location place, long clusterSeed) {
+    static Exchange of(Location place, long seed, long clusterSeed) {
         return new Exchange(
                 place,
                 "restore-"
                         + Manifest.sha256(Json.write(List.of("exchange", clusterSeed)))
-                                .substring(0, 12));
+                                .substring(0, 12),
+                new PileCipher(seed));
     }
 
     void deal(Backup backup, int part, Grouping grouping, Homes homes, Path scratch, Progress progress) {
@@ -82,7 +85,8 @@ record Exchange(Location place, String folder) {
 
     void read(Pile pile, PairSink sink) {
         byte[] bytes = place.read(folder + "/" + pile.name)
-                .filter(found -> Manifest.sha256(found).equals(pile.sha256))
+                .map(found -> cipher.apply(found, pile.tag))
+                .filter(plain -> cipher.tagOf(plain).equals(pile.tag))
                 .orElseThrow(() -> new TercetException(
                         ErrorCode.CORRUPT,
                         place.describe(folder + "/" + pile.name)
@@ -101,8 +105,8 @@ record Exchange(Location place, String folder) {
 
     private void store(Spool spool, int part, int group, int edgeClass, List<Pile> piles) {
         PairCodec.Writer writer = new PairCodec.Writer(BackupWriter.FILE_BYTES, EdgeCode.DATE_BITS, bytes -> {
-            piles.add(new Pile(group, edgeClass, "pile-" + part + "-" + piles.size(), Manifest.sha256(bytes)));
-            place.write(folder + "/" + piles.getLast().name, bytes);
+            piles.add(new Pile(group, edgeClass, "pile-" + part + "-" + piles.size(), cipher.tagOf(bytes)));
+            place.write(folder + "/" + piles.getLast().name, cipher.apply(bytes, piles.getLast().tag));
         });
         spool.endRun();
         spool.runs().getFirst().forEach(writer);

@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.alerts.FirstAlerts;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
 import dev.tercet.engine.Founding;
@@ -121,6 +122,15 @@ public final class Founder {
     /** Must come before {@link #fill}. */
     FirstAlerts alerts(long takenMillis) {
         return new FirstAlerts(disks.values(), takenMillis);
+    }
+
+    /** Must come before {@link #fill}. */
+    void inherit(List<SavedBatches.Piece> batches) {
+        for (Disk disk : disks.values()) {
+            for (int number = 0; number < batches.size(); number++) {
+                Founding.inherit(disk, number, batches.get(number));
+            }
+        }
     }
 
     /** Uses all cores. Only once it has returned can the nodes found the cluster. */

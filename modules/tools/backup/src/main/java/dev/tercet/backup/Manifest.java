@@ -2,6 +2,7 @@ package dev.tercet.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.api.AlertArchive;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param countTable for each subscriber n, the pairs (2n, contacts) and (2n + 1, triangles)
  * @param otherShares those two tables of every other part of the cluster, in order
  * @param alertFiles each an {@link AlertArchive} as JSON. They are whole in every backup.
+ * @param batchFiles each an array of pieces of {@link SavedBatches} as JSON. They are whole too.
  * @param cluster the name of the cluster that it was taken of; null before format 3
  * @param taken when it was stored, by the clock of the machine that took it; null before format 3
  * @param firstStamp that cluster's, which is later than that of any cluster it descends from; null before format 4
@@ -41,11 +43,15 @@ public record Manifest(
         Table countTable,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Share> otherShares,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> alertFiles,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> batchFiles,
         @Nullable String cluster,
         @Nullable Long taken,
         @Nullable Long firstStamp) {
-    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, and 6 parts. All are read. */
-    static final int FORMAT = 6;
+    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, 6 parts, and 7 batches. All are read. */
+    static final int FORMAT = 7;
+
+    /** A backup that lists no batches has this format, so that the previous release can restore it. */
+    static final int FORMAT_WITHOUT_BATCHES = 6;
 
     private static final String FULL_COPY = "/full.json";
 
@@ -74,7 +80,7 @@ public record Manifest(
     }
 
     public record File(String name, int bytes, String sha256) {
-        static final String NAME = "(edges|counts|alerts)(-\\d{1,9}){1,2}(\\.[0-9a-f]{16})?";
+        static final String NAME = "(edges|counts|alerts|batches)(-\\d{1,9}){1,2}(\\.[0-9a-f]{16})?";
     }
 
     private record Sealed(String sha256, Manifest backup) {}
@@ -82,11 +88,12 @@ public record Manifest(
     public Manifest {
         otherShares = Objects.requireNonNullElse(otherShares, List.of());
         alertFiles = Objects.requireNonNullElse(alertFiles, List.of());
+        batchFiles = Objects.requireNonNullElse(batchFiles, List.of());
     }
 
     /** Of its own files, without those of earlier backups. */
     public long bytes() {
-        return tableBytes() + alertFiles.stream().mapToLong(File::bytes).sum();
+        return files().mapToLong(File::bytes).sum();
     }
 
     long tableBytes() {
@@ -136,7 +143,7 @@ public record Manifest(
     }
 
     private Stream<File> files() {
-        return Stream.concat(tableFiles(), alertFiles.stream());
+        return Stream.concat(tableFiles(), Stream.concat(alertFiles.stream(), batchFiles.stream()));
     }
 
     EdgeCode edgeCode() {

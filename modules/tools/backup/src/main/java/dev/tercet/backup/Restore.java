@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.alerts.FirstAlerts;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
 import dev.tercet.engine.Founding;
@@ -43,7 +44,7 @@ public record Restore(
                 .flatMap(site -> site.nodes().stream().map(Topology.Node::name))
                 .toList();
         List<Integer> own = emptyDisks.keySet().stream().map(nodes::indexOf).toList();
-        Exchange exchange = shared == null ? null : Exchange.of(shared, clusterSeed);
+        Exchange exchange = shared == null ? null : Exchange.of(shared, seed, clusterSeed);
         if (exchange != null) {
             List<Integer> parts = IntStream.range(0, backup.parts())
                     .filter(part -> own.contains(part % nodes.size()))
@@ -54,11 +55,13 @@ public record Restore(
                     .forEach(part ->
                             exchange.deal(backup, part, founder.grouping(), founder.homes(), scratch, progress));
         }
+        List<SavedBatches.Piece> batches = backup.readBatches();
         try (BackedUpGraph graph = new BackedUpGraph(backup, founder, exchange, scratch, progress)) {
             FirstAlerts alerts =
                     founder.alerts(Objects.requireNonNullElse(backup.manifest().taken(), watermark));
             backup.readAlerts(alerts::add);
             alerts.finish(nowMillis);
+            founder.inherit(batches);
             founder.fill(graph, progress);
         }
         if (exchange != null) {

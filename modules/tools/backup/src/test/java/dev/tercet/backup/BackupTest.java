@@ -254,7 +254,20 @@ class BackupTest {
                 0,
                 false);
         byte[] firstFormat = new Manifest(
-                        1, 100, 0, 1, null, 0, edges, stored.countTable(), List.of(), List.of(), null, null, null)
+                        1,
+                        100,
+                        0,
+                        1,
+                        null,
+                        0,
+                        edges,
+                        stored.countTable(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        null,
+                        null)
                 .encode();
         assertThat(Manifest.sha256(firstFormat))
                 .isEqualTo("f06b9bca1b407aeab5c98b7c6ecb9e2e8974e54e7b6f36ca91435758830f0145");
@@ -562,6 +575,7 @@ class BackupTest {
                 0,
                 backup.edgeTable(),
                 backup.countTable(),
+                List.of(),
                 List.of(),
                 List.of(),
                 backup.cluster(),

@@ -14,6 +14,7 @@ import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Role;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.engine.Engine;
@@ -897,6 +898,12 @@ class RestoreTest {
             public void addAlertsTo(BackupWriter writer, long at) {}
 
             @Override
+            public SavedBatches savedThrough(long at, int page) {
+                return world.machine("b-2")
+                        .call(() -> engines.get("b-2").ingest().savedThrough(at, page));
+            }
+
+            @Override
             public void giveWay() {}
 
             @Override
@@ -955,7 +962,6 @@ class RestoreTest {
     }
 
     @Test
-    @KnownBug(page = "restored-cluster-denies-a-batch", failsWith = "a batch that is counted")
     void aRestoredClusterDoesNotDenyABatchOfItsBackup() {
         startAll();
         Ingest.Batch batch = new Ingest.Batch("p", 1, graph.grow(10));
@@ -971,6 +977,54 @@ class RestoreTest {
                 .satisfiesAnyOf(
                         failure -> assertThat(failure).isNull(),
                         failure -> assertThat(failure).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE));
+    }
+
+    @Test
+    void itDeniesJustTheOthersAlsoWithOtherLanesAndAfterASecondRestore() {
+        startAll();
+        List<Long> saved = List.of(0L, 1L, 2L, 4L, 7L);
+        saved.forEach(sequence -> moment = Moment.atLeast(saveNamed(sequence)));
+        try (BackupWorker worker = worker(cluster(_ -> {}), null, 300, _ -> true)) {
+            worker.step(() -> 0);
+            assertThat(saveNamed(3)).isGreaterThan(finish(worker));
+        }
+        topology =
+                topology.with(topology.settings().withEpochs(topology.settings().epochMs(), 3));
+        for (int restores = 1; restores <= 2; restores++) {
+            restoreAnew(10 + restores);
+            for (long sequence : LongStream.range(0, 10).toArray()) {
+                assertThat(catchThrowable(() -> stampOf("a", sequence)))
+                        .hasFieldOrPropertyWithValue(
+                                "code", saved.contains(sequence) ? ErrorCode.HISTORY_GONE : ErrorCode.NOT_FOUND);
+            }
+            assertThat(catchThrowable(() -> stampOf("b", 0))).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+            backUpWithAges(_ -> {});
+        }
+        assertThat(saveNamed(4)).isEqualTo(stampOf("a", 4));
+        assertThat(graph.warnings).isEmpty();
+    }
+
+    @Test
+    void theBatchesOfALostSiteAreListedToo() {
+        startAll();
+        moment = Moment.atLeast(saveNamed(5));
+        world.runFor(5_000);
+        List.of("a-1", "a-2").forEach(name -> world.machine(name).losePower());
+        world.runFor(20_000);
+        backUpWithAges(_ -> {});
+        restoreAnew();
+        assertThat(catchThrowable(() -> stampOf("a", 5))).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+    }
+
+    private long saveNamed(long sequence) {
+        Ingest.Batch batch = new Ingest.Batch("p", sequence, graph.grow(10));
+        return world.machine("a-1")
+                .call(() -> engines.get("a-1").ingest().save(batch))
+                .stamp();
+    }
+
+    private long stampOf(String site, long sequence) {
+        return world.machine("b-1").call(() -> engines.get("b-1").ingest().stampOf(site, "p", sequence));
     }
 
     @Test
@@ -993,25 +1047,44 @@ class RestoreTest {
     }
 
     @Test
-    @KnownBug(page = "copies-that-no-erasure-reaches", failsWith = "piles of edges")
-    void aRestoreThatIsGivenUpLeavesNoNumbersInItsExchange() {
+    void aRestoreThatIsGivenUpLeavesPilesThatOnlyItsSeedOpens() {
         exchange = Location.of(folder.resolve("exchange").toString());
         restore(world.machine("a-1"), 7);
         String shared = exchange.folders().getFirst();
-        EdgeCode code = Backup.open(location, null).manifest().edgeCode();
-        Pairs pile = PairCodec.read(exchange.read(shared + "/pile-0-0").stream().iterator(), EdgeCode.DATE_BITS);
+        List<Exchange.Pile> piles =
+                new Exchange(exchange, shared, new PileCipher(7)).pilesOf(0).orElseThrow();
 
-        assertThat(pile.next() && graph.rows.containsKey(code.smaller(pile.first)))
-                .as("piles of edges can be read")
-                .isFalse();
+        assertThat(piles).isNotEmpty().allSatisfy(pile -> {
+            byte[] stored = exchange.read(shared + "/" + pile.name()).orElseThrow();
+            assertThat(List.of(
+                            stored,
+                            new PileCipher(8).apply(stored, pile.tag()),
+                            new PileCipher(7).apply(stored, pile.tag())))
+                    .map(this::beginsWithASubscriber)
+                    .containsExactly(false, false, true);
+        });
+    }
+
+    private boolean beginsWithASubscriber(byte[] bytes) {
+        EdgeCode code = Backup.open(location, null).manifest().edgeCode();
+        try {
+            Pairs pile = PairCodec.read(List.of(bytes).iterator(), EdgeCode.DATE_BITS);
+            return pile.next() && graph.rows.containsKey(code.smaller(pile.first));
+        } catch (RuntimeException noPairs) {
+            return false;
+        }
     }
 
     private void restoreAnew() {
+        restoreAnew(8);
+    }
+
+    private void restoreAnew(long seed) {
         long nowMillis = world.nowMillis();
         world.close();
         world = new World(2, topology);
         world.runFor(nowMillis - world.nowMillis());
-        world.machines().forEach(machine -> restore(machine, 8));
+        world.machines().forEach(machine -> restore(machine, seed));
         startAll();
     }
 

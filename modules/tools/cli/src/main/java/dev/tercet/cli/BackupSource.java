@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.api.Status;
 import dev.tercet.backup.BackupWorker;
 import dev.tercet.backup.BackupWriter;
@@ -75,6 +76,19 @@ final class BackupSource implements BackupWorker.Source {
     @Override
     public Privacy.Retention retention() {
         return watcher.retention();
+    }
+
+    @Override
+    public SavedBatches savedThrough(long watermark, int page) {
+        try {
+            return watcher.savedThrough(watermark, page);
+        } catch (TercetException e) {
+            // Until an upgrade is finalized there is no list, and a node of the older release has no such route.
+            if (e.code() == ErrorCode.NOT_FOUND) {
+                return SavedBatches.NONE;
+            }
+            throw e;
+        }
     }
 
     @Override

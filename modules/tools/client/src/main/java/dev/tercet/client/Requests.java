@@ -10,6 +10,7 @@ import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Releases;
 import dev.tercet.api.Replan;
+import dev.tercet.api.SavedBatches;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.Json;
@@ -223,6 +224,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     /** See {@link Operations#endDispute}. */
     public void endDispute() {
         post("/v1/dispute/end", new byte[0]);
+    }
+
+    /** See {@link Ingest#savedThrough}. */
+    public SavedBatches savedThrough(long stamp, int page) {
+        return get("/v1/batches-through/" + stamp + "/" + page, SavedBatches.class);
     }
 
     /** See {@link Ingest#mayHaveSavedAfter}. */
