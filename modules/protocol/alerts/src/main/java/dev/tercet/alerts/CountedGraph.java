@@ -65,6 +65,15 @@ final class CountedGraph implements Graph {
     }
 
     @Override
+    public List<Answers.Surge> surgesOf(long stamp, int windowS, List<Long> numbers) {
+        long epoch = state.record().settings().epochAt(stamp);
+        return answerer.closings(
+                numbers,
+                Math.max(state.record().firstEpoch(), epoch - state.record().epochs(windowS * 1000L)),
+                epoch);
+    }
+
+    @Override
     public List<Answers.Subscriber> counts(long stamp, List<Long> numbers) {
         return answerer.manySubscribers(numbers, Moment.asOf(stamp)).subscribers();
     }

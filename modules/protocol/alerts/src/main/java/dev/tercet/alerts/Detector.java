@@ -42,6 +42,7 @@ final class Detector {
     private long searchedAt;
     private @Nullable Pace lastPace;
     private long pacedAt;
+    private int spareRounds;
     private boolean wasCutShort;
 
     Detector(Graph graph, AlertTuning tuning, Offload offload) {
@@ -54,6 +55,7 @@ final class Detector {
         this.graph = graph;
         this.tuning = tuning;
         this.offload = offload;
+        this.spareRounds = tuning.savedWatchedRounds;
         this.clues = new Clues(graph, tuning, offload, mostDoubt);
     }
 
@@ -73,6 +75,7 @@ final class Detector {
         Set<Long> watched = lists.numbers(ListName.WATCH);
 
         wasCutShort = false;
+        spareRounds = Math.min(tuning.savedWatchedRounds, spareRounds + tuning.watchedRounds);
         clues.done(scanned >= searchedAt ? searched : Set.of());
         searched = Set.of();
         boolean hasClues = clues.fetch(scanned, stamp, inflow.size());
@@ -95,7 +98,14 @@ final class Detector {
         Neighbourhood neighbourhood = new Neighbourhood(leftOut);
         Function<Neighbourhood, Reading> readingOf = into -> new Reading(graph, tuning, offload, into, stamp, since);
         Reading reading = readingOf.apply(neighbourhood);
-        List<Answers.Subscriber> unread = Stream.concat(suspects.stream(), reading.counts(ends).stream())
+        List<Answers.Subscriber> closers = suspects.stream()
+                .filter(one -> watched.contains(one.subscriber()))
+                .toList();
+        List<Answers.Subscriber> unread = Stream.of(
+                        closers.stream().limit(tuning.suspects),
+                        suspects.stream().skip(closers.size()),
+                        reading.counts(ends).stream())
+                .flatMap(Function.identity())
                 .distinct()
                 .toList();
 
@@ -119,7 +129,7 @@ final class Detector {
         List<Ring> rings =
                 new Judge(offload, reading, neighbourhood, pace, windowStart, stamp).rings(groups, watched, clues);
         Thresholds thresholds = new Thresholds(tuning, offload, lists.thresholds(), windowStart, readingOf);
-        List<Ring> passed = thresholds.passed(neighbourhood, rings);
+        List<Ring> passed = thresholds.passed(closers, neighbourhood, rings, this::takeRounds);
         wasCutShort |= thresholds.wasCutShort();
         searched = seeds;
         searchedAt = stamp;
@@ -138,6 +148,13 @@ final class Detector {
                 return true;
             });
         }
+    }
+
+    /** Quiet scans save their rounds up, so that a burst of watched numbers is read whole. Returns how many it grants. */
+    private int takeRounds(int wanted) {
+        int granted = Math.min(wanted, spareRounds);
+        spareRounds -= granted;
+        return granted;
     }
 
     /** A sample shows nothing of the last thousandth of the edges, which at the real size take a quarter of an hour. */

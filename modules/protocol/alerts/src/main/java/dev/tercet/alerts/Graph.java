@@ -15,6 +15,9 @@ interface Graph {
 
     List<Answers.Surge> surges(long stamp, int windowS, int limit);
 
+    /** The surges of those of these distinct numbers that have one. It costs little even long after the stamp, unless they are busy. */
+    List<Answers.Surge> surgesOf(long stamp, int windowS, List<Long> numbers);
+
     /** In the order asked. */
     List<Answers.Subscriber> counts(long stamp, List<Long> numbers);
 

@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
@@ -42,11 +43,12 @@ final class Lifecycle {
             requireNoErasureMissed(draft, rings, scannedAt);
 
             NavigableMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
+            Set<Long> watched = draft.lists().numbers(Alerts.ListName.WATCH);
             for (Ring ring : rings) {
                 List<StoredAlert> related = known.values().stream()
                         .filter(alert -> Growth.belongsTo(ring, alert))
                         .flatMap(alert -> draft.get(alert.id()).stream())
-                        .filter(alert -> takesIn(alert, ring))
+                        .filter(alert -> takesIn(alert, ring, watched))
                         .toList();
                 for (StoredAlert alert : related.isEmpty() ? raised(draft, ring) : Growth.of(related, ring)) {
                     draft.put(alert);
@@ -184,16 +186,20 @@ final class Lifecycle {
 
     /**
      * An alert that has long been quiet, or is near its end, does not hide what its members do later. Nor does a closed
-     * one hide members for whom it has no room.
+     * one hide members for whom it has no room, and no alert hides a watched one.
      */
-    private boolean takesIn(StoredAlert alert, Ring ring) {
+    private boolean takesIn(StoredAlert alert, Ring ring, Set<Long> watched) {
         Summary summary = alert.summary();
         long members = Stream.concat(summary.members().stream(), ring.members().stream())
                 .distinct()
                 .count();
+        boolean needsRoom = summary.isClosed()
+                || ring.members().stream()
+                        .anyMatch(member ->
+                                watched.contains(member) && !summary.members().contains(member));
         return alert.lastActive() >= ring.formed() - tuning.quietMillis
                 && summary.formed() >= ring.formed() - tuning.keepMillis / 2
-                && !(summary.isClosed() && members > Ring.MAX_MEMBERS);
+                && !(needsRoom && members > Ring.MAX_MEMBERS);
     }
 
     /** A full store drops its oldest alert on which no analyst has worked. If there is none, the new alert is dropped. */

@@ -12,6 +12,7 @@ import dev.tercet.platform.tuning.AlertTuning;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,9 +154,10 @@ final class Scanner {
             LOG.debug("The scan for rings at {} left out what cost too much", stamp);
             platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);
         }
-        if (!rings.isEmpty()) {
-            lifecycle.raise(rings, stamp);
-        }
+        // One change of the store must be small enough to be copied in time.
+        rings.stream()
+                .gather(Gatherers.windowFixed(tuning.ringsPerChange))
+                .forEach(some -> lifecycle.raise(some, stamp));
         learn(position.change(old -> new Position(Math.max(old.scannedThrough, stamp), old.standIn)));
         detector.forget(store.index().lists().erasures());
         lifecycle.expire(state.watermarkMillis(), scannedThrough);

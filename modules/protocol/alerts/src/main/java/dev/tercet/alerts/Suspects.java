@@ -19,7 +19,7 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
 
     private record Suspect(Answers.Subscriber counts, double lead) {}
 
-    /** Watched numbers first, and then those who are furthest ahead. */
+    /** All watched numbers that have closed a triangle, and then those others who are furthest ahead. */
     List<Answers.Subscriber> at(long stamp, Inflow inflow, Set<Long> leftOut, Set<Long> watched) {
         long windowStart = stamp - windowS * 1000L;
         // Most who surge close one triangle, which says too little to be worth a look-up.
@@ -32,6 +32,7 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
         List<Answers.Subscriber> now = isLate ? graph.latestCounts(numbers) : graph.counts(stamp, numbers);
         List<Answers.Subscriber> before = isLate ? guessedBefore(surges, now) : graph.counts(windowStart, numbers);
         double growth = Math.max(MIN_GROWTH, inflow.share(windowStart + 1, stamp));
+        long room = tuning.suspects + numbers.stream().filter(watched::contains).count();
         return offload.run(() -> IntStream.range(0, numbers.size())
                 .filter(i -> now.get(i).contacts() <= tuning.hubContacts)
                 .mapToObj(i -> new Suspect(
@@ -40,28 +41,19 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
                                 ? Double.MAX_VALUE
                                 : lead(surges.get(i).closed(), before.get(i), now.get(i), growth)))
                 .sorted(Comparator.comparingDouble(Suspect::lead).reversed())
-                .limit(tuning.suspects)
+                .limit(room)
                 .map(Suspect::counts)
                 .toList());
     }
 
     /** On a busy network, a watched number that closes a few triangles is not among those who closed the most. */
     private List<Answers.Surge> withWatched(List<Answers.Surge> top, Set<Long> watched, long stamp) {
-        if (top.size() < tuning.surgers || watched.isEmpty() || graph.isLongAgo(stamp)) {
+        if (top.size() < tuning.surgers || watched.isEmpty()) {
             return top;
         }
         Set<Long> others = new TreeSet<>(watched);
         top.forEach(surge -> others.remove(surge.subscriber()));
-        List<Long> numbers = List.copyOf(others);
-        List<Answers.Subscriber> now = graph.counts(stamp, numbers);
-        List<Answers.Subscriber> before = graph.counts(stamp - windowS * 1000L, numbers);
-        return Stream.concat(
-                        top.stream(),
-                        IntStream.range(0, numbers.size())
-                                .mapToObj(i -> new Answers.Surge(
-                                        numbers.get(i),
-                                        now.get(i).triangles() - before.get(i).triangles()))
-                                .filter(surge -> surge.closed() > 0))
+        return Stream.concat(top.stream(), graph.surgesOf(stamp, windowS, List.copyOf(others)).stream())
                 .toList();
     }
 

@@ -3,9 +3,11 @@ package dev.tercet.alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.platform.tuning.AlertTuning;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -34,23 +36,36 @@ final class Thresholds {
         this.readingOf = readingOf;
     }
 
-    /** @param rings those that the search has found. The triangles within them raise no second alert */
-    List<Ring> passed(Neighbourhood searched, List<Ring> rings) {
+    /**
+     * @param closers the watched numbers that have closed a triangle, whether or not the search has read them
+     * @param rings those that the search has found. The triangles within them raise no second alert
+     * @param grant says how many of the further rounds may be read
+     */
+    List<Ring> passed(
+            List<Answers.Subscriber> closers, Neighbourhood searched, List<Ring> rings, IntUnaryOperator grant) {
         List<Ring> found = new ArrayList<>();
-        List<Long> unfinished = new ArrayList<>();
+        Map<Long, Long> unfinished = new LinkedHashMap<>();
         List<Long> finished = new ArrayList<>();
         offload.run(() -> {
-            searched.read().stream()
-                    .filter(watched::containsKey)
-                    .forEach(number ->
-                            (searched.read().containsAll(searched.rowOf(number)) ? finished : unfinished).add(number));
+            for (long number :
+                    searched.read().stream().filter(watched::containsKey).toList()) {
+                if (searched.read().containsAll(searched.rowOf(number))) {
+                    finished.add(number);
+                } else {
+                    unfinished.put(number, (long) searched.contactsOf(number));
+                }
+            }
+            closers.stream()
+                    .filter(closer -> !searched.read().contains(closer.subscriber()))
+                    .forEach(closer -> unfinished.put(closer.subscriber(), closer.contacts()));
             return found.addAll(judge(finished, searched, rings));
         });
-        List<List<Long>> rounds = inRounds(unfinished, searched);
-        wasCutShort = rounds.size() > tuning.watchedRounds;
+        List<List<Long>> rounds = inRounds(unfinished);
+        int granted = grant.applyAsInt(rounds.size());
+        wasCutShort = rounds.size() > granted;
         for (int round = 0; round < rounds.size(); round++) {
             List<Long> numbers = rounds.get(round);
-            Neighbourhood around = round < tuning.watchedRounds ? readAround(numbers, searched) : searched;
+            Neighbourhood around = round < granted ? readAround(numbers, searched) : searched;
             found.addAll(offload.run(() -> judge(numbers, around, rings)));
         }
         return found;
@@ -60,16 +75,16 @@ final class Thresholds {
         return wasCutShort;
     }
 
-    private List<List<Long>> inRounds(List<Long> numbers, Neighbourhood searched) {
+    private List<List<Long>> inRounds(Map<Long, Long> contactsByNumber) {
         List<List<Long>> rounds = new ArrayList<>();
-        int room = 0;
-        for (long number : numbers) {
-            if (searched.contactsOf(number) > room) {
+        long room = -1;
+        for (Map.Entry<Long, Long> number : contactsByNumber.entrySet()) {
+            if (number.getValue() > room) {
                 rounds.add(new ArrayList<>());
                 room = tuning.hubContacts;
             }
-            rounds.getLast().add(number);
-            room -= searched.contactsOf(number);
+            rounds.getLast().add(number.getKey());
+            room -= number.getValue();
         }
         return rounds;
     }
@@ -77,8 +92,12 @@ final class Thresholds {
     private Neighbourhood readAround(List<Long> numbers, Neighbourhood searched) {
         Neighbourhood around = searched.emptied();
         Reading reading = readingOf.apply(around);
+        Neighbourhood own = searched.read().containsAll(numbers) ? searched : searched.emptied();
+        if (own.read().isEmpty()) {
+            readingOf.apply(own).read(reading.counts(numbers), numbers.size());
+        }
         List<Answers.Subscriber> wanted = reading.counts(offload.run(() -> Stream.concat(
-                        numbers.stream(), numbers.stream().flatMap(number -> searched.rowOf(number).stream()))
+                        numbers.stream(), numbers.stream().flatMap(number -> own.rowOf(number).stream()))
                 .distinct()
                 .toList()));
         reading.readAmong(wanted);

@@ -3,7 +3,6 @@ package dev.tercet.alerts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Alerts;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
@@ -212,11 +211,22 @@ class DetectorTest {
     }
 
     @Test
-    @KnownBug(page = "watched-number-raised-nothing", failsWith = "the watched numbers that raised an alert")
     void soDoHundredsInOneWindow() {
         assertThat(scan(tenTrianglesFor(300), watching(300)).size())
                 .as("the watched numbers that raised an alert")
                 .isEqualTo(300);
+    }
+
+    @Test
+    void soDoesOneThatIsNotAmongTheTopInALateScan() {
+        Traffic traffic = tenTrianglesFor(1);
+        for (long first = 100_000; first < 100_000 + 2L * TUNING.surgers; first += 7) {
+            connect(traffic, numbers(first, first + 6), START + 1_000, 1);
+        }
+        ReplayedGraph graph = new ReplayedGraph(traffic);
+        graph.isLate = true;
+        assertThat(new Detector(graph, TUNING, Supplier::get).scan(START, START + 5_000, START - 60_000, watching(1)))
+                .anyMatch(ring -> ring.members().contains(1L));
     }
 
     private static Traffic tenTrianglesFor(int watched) {

@@ -108,6 +108,15 @@ final class ReplayedGraph implements Graph {
     }
 
     @Override
+    public List<Answers.Surge> surgesOf(long stamp, int windowS, List<Long> numbers) {
+        Map<Long, Long> closed = closedAfter(stamp - windowS * 1000L);
+        return numbers.stream()
+                .filter(closed::containsKey)
+                .map(number -> new Answers.Surge(number, closed.get(number)))
+                .toList();
+    }
+
+    @Override
     public List<Answers.Subscriber> latestCounts(List<Long> numbers) {
         return countsAt(Long.MAX_VALUE, numbers);
     }

@@ -867,6 +867,34 @@ class AlertsTest {
     }
 
     @Test
+    void aFullAlertDoesNotSwallowAWatchedNumber() {
+        start(9);
+        long watched = ring(5, 1).getFirst();
+        ask("c-1", alerts -> alerts.add(ListName.WATCH, watched, "", "nils"));
+        save(clique(ring(0, 100)));
+        world.runFor(2 * SCANNED_MILLIS);
+        save(star(watched, ring(0, 6)));
+        world.runFor(2 * SCANNED_MILLIS);
+        assertThat(list("a-1")).map(Alerts.Alert::watched).containsExactlyInAnyOrder(List.of(), List.of(watched));
+    }
+
+    @Test
+    void aWatchedTriangleIsFoundThoughThousandsHaveClosedMore() {
+        start(9);
+        ask("c-1", alerts -> alerts.add(ListName.WATCH, ring(0, 3).getFirst(), "", "nils"));
+        Edges busy = new Edges(0);
+        for (int group = 1; group <= tuning.alerts().surgers / 4; group++) {
+            busy.addAll(clique(ring(group, 4)));
+        }
+        // Both batches fall between the same two scans.
+        world.runFor(2 * tuning.alerts().stepMillis + 500 - world.nowMillis() % tuning.alerts().stepMillis);
+        save(clique(ring(0, 3)));
+        world.await(send(new Ingest.Batch(null, 0, busy).asBackfill()));
+        world.runFor(2 * SCANNED_MILLIS);
+        assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(0, 3));
+    }
+
+    @Test
     void backfillsAndAllowedNumbersRaiseNothingAndAWatchedTriangleDoes() {
         start(9);
         world.await(send(new Ingest.Batch(null, 0, clique(ring(0, 12))).asBackfill()));

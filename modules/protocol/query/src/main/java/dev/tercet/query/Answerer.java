@@ -38,6 +38,7 @@ public final class Answerer implements Answers {
     private final Gather gather;
     private final TallyClient tallies;
     private final DutyTallies duties;
+    private final FanOut fanOut;
     private final TriangleLister lister;
     private final RingFinder ringFinder;
     private final Contacts contacts;
@@ -52,7 +53,8 @@ public final class Answerer implements Answers {
         this.gather = new Gather(platform, state, watermarks);
         this.tallies = new TallyClient(platform, membership);
         this.duties = new DutyTallies(platform, membership, tallies);
-        this.lister = new TriangleLister(platform, state, watermarks, new FanOut(platform), graphs);
+        this.fanOut = new FanOut(platform);
+        this.lister = new TriangleLister(platform, state, watermarks, fanOut, graphs);
         this.exporter = new Exporter(platform, membership, watermarks, new PartScan(platform, state, tallies, graphs));
         this.contacts = new Contacts(platform, membership.readBudget(), state, watermarks, graphs);
         this.ringFinder = new RingFinder(
@@ -82,6 +84,27 @@ public final class Answerer implements Answers {
     public Map<Long, Long> contactCounts(List<Long> numbers) {
         return manySubscribers(numbers, new Moment(true, 0, null, Moment.DEFAULT_TIMEOUT_MS)).subscribers().stream()
                 .collect(Collectors.toMap(Subscriber::subscriber, Subscriber::contacts));
+    }
+
+    /** The triangles that some distinct numbers have closed between two epochs up to T. Those with none are left out. */
+    public List<Surge> closings(List<Long> numbers, long after, long through) {
+        Map<Integer, List<Long>> byRegion = numbers.stream()
+                .filter(_ -> after < through)
+                .collect(Collectors.groupingBy(state.homes()::of, TreeMap::new, Collectors.toList()));
+        List<List<Surge>> surges = fanOut.each(byRegion.values(), some -> {
+            List<List<Counts>> ends =
+                    duties.subscribers(new DutyTallies.AskSubscribers(Epochs.all(List.of(after, through)), some, true));
+            return IntStream.range(0, some.size())
+                    .mapToObj(i -> new Surge(
+                            some.get(i),
+                            ends.getLast().get(i).triangles()
+                                    - ends.getFirst().get(i).triangles()))
+                    .toList();
+        });
+        return surges.stream()
+                .flatMap(List::stream)
+                .filter(surge -> surge.closed() > 0)
+                .toList();
     }
 
     /** How many contacts some distinct numbers have in all, at an epoch that may be after T. No client may be shown it. */

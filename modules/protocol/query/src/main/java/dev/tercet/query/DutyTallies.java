@@ -1,5 +1,6 @@
 package dev.tercet.query;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
 import dev.tercet.cluster.Membership;
@@ -24,7 +25,15 @@ import java.util.stream.Stream;
  * its own site and merges their replies. So it crosses the WAN once, however many parts there are.
  */
 final class DutyTallies {
-    record AskSubscribers(Epochs epochs, List<Long> numbers) {}
+    /** @param gross as in {@link TallyCalls.AskSubscribers} */
+    record AskSubscribers(
+            Epochs epochs,
+            List<Long> numbers,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gross) {
+        AskSubscribers(Epochs epochs, List<Long> numbers) {
+            this(epochs, numbers, false);
+        }
+    }
 
     record AskSurges(int duty, Epochs epochs, long length, int limit) {}
 
@@ -54,11 +63,14 @@ final class DutyTallies {
      * @param numbers distinct, and all of one region
      */
     List<List<Counts>> subscribers(Epochs epochs, List<Long> numbers) {
-        Part first = tallyOf(numbers.getFirst());
-        return numbers.stream().map(this::tallyOf).allMatch(first::equals)
-                ? tallies.subscribers(first, epochs, numbers)
-                : tallies.lookUp(first, epochs, SUBSCRIBERS, new AskSubscribers(epochs, numbers))
-                        .byEpoch();
+        return subscribers(new AskSubscribers(epochs, numbers));
+    }
+
+    List<List<Counts>> subscribers(AskSubscribers ask) {
+        Part first = tallyOf(ask.numbers.getFirst());
+        return ask.numbers.stream().map(this::tallyOf).allMatch(first::equals)
+                ? tallies.subscribers(first, ask.epochs, ask.numbers, ask.gross)
+                : tallies.lookUp(first, ask.epochs, SUBSCRIBERS, ask).byEpoch();
     }
 
     /** By epoch. */
@@ -73,8 +85,8 @@ final class DutyTallies {
     private TallyCalls.Subscribers gatherSubscribers(AskSubscribers ask) {
         Map<Part, List<Long>> byPart = ask.numbers.stream()
                 .collect(Collectors.groupingBy(this::tallyOf, LinkedHashMap::new, Collectors.toList()));
-        List<List<List<Counts>>> replies =
-                fanOut.each(byPart.entrySet(), part -> tallies.subscribers(part.getKey(), ask.epochs, part.getValue()));
+        List<List<List<Counts>>> replies = fanOut.each(
+                byPart.entrySet(), part -> tallies.subscribers(part.getKey(), ask.epochs, part.getValue(), ask.gross));
         List<Long> order = byPart.values().stream().flatMap(List::stream).toList();
         Map<Long, Integer> places =
                 IntStream.range(0, order.size()).boxed().collect(Collectors.toMap(order::get, place -> place));

@@ -102,7 +102,7 @@ final class Suspects {
             return List.of();
         }
         List<Counts> counts = tallies.subscribers(
-                        part, at, ranks.stream().map(Rank::subscriber).toList())
+                        part, at, ranks.stream().map(Rank::subscriber).toList(), false)
                 .getFirst();
         return IntStream.range(0, ranks.size())
                 .mapToObj(i -> new Suspect(

@@ -60,8 +60,8 @@ final class TallyClient {
                 .byEpoch();
     }
 
-    List<List<Counts>> subscribers(Part part, Epochs epochs, List<Long> numbers) {
-        var ask = new TallyCalls.AskSubscribers(part, epochs, numbers);
+    List<List<Counts>> subscribers(Part part, Epochs epochs, List<Long> numbers, boolean gross) {
+        var ask = new TallyCalls.AskSubscribers(part, epochs, numbers, gross);
         return lookUp(part, epochs, TallyCalls.SUBSCRIBERS, ask).byEpoch();
     }
 

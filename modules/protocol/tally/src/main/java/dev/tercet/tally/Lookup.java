@@ -33,7 +33,7 @@ final class Lookup {
     /** What a step within a block that has been read counts for in a slice. */
     private static final int STEP_COST_BYTES = 64;
 
-    private record Question(long number, List<Long> epochs) {}
+    private record Question(long number, List<Long> epochs, boolean gross) {}
 
     /** These walks never change. */
     private final SequencedMap<Question, List<Walk>> remembered = new LinkedHashMap<>();
@@ -73,10 +73,16 @@ final class Lookup {
      * @param epochs ascending, and all applied
      */
     List<List<Counts>> subscribers(List<Long> numbers, List<Long> epochs) {
+        return subscribers(numbers, epochs, false);
+    }
+
+    /** @param gross whether the triangles that have departed stay away on the way back */
+    List<List<Counts>> subscribers(List<Long> numbers, List<Long> epochs, boolean gross) {
         long oldest = Math.max(epochs.getFirst(), origin);
         Read read = budget.begin(timeoutMillis);
-        List<Question> questions =
-                numbers.stream().map(number -> new Question(number, epochs)).toList();
+        List<Question> questions = numbers.stream()
+                .map(number -> new Question(number, epochs, gross))
+                .toList();
         return store.log().reading(oldest, pinned -> {
             requireHistory(pinned, oldest);
             List<List<Walk>> walks = store.settled(() ->
@@ -97,7 +103,7 @@ final class Lookup {
     private List<Walk> resume(Question question, long oldest) {
         List<Walk> earlier = remembered.get(question);
         return earlier == null
-                ? walksOf(question.number, question.epochs, oldest)
+                ? walksOf(question.number, question.epochs, question.gross, oldest)
                 : earlier.stream().map(Walk::copy).toList();
     }
 
@@ -114,18 +120,18 @@ final class Lookup {
     }
 
     /** A subscriber who has left and come back has had several ids. Its counts are zero under all but one of them. */
-    private List<Walk> walksOf(long number, List<Long> epochs, long oldest) {
+    private List<Walk> walksOf(long number, List<Long> epochs, boolean gross, long oldest) {
         int index = store.table().shardOf(number);
         Shard shard = store.table().shard(index);
         List<Walk> walks = new ArrayList<>(1);
         int id = shard.find(number);
         if (id >= 0) {
             walks.add(new Walk(
-                    index, id, shard.records().counts(id), shard.records().get(id, Records.CHANGED), epochs));
+                    index, id, shard.records().counts(id), shard.records().get(id, Records.CHANGED), epochs, gross));
         }
         shard.tombstones()
                 .of(number, oldest)
-                .forEach(left -> walks.add(new Walk(index, left.id(), Counts.ZERO, left.changed(), epochs)));
+                .forEach(left -> walks.add(new Walk(index, left.id(), Counts.ZERO, left.changed(), epochs, gross)));
         return walks;
     }
 

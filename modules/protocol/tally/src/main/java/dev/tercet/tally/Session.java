@@ -113,7 +113,8 @@ final class Session {
     }
 
     TallyCalls.Subscribers subscribers(TallyCalls.AskSubscribers ask) {
-        return query(() -> new TallyCalls.Subscribers(lookup.subscribers(ask.numbers(), awaitApplied(ask.epochs()))));
+        return query(() ->
+                new TallyCalls.Subscribers(lookup.subscribers(ask.numbers(), awaitApplied(ask.epochs()), ask.gross())));
     }
 
     TallyCalls.Surges surges(TallyCalls.AskSurges ask) {

@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Rpc;
 import java.util.List;
@@ -27,7 +28,16 @@ public final class TallyCalls {
 
     public record Global(List<Counts> byEpoch) {}
 
-    public record AskSubscribers(Part part, Epochs epochs, List<Long> numbers) {}
+    /** @param gross the triangles at two epochs then differ by those that were closed, whatever has departed. Format 9 ignores it. */
+    public record AskSubscribers(
+            Part part,
+            Epochs epochs,
+            List<Long> numbers,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean gross) {
+        public AskSubscribers(Part part, Epochs epochs, List<Long> numbers) {
+            this(part, epochs, numbers, false);
+        }
+    }
 
     public record Subscribers(List<List<Counts>> byEpoch) {}
 

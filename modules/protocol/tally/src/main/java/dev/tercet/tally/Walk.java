@@ -8,13 +8,15 @@ final class Walk {
     private final int shard;
     private final int id;
     private final List<Long> epochs;
+    private final boolean gross;
     private final Counts[] found;
     private Counts counts;
     private long changed;
     private int unsettled;
     private int steps;
 
-    Walk(int shard, int id, Counts counts, long changed, List<Long> epochs) {
+    Walk(int shard, int id, Counts counts, long changed, List<Long> epochs, boolean gross) {
+        this.gross = gross;
         this.shard = shard;
         this.id = id;
         this.counts = counts;
@@ -25,7 +27,7 @@ final class Walk {
     }
 
     Walk copy() {
-        Walk copy = new Walk(shard, id, counts, changed, epochs);
+        Walk copy = new Walk(shard, id, counts, changed, epochs, gross);
         System.arraycopy(found, 0, copy.found, 0, found.length);
         copy.unsettled = unsettled;
         copy.steps = steps;
@@ -61,7 +63,8 @@ final class Walk {
         while (unsettled > 0 && epochs.get(unsettled - 1) >= entry.epoch()) {
             found[--unsettled] = counts;
         }
-        counts = new Counts(counts.triangles() - block.triangles(row), counts.edges() - block.contacts(row));
+        long triangles = gross ? block.closed(row) : block.triangles(row);
+        counts = new Counts(counts.triangles() - triangles, counts.edges() - block.contacts(row));
         changed = entry.epoch() - block.back(row);
         if (block.back(row) == 0) {
             end();

@@ -18,6 +18,28 @@ class LookupTest {
     private static final long HUB = 10_000_000_001L;
     private static final int EPOCHS = 20_000;
 
+    @Test
+    void departuresDoNotHideClosingsFromAGrossLookUp() {
+        try (World world = new World(1, Topologies.of(2, 1))) {
+            Machine machine = world.machine("a-1");
+            Platform platform = machine.boot();
+            try (Store store = OneTally.store(platform, OneTally.identity("tally", 960))) {
+                machine.run(store::recover);
+                for (int change : new int[] {20, 5, -12, 7}) {
+                    byte[] credits = OneTally.encode(
+                            Credits.of(change, change, new long[] {HUB}, new long[] {change}, new int[] {change}));
+                    machine.run(() -> store.apply(store.applied() + 1, List.of(credits)));
+                }
+                Lookup lookup = new Lookup(platform, new ReadBudget(platform), store);
+                List<List<Counts>> ends = machine.call(() ->
+                        lookup.subscribers(List.of(HUB), List.of(OneTally.ORIGIN + 1, OneTally.ORIGIN + 4), true));
+                assertThat(ends.getLast().getFirst().triangles()
+                                - ends.getFirst().getFirst().triangles())
+                        .isEqualTo(12);
+            }
+        }
+    }
+
     /** As when T has been frozen for hours. */
     @Test
     void aWalkThatOutlastsItsCallerEndsAndTheNextQuestionGoesOnFromThere() {

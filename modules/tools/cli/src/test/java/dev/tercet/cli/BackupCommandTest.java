@@ -1,6 +1,5 @@
 package dev.tercet.cli;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.backup.Backup;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -67,12 +67,24 @@ class BackupCommandTest {
     private String withTwoNodes(String target) {
         return reply(target)
                 .replace("1060000", "1000000")
-                .replace("'frozen'", "'fresh', 'nodes': [{'name': 'busy', 'roles': ['part a/0']}, {'name': 'idle', 'roles': []}]")
+                .replace(
+                        "'frozen'",
+                        "'fresh', 'nodes': [{'name': 'busy', 'roles': ['part a/0']}, {'name': 'idle', 'roles': []}]")
                 .replace("{'regions'", "{'name': 'a', 'regions'");
     }
 
     private Run backUpAs(String node, StandIn cluster) {
-        return Run.tercet("backup", "--url", cluster.url(), "--to", folder.resolve("place"), "--node", node, "--scratch", folder, "--without-alerts");
+        return Run.tercet(
+                "backup",
+                "--url",
+                cluster.url(),
+                "--to",
+                folder.resolve("place"),
+                "--node",
+                node,
+                "--scratch",
+                folder,
+                "--without-alerts");
     }
 
     @Test

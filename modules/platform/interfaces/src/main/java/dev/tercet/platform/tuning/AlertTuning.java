@@ -58,6 +58,9 @@ public final class AlertTuning extends DerivedSection {
     /** For watched numbers, a scan reads a hub's worth of further numbers this often. More would make all scans late. */
     public final int watchedRounds = 4;
 
+    /** Unused ones are saved up to this many, which is half a million rows. That makes the scans late for a while. */
+    public final int savedWatchedRounds = 128;
+
     /** An alert that has been quiet for this long takes nothing more in. */
     public final long quietMillis = DAY_MILLIS;
 
@@ -75,6 +78,9 @@ public final class AlertTuning extends DerivedSection {
 
     /** Each change copies one page to every site, so pages are small. */
     public final int alertsPerPage = shrink(32, 2);
+
+    /** A scan's rings are saved this many at a time, which fills about sixteen pages. */
+    public final int ringsPerChange = 500;
 
     /** The registry's list of pages then takes 130 to 260 kB, and a node's index of the alerts about 80 MB. */
     public final int maxAlerts = shrink(128_000, 8);
