@@ -40,6 +40,8 @@ final class Scanner {
     private long scannedThrough;
     private @Nullable String standIn;
     private @Nullable Position watched;
+    private long lastWatermark;
+    private long lastMoveMillis;
     private int stillRounds;
     private int costlyFailures;
 
@@ -136,7 +138,15 @@ final class Scanner {
         return newest() > scannedThrough;
     }
 
+    /** Scans trail T, but catch up with one that stands still, since a backup there must have the alerts of all its rings. */
     private long newest() {
+        if (state.watermarkMillis() != lastWatermark) {
+            lastWatermark = state.watermarkMillis();
+            lastMoveMillis = scheduler.monotonicMillis();
+        }
+        if (scannedThrough > 0 && scheduler.monotonicMillis() - lastMoveMillis >= tuning.stillMillis) {
+            return lastWatermark;
+        }
         return Math.floorDiv(state.watermarkMillis() - timetable.trailMillis(), timetable.stepMillis())
                 * timetable.stepMillis();
     }

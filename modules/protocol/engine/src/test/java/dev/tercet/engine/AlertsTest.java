@@ -867,6 +867,19 @@ class AlertsTest {
     }
 
     @Test
+    void aRingOfTheLastMomentBeforeAFrozenTRaisesItsAlert() {
+        start(9);
+        world.runFor(SCANNED_MILLIS);
+        long stamp = save(clique(ring(0, 8)));
+        while (status().watermark() < stamp) {
+            world.runFor(50);
+        }
+        world.machines(0).forEach(Machine::losePower);
+        world.runFor(40_000);
+        assertThat(list("b-1")).map(Alerts.Alert::members).containsExactly(ring(0, 8));
+    }
+
+    @Test
     void aFullAlertDoesNotSwallowAWatchedNumber() {
         start(9);
         long watched = ring(5, 1).getFirst();

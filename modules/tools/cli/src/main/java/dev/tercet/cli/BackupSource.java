@@ -99,7 +99,7 @@ final class BackupSource implements BackupWorker.Source {
         }
     }
 
-    /** Scans trail T, so they never reach one that is frozen. The edges matter more, and are then saved all the same. */
+    /** The edges matter more than the last alerts, and are saved even if the scans stand still. */
     private void awaitScans(long watermark) {
         Long scanned = scannedThrough();
         for (int stillSeconds = 0; scanned != null && scanned < watermark; ) {
@@ -116,9 +116,9 @@ final class BackupSource implements BackupWorker.Source {
         }
     }
 
-    /** A failover freezes T too, but only for some seconds. */
+    /** By then the scans have reached a frozen T, if they can. */
     private static boolean isLongFrozen(Status status) {
-        return status.state() == Status.State.FROZEN && status.now() - status.watermark() > 30_000;
+        return status.state() == Status.State.FROZEN && status.now() - status.watermark() > 45_000;
     }
 
     private @Nullable Long scannedThrough() {

@@ -13,6 +13,9 @@ public final class AlertTuning extends DerivedSection {
     /** Scans stay this far behind T, so that they seldom wait for a replica that is a little behind. */
     public final long trailMillis = deadlines.lateMillis;
 
+    /** Once T has stood still for this long, it is scanned itself. A failover holds it for less. */
+    public final long stillMillis = deadlines.freshMillis;
+
     /** A history of this length holds a window, a step and the trail. With a shorter one, all three shrink. */
     public final long fullHistoryMillis = 2 * windowS * 1000L;
 
