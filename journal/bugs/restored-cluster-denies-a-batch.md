@@ -22,4 +22,4 @@ Each list keeps the number of lanes under which it was made. Merging them into t
 
 **Test.** `RestoreTest.aRestoredClusterDoesNotDenyABatchOfItsBackup`, `itDeniesJustTheOthersAlsoWithOtherLanesAndAfterASecondRestore`, `theBatchesOfALostSiteAreListedToo` and `BatchRunsTest`.
 
-**Cost.** Backups with a list have format 7, which earlier releases refuse. A backup makes one more request for each lane. Each run takes 32 bytes in the backup and in the restored registry, for good. A lane has a few runs for each producer, and about 200,000 at most.
+**Cost.** Backups of a cluster of format 10 have format 7, which earlier releases refuse. A backup makes one more request for each lane. Each run takes 32 bytes in the backup and in the restored registry, for good. A lane has a few runs for each producer, and about 200,000 at most.

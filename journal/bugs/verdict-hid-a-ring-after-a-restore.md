@@ -6,10 +6,14 @@ An alert on 8 numbers was closed as benign, and the cluster was upgraded from fo
 
 **Cause.** Edges of format 8 have no dates, and restored ones are not live. Such links count as old friendships, so the group was not one of strangers.
 
-**Fix.** `InheritedDates` gives a scan the live dates of such links from the alert's own evidence. A ring that had no alert yet has no evidence, so its earlier links still count as old, and it may be missed.
+**Fix.** `InheritedDates` gives a scan the live dates of such links from the alert's own evidence.
+
+A ring that had no alert yet has no evidence, so it was still missed. Backups of format 7 therefore keep which dates are live. That takes no further bit, since dates with minutes span two days, and their code has room for over five. The export of ages shows the mark only to a reader that asks for it.
+
+**What is left.** Earlier backups and folders of format 8 do not say which calls were live, so there a ring without an alert may still be missed.
 
 **Not chosen.** Making all restored edges live would raise alerts for the edges of backfills.
 
-**Test.** `RestoreTest.aRingThatGainsMembersAfterARestoreOutgrowsItsVerdict`.
+**Test.** `RestoreTest.aRingThatGainsMembersAfterARestoreOutgrowsItsVerdict` and `aRingThatSpansARestoreRaisesAnAlertUnlessItBeganInABackfill`.
 
 **Cost.** While inherited alerts are recent, each dating of links reads the manifest of the alerts.

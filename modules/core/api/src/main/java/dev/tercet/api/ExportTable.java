@@ -15,6 +15,12 @@ public enum ExportTable {
     /** Among the changes of {@link #AGES}: the last_seen of an edge that has left, or the first_seen of one that was only seen again. */
     public static final long NONE = -1;
 
+    /**
+     * From format 10 on, a cursor of {@link #AGES} may be given this ending. On that page, the first_seen of a call that can
+     * still raise an alert has one more millisecond.
+     */
+    public static final String MARK_LIVE = ".live";
+
     private final List<String> columns;
 
     ExportTable(String... columns) {

@@ -69,6 +69,16 @@ public record Dates(int minutesFrom, int daysFrom) {
         return date / MINUTE * MINUTE_MILLIS;
     }
 
+    /** For backups: the stamp, with one more millisecond if the date is live. */
+    public static long markedStampOf(int date) {
+        return stampOf(date) + (isLive(date) ? 1 : 0);
+    }
+
+    /** Undoes {@link #markedStampOf}. */
+    public static int ofMarked(long stamp) {
+        return stamp % MINUTE_MILLIS == 1 ? live(of(stamp)) : of(stamp);
+    }
+
     /** The first minute of the date's day. */
     public static int dayOf(int date) {
         return date - date % DAY;

@@ -11,6 +11,7 @@ import dev.tercet.platform.Read;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.reads.EdgeChanges.Place;
 import dev.tercet.store.PartStore;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
@@ -32,6 +33,7 @@ final class ChangeReads {
     private final EdgeReads edges;
     private final Calendar calendar;
     private final Dates shown;
+    private final IntToLongFunction firstSeen;
 
     ChangeReads(Platform platform, ClusterState state, PartStore store, Read read, GraphCalls.ScanEdges upTo) {
         long epoch = upTo.epoch();
@@ -43,6 +45,7 @@ final class ChangeReads {
         this.edges = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), upTo, epoch);
         this.calendar =
                 new Calendar(state.pastRules(epoch).retention(), state.record().settings(), store.grouping());
+        this.firstSeen = GraphCalls.firstSeenIn(state.record().format());
         this.shown = Dates.shownAt(calendar.stampOf(epoch));
     }
 
@@ -109,6 +112,6 @@ final class ChangeReads {
                         changes.removes()
                                 ? ExportTable.NONE
                                 : calendar.stampOf(calendar.lastSeenAfter(key, neighbour, change, at, upTo.epoch())),
-                        changes.isOfAges() ? ExportTable.NONE : Dates.stampOf(shown.fade(Value.date(change)))));
+                        changes.isOfAges() ? ExportTable.NONE : firstSeen.applyAsLong(shown.fade(Value.date(change)))));
     }
 }

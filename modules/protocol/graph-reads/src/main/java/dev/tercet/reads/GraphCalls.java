@@ -1,9 +1,11 @@
 package dev.tercet.reads;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Rpc;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What a duty's graph can be asked, exactly at an epoch. A node near the duty's replicas puts each answer together. */
@@ -101,4 +103,9 @@ public final class GraphCalls {
             new Rpc<>("graph.scan-ages", ScanEdges.class, ScannedEdges.class);
 
     private GraphCalls() {}
+
+    /** How a row of ages gives a date. A node of format 9 would pass the mark of a live one on to any client. */
+    static IntToLongFunction firstSeenIn(int format) {
+        return format < CHANGES_FORMAT ? Dates::stampOf : Dates::markedStampOf;
+    }
 }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 
 /**
  * Reads one replica of a part at an epoch. It takes {@link Excerpt}s while the shards are locked, and moves them to the
@@ -125,9 +126,10 @@ final class PartReader {
         Settings settings = state.record().settings();
         Calendar calendar = new Calendar(state.pastRules(epoch).retention(), settings, store.grouping());
         Dates shown = Dates.shownAt(settings.stampOf(epoch));
+        IntToLongFunction firstSeen = GraphCalls.firstSeenIn(state.record().format());
         return read.offload(() -> reads.reply(List.of(
                 (visit, entry) -> settings.stampOf(visit.lastSeen(calendar, entry)),
-                (visit, entry) -> Dates.stampOf(shown.fade(visit.date(entry.key(), entry.neighbour()))))));
+                (visit, entry) -> firstSeen.applyAsLong(shown.fade(visit.date(entry.key(), entry.neighbour()))))));
     }
 
     EdgeChanges.Listed changes(GraphCalls.ListChanges ask) {

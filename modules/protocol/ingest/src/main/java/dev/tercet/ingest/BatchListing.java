@@ -14,7 +14,7 @@ record BatchListing(Platform platform, Membership membership, InheritedBatches i
     private static final Rpc<Question, SavedBatches> LIST =
             new Rpc<>("lane-batches", Question.class, SavedBatches.class);
 
-    /** Until then the cluster may go back to a release that could not read a backup with this list. */
+    /** Until then some nodes may not know the call. */
     private static final int FIRST_FORMAT = 10;
 
     /** A page may have some megabytes, and cross a narrow link. */

@@ -80,14 +80,29 @@ final class Exporter {
     }
 
     Answers.ExportPage page(ExportTable table, int limit, @Nullable String cursorText, Moment moment) {
-        return page(table, limit, cursorText, moment, (mark, after, rows, isFirst) -> {
+        boolean marksLive =
+                table == ExportTable.AGES && cursorText != null && cursorText.endsWith(ExportTable.MARK_LIVE);
+        String cursor = marksLive ? Objects.requireNonNull(cursorText).replace(ExportTable.MARK_LIVE, "") : cursorText;
+        return page(table, limit, cursor, moment, (mark, after, rows, isFirst) -> {
             hold(mark, isFirst);
             return switch (table) {
                 case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, rows);
                 case EDGES -> source.edges(mark.epoch(), after, rows);
-                case AGES -> source.ages(mark.epoch(), after, rows);
+                case AGES -> {
+                    ExportSource.Page marked = source.ages(mark.epoch(), after, rows);
+                    yield marksLive ? marked : unmarked(marked);
+                }
             };
         });
+    }
+
+    private static ExportSource.Page unmarked(ExportSource.Page ages) {
+        int width = ExportTable.AGES.columns().size();
+        long[] values = ages.values().clone();
+        for (int firstSeen = width - 1; firstSeen < values.length; firstSeen += width) {
+            values[firstSeen] -= Math.max(0, values[firstSeen] % 2);
+        }
+        return new ExportSource.Page(values, ages.next());
     }
 
     /** The hold is on the earlier stamp, because a tally remembers who has left only as far back as its log goes. */

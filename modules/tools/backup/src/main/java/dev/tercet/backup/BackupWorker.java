@@ -58,6 +58,9 @@ public final class BackupWorker implements AutoCloseable {
     public interface Source {
         Operations.Identity identity();
 
+        /** The cluster's. */
+        int format();
+
         /** One for each part that may be read at once. */
         List<? extends Answers> clients();
 
@@ -136,6 +139,7 @@ public final class BackupWorker implements AutoCloseable {
     private final Map<Integer, Part> parts = new TreeMap<>();
     private final long roomPerPart;
     private final long firstStamp;
+    private final boolean marksLive;
     private final long startWatermark;
 
     /** The first part's note when this worker began. */
@@ -162,6 +166,7 @@ public final class BackupWorker implements AutoCloseable {
         cluster = identity.name();
         writer = new BackupWriter(job.location, identity, job.chainMillis, source::warn);
         Answers.Count start = source.clients().getFirst().count(job.start);
+        marksLive = source.format() >= Manifest.CLUSTER_FORMAT;
         firstStamp = identity.firstStamp();
         startWatermark = start.watermark();
         watermark = startWatermark;
@@ -367,7 +372,9 @@ public final class BackupWorker implements AutoCloseable {
             board.await(refusals.getFirst().part());
             return false;
         }
-        writer.addBatches(page -> source.savedThrough(at, page));
+        if (source.format() >= Manifest.CLUSTER_FORMAT) {
+            writer.addBatches(page -> source.savedThrough(at, page));
+        }
         // Any earlier, and they could name somebody who was erased before the watermark.
         source.addAlertsTo(writer, at);
         writer.publish(codeAt(at), sumOf(notes), stored, at < job.dueStamp);
@@ -487,7 +494,7 @@ public final class BackupWorker implements AutoCloseable {
                         () -> {
                             try {
                                 for (Part part; (part = left.poll()) != null; ) {
-                                    work.accept(part, new ShareReader(client, job.pageRows));
+                                    work.accept(part, new ShareReader(client, job.pageRows, marksLive));
                                 }
                             } finally {
                                 left.clear();

@@ -63,6 +63,7 @@ public final class BackupWriter {
     private boolean hasAlerts;
 
     private boolean listsAllBatches = true;
+    private int format = Manifest.PREVIOUS_FORMAT;
 
     /**
      * Fails with CONFLICT if the location is another cluster's.
@@ -88,6 +89,7 @@ public final class BackupWriter {
 
     /** The edges matter more, so a lane that cannot list its batches does not fail the backup. */
     void addBatches(IntFunction<SavedBatches> pages) {
+        format = Manifest.FORMAT;
         batches.clear();
         SavedBatches page;
         int number = 0;
@@ -298,7 +300,7 @@ public final class BackupWriter {
         shares =
                 previous == null ? shares.stream().map(Manifest.Share::unmarked).toList() : shares;
         return new Manifest(
-                batchFiles.isEmpty() ? Manifest.FORMAT_WITHOUT_BATCHES : Manifest.FORMAT,
+                format,
                 code.watermark(),
                 sums.corners() / 3,
                 sums.ends() / 2,

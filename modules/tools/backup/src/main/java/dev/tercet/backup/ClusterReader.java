@@ -33,7 +33,7 @@ public record ClusterReader(Answers cluster, int pageRows, Progress progress) {
     /** An edge comes again whenever it has arrived or left since it last came. */
     private Answers.Count toggleAll(Sorter sorter, Answers.Count start) {
         progress.begin("reading edges", start.edges());
-        ShareReader reader = new ShareReader(cluster, pageRows);
+        ShareReader reader = new ShareReader(cluster, pageRows, false);
         String cursor = "0/1";
         for (Answers.Count whole = start; ; whole = cluster.count(Moment.atLeast(whole.watermark()))) {
             cursor = reader.read(ExportTable.EDGES, cursor, whole.watermark(), ShareReader.PAGES_A_ROUND, page -> {

@@ -63,7 +63,7 @@ final class DraftPage {
                         row[0],
                         row[1],
                         row[2],
-                        sign > 0 ? Dates.of(row[3]) : Dates.NONE,
+                        sign > 0 ? Dates.ofMarked(row[3]) : Dates.NONE,
                         (first, second) -> pairs.add((first << Edits.KIND_BITS | kind) << 1 | isLatest, second));
             });
             pairs.flush();

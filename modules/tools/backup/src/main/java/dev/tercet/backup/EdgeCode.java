@@ -10,10 +10,11 @@ import dev.tercet.model.Dates;
  * first  = smaller number | the larger one's top 8 bits
  * second = its other 42 bits | age (8, only with retention) | date (13)
  * age    = when the edge was last seen, in grains, rounded up, modulo 256
- * date   = 0 for none; 1 + its day modulo 120, once it has no minute; or 121 + its minute modulo 8,071
+ * date   = 0 for none; 1 + its day modulo 120, once it has no minute; or 121 + its minute modulo 8,071,
+ *          which for a live date is taken to be 4,000 minutes earlier
  * </pre>
  *
- * No date comes back live. Before format 5 of backups there were no dates, and the whole of the larger number was in the second.
+ * Before format 7 of backups no date was live. Before format 5 there were no dates, and the whole of the larger number was in the second.
  *
  * @param retentionS 0 for a backup without ages
  * @param dateBits {@link #DATE_BITS}, or 0 for a backup without dates
@@ -26,6 +27,9 @@ record EdgeCode(long watermark, long retentionS, int dateBits) {
     private static final int LARGER_BITS = 50;
     private static final int DAYS = 120;
     private static final int MINUTES = (1 << DATE_BITS) - 1 - DAYS;
+
+    /** No date that still has its minute is this old. */
+    private static final int LIVE_MINUTES = 4_000;
 
     EdgeCode at(long otherWatermark) {
         return new EdgeCode(otherWatermark, retentionS, dateBits);
@@ -64,18 +68,20 @@ record EdgeCode(long watermark, long retentionS, int dateBits) {
         int code = (int) second & (1 << dateBits) - 1;
         int now = Dates.of(watermark);
         int today = now / Dates.DAY;
-        return code == 0
-                ? Dates.NONE
-                : code <= DAYS
-                        ? (today - Math.floorMod(today - (code - 1), DAYS)) * Dates.DAY
-                        : now - Math.floorMod(now / Dates.MINUTE - (code - 1 - DAYS), MINUTES) * Dates.MINUTE;
+        if (code <= DAYS) {
+            return code == 0 ? Dates.NONE : (today - Math.floorMod(today - (code - 1), DAYS)) * Dates.DAY;
+        }
+        int minutesAgo = Math.floorMod(now / Dates.MINUTE - (code - 1 - DAYS), MINUTES);
+        int date = now - minutesAgo % LIVE_MINUTES * Dates.MINUTE;
+        return minutesAgo >= LIVE_MINUTES ? Dates.live(date) : date;
     }
 
     private int codeOf(int unfaded) {
         int date = dateBits == 0 ? Dates.NONE : Dates.shownAt(watermark).fade(unfaded);
+        int minute = date / Dates.MINUTE - (Dates.isLive(date) ? LIVE_MINUTES : 0);
         return date == Dates.NONE
                 ? 0
-                : date == Dates.dayOf(date) ? 1 + date / Dates.DAY % DAYS : 1 + DAYS + date / Dates.MINUTE % MINUTES;
+                : date == Dates.dayOf(date) ? 1 + date / Dates.DAY % DAYS : 1 + DAYS + Math.floorMod(minute, MINUTES);
     }
 
     private int topBits() {

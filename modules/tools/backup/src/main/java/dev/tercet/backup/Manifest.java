@@ -47,11 +47,13 @@ public record Manifest(
         @Nullable String cluster,
         @Nullable Long taken,
         @Nullable Long firstStamp) {
-    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, 6 parts, and 7 batches. All are read. */
+    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, 6 parts, and 7 batches and live dates. All are read. */
     static final int FORMAT = 7;
 
-    /** A backup that lists no batches has this format, so that the previous release can restore it. */
-    static final int FORMAT_WITHOUT_BATCHES = 6;
+    /** A cluster of an earlier format may still go back to a release that reads only the {@link #PREVIOUS_FORMAT}. */
+    static final int CLUSTER_FORMAT = 10;
+
+    static final int PREVIOUS_FORMAT = 6;
 
     private static final String FULL_COPY = "/full.json";
 

@@ -6,8 +6,12 @@ import dev.tercet.api.Moment;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads pages of one share of an export. */
-record ShareReader(Answers cluster, int pageRows) {
+/**
+ * Reads pages of one share of an export.
+ *
+ * @param marksLive see {@link ExportTable#MARK_LIVE}
+ */
+record ShareReader(Answers cluster, int pageRows, boolean marksLive) {
     /** Each page must undo all changes since its T, so a long reading moves to the newest T after so many. */
     static final int PAGES_A_ROUND = 30;
 
@@ -19,9 +23,10 @@ record ShareReader(Answers cluster, int pageRows) {
     String read(ExportTable table, String from, long watermark, int pages, Consumer<Answers.ExportPage> sink) {
         // A cursor has more fields during a move. Those pages do not count, or a round could consist of nothing else.
         long fewestFields = from.contains("/") ? Long.MAX_VALUE : fields(from);
+        String ending = marksLive && table == ExportTable.AGES ? ExportTable.MARK_LIVE : "";
         String cursor = from;
         for (int read = 0; read < pages; read += fields(cursor) > fewestFields ? 0 : 1) {
-            Answers.ExportPage page = cluster.export(table, pageRows, cursor, Moment.asOf(watermark));
+            Answers.ExportPage page = cluster.export(table, pageRows, cursor + ending, Moment.asOf(watermark));
             sink.accept(page);
             cursor = page.next();
             if (cursor == null) {

@@ -23,6 +23,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.jvm.FileDisk;
+import dev.tercet.model.Build;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
@@ -904,6 +905,11 @@ class RestoreTest {
             }
 
             @Override
+            public int format() {
+                return Build.FORMAT;
+            }
+
+            @Override
             public void giveWay() {}
 
             @Override
@@ -1105,6 +1111,28 @@ class RestoreTest {
         Alerts.Alert grown = alertOfRing(12);
         assertThat(grown.members()).hasSize(12);
         assertThat(grown.state()).isEqualTo(Alerts.State.NEW);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRingThatSpansARestoreRaisesAnAlertUnlessItBeganInABackfill(boolean isBackfill) {
+        startAll();
+        Edges before = new Edges(0);
+        LongStream.rangeClosed(3, 10).forEach(one -> LongStream.range(1, one).forEach(other -> before.add(one, other)));
+        Ingest.Batch batch = new Ingest.Batch(null, 0, before);
+        moment = Moment.atLeast(world.machine("a-1")
+                .call(() -> engines.get("a-1").ingest().save(isBackfill ? batch.asBackfill() : batch))
+                .stamp());
+        backUpWithAges(_ -> {});
+        restoreAnew();
+        world.machine("a-1")
+                .run(() -> engines.get("a-1").watchForRings((_, _) -> CompletableFuture.completedFuture(null)));
+        world.runFor(10_000);
+        ingest(Edges.wrap(1, 2));
+        world.runFor(15_000);
+
+        assertThat(askAlerts("b-1", alerts -> alerts.feed(0, 10)).alerts()).hasSize(isBackfill ? 0 : 1);
+        assertThat(export(ExportTable.AGES)).allMatch(row -> row.getLast() % 60_000 == 0);
     }
 
     private Alerts.Alert alertOfRing(int members) {

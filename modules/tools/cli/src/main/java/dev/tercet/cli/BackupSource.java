@@ -80,15 +80,12 @@ final class BackupSource implements BackupWorker.Source {
 
     @Override
     public SavedBatches savedThrough(long watermark, int page) {
-        try {
-            return watcher.savedThrough(watermark, page);
-        } catch (TercetException e) {
-            // Until an upgrade is finalized there is no list, and a node of the older release has no such route.
-            if (e.code() == ErrorCode.NOT_FOUND) {
-                return SavedBatches.NONE;
-            }
-            throw e;
-        }
+        return watcher.savedThrough(watermark, page);
+    }
+
+    @Override
+    public int format() {
+        return watcher.releases().format();
     }
 
     @Override
