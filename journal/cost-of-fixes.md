@@ -176,3 +176,13 @@ The fixes on the data's path were the [fixed array of credits](bugs/credits-fill
 | Oldest T in seconds | 8.6, **6.9**, 6.7 | **6.6**, 6.6, 7.9 |
 
 These runs show no cost, and no gain either: the host was busy during the first run, and both commits grew faster from round to round. The fixes were timed only together. This workload has no records that are dated in the past, so it does not show what their second look-up costs.
+
+We repeated that with `454a9365`, in which a lane [takes only what it has seen counted](seen-counted.md). Again every run equalled the recount.
+
+| | Before | After |
+|---|---|---|
+| Million records a second | 3.30, **3.72**, 3.83 | 3.60, 3.26, **3.53** |
+| Thousand records for each second of the nodes' processor time | 139, **150**, 160 | 151, 165, **161** |
+| Oldest T in seconds | 9.2, **8.0**, 7.5 | **6.3**, 6.5, 5.3 |
+
+The median rate is 5% lower, which is within the noise of runs that last 35 s and include the slower start. T was fresher in every run.
