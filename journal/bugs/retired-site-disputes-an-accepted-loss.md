@@ -1,6 +1,4 @@
-# A retired site begins a dispute after its loss was accepted
-
-**This bug is open, and has no test yet.**
+# A retired site began a dispute after its loss was accepted
 
 **Found by** a tester, on real processes. A site was cut off and died, and its lane's partner lost its ledgers. The site was retired and the loss accepted. When the links healed, a dispute began, counts got 503, and status blamed only healthy nodes. No answer was wrong.
 
@@ -8,4 +6,8 @@ It showed in both runs with `epoch_ms` 50, and in none of three with 250. There 
 
 **Likely cause.** `LossAcceptance` skips retired nodes, which may have counted an epoch that is now empty, and `Stores` takes a comparison of checksums from anybody.
 
-**A fix to try.** Take comparisons only from present replicas, as [a patch](../../experiments/unmerged-fixes/README.md) does.
+**Fix.** A call does not say who sent it, so a replica no longer believes a caller whose checksum differs. It notes the epoch, and at its next comparison asks the present replicas about that epoch itself. Only their replies can begin a dispute.
+
+**Cost.** The replica that was called learns of a real difference one comparison later. The caller learns of it at once, as before.
+
+**Test.** `StoringTest.aCallerThatIsNoReplicaStartsNoDispute`.

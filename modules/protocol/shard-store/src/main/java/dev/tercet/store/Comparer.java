@@ -6,6 +6,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.StoreTuning;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +28,9 @@ final class Comparer {
     /** By the epochs that changed it. */
     private final TreeMap<Long, Long> checksums = new TreeMap<>();
 
+    /** This replica's own, at an epoch for which some caller had another. */
+    private Calls.@Nullable Checksum doubted;
+
     private long through;
     private long disagreesUntilMillis = Long.MIN_VALUE;
 
@@ -44,6 +48,7 @@ final class Comparer {
     /** For shards that have just been loaded, whatever was noted before. */
     void restart(long epoch, long checksum) {
         checksums.clear();
+        doubted = null;
         checksums.put(epoch, checksum);
         through = epoch;
     }
@@ -65,26 +70,39 @@ final class Comparer {
     void run() {
         while (true) {
             scheduler.sleep(tuning.compareMillis);
+            Calls.Checksum toConfirm = doubted;
+            doubted = null;
             for (String node : others.nodes()) {
+                if (toConfirm != null) {
+                    compare(node, toConfirm);
+                }
                 if (!checksums.isEmpty()) {
-                    Calls.Checksum own = new Calls.Checksum(
-                            part, through, checksums.lastEntry().getValue());
-                    if (others.ask(node, Calls.COMPARE, own).orElse(false)) {
-                        noteDifference("its entries at epoch " + own.epoch() + " differ from those on " + node);
-                    }
+                    compare(
+                            node,
+                            new Calls.Checksum(
+                                    part, through, checksums.lastEntry().getValue()));
                 }
             }
         }
     }
 
-    /** False also if this replica cannot tell. */
+    private void compare(String node, Calls.Checksum own) {
+        if (others.ask(node, Calls.COMPARE, own).orElse(false)) {
+            noteDifference("its entries at epoch " + own.epoch() + " differ from those on " + node);
+        }
+    }
+
+    /**
+     * False also if this replica cannot tell. The caller may be a replica no more, as at a retired site that has counted
+     * batches which were then given up. So a difference counts here only once a present replica has confirmed it.
+     */
     boolean differsFrom(Calls.Checksum other) {
         Map.Entry<Long, Long> own = other.epoch() <= through ? checksums.floorEntry(other.epoch()) : null;
-        boolean differs = own != null && own.getValue() != other.checksum();
-        if (differs) {
-            noteDifference("its entries at epoch " + other.epoch() + " differ from another replica's");
+        if (own != null && own.getValue() != other.checksum()) {
+            doubted = new Calls.Checksum(part, other.epoch(), own.getValue());
+            return true;
         }
-        return differs;
+        return false;
     }
 
     void noteDifference(String what) {

@@ -81,6 +81,20 @@ class StoringTest {
         }
     }
 
+    @Test
+    void aCallerThatIsNoReplicaStartsNoDispute() {
+        try (Rig rig = start(false)) {
+            rig.world.runFor(25_000);
+            PartStore store = rig.store("a-1");
+            Calls.Checksum foreign = new Calls.Checksum(Rig.PART, store.logged() - 1, 7);
+
+            assertThat(rig.machine("a-1").call(() -> store.opened().comparer.differsFrom(foreign)))
+                    .isTrue();
+
+            assertThat(rig.world.runUntil(store::disagrees, 30_000)).isFalse();
+        }
+    }
+
     /** The other site has one edge more, and becomes the only source before anybody has compared. */
     @Test
     void itLogsNoChangesThatDoNotContinueItsShards() {
