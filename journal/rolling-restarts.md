@@ -27,7 +27,7 @@ Six nodes at three sites, the driver at 2,000 records/s and the probe shared fou
 |---|--:|---|
 | [A stopping node said that it was ready](bugs/stopping-node-said-it-was-ready.md) | 15 | Merged |
 | [A handover leaves batches in doubt](bugs/handover-leaves-batches-in-doubt.md) | 6 | Merged later |
-| [A returning site leader calls every link dead](bugs/returning-leader-called-links-dead.md) | 4 | [A patch](../experiments/next-format/README.md#a-patch-for-quiet-restarts) |
+| [A returning site leader calls every link dead](bugs/returning-leader-called-links-dead.md) | 4 | Fixed |
 
 With all three, the starting nodes still counted 595 refusals, since the driver and some of the probe's callers keep trying a node that is not ready. Two ways to lower that number were rejected, by reasoning alone.
 Opening the port only after joining turns each refusal into a failed connection, and takes `/livez` away. Holding a batch until the node has joined delays a client that its neighbour could serve at once.

@@ -47,6 +47,7 @@ final class Gossip {
     private final Reporter reporter;
     private final ClockSync clocks;
     private final List<SiteContact> contacts;
+    private final long startedMillis;
     private int newestRecordVersion;
     private long lastReplyMillis;
     private long nextBroadcastMillis = Long.MIN_VALUE;
@@ -71,6 +72,7 @@ final class Gossip {
         this.links = links;
         this.reporter = reporter;
         this.clocks = clocks;
+        this.startedMillis = scheduler.monotonicMillis();
         this.contacts = IntStream.range(0, Regions.MAX)
                 .mapToObj(_ -> new SiteContact(scheduler, tuning))
                 .toList();
@@ -127,7 +129,8 @@ final class Gossip {
         String leader = peers.siteLeader();
         updateLeadership(leader);
         PackedReport own = PackedReport.of(
-                reporter.next(isLeading ? summary() : null), state.record().version());
+                reporter.next(isLeading && isInformed() ? summary() : null),
+                state.record().version());
         hear(List.of(own));
 
         if (now >= nextBroadcastMillis) {
@@ -247,6 +250,21 @@ final class Gossip {
             peers.hear(report).ifPresent(links::hear);
         }
         state.changed().fire();
+    }
+
+    /**
+     * A node that has just started would call every link and neighbour dead. Until they have answered, or have had the time
+     * to, the summary of the neighbour that led before it must stand.
+     */
+    private boolean isInformed() {
+        List<String> nodes = nodesAt(state.site());
+        return scheduler.monotonicMillis() - startedMillis >= deadlines.nodeSilenceMillis
+                || nodes.size() == 1
+                || (nodes.stream().allMatch(peers::isAlive)
+                        && IntStream.range(0, state.record().sites())
+                                .filter(site ->
+                                        site != state.site() && !state.record().isRetired(site))
+                                .allMatch(site -> contacts.get(site).roundTripMillis() >= 0));
     }
 
     private Report.SiteSummary summary() {

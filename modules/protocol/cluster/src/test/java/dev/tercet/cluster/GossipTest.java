@@ -3,7 +3,6 @@ package dev.tercet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Part;
@@ -46,7 +45,6 @@ class GossipTest {
     }
 
     @Test
-    @KnownBug(page = "returning-leader-called-links-dead", failsWith = "the links of site b")
     void aReturningLeaderCallsNoLinkAndNoNeighbourDead() {
         world.machine("b-1").losePower();
         world.runFor(6_000);
