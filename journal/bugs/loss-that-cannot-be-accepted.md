@@ -1,11 +1,28 @@
-# Status advises `accept-loss`, which then refuses
+# Status advised `accept-loss`, which then refused
 
-**This bug is open.** Only a restore, or a disk that comes back, ends the wait.
+**This is fixed where the epochs in dispute were empty. It is open where they had batches.**
 
 **Found by** a fault test, on the simulated runtime. All three copies of a lane's end were lost. One duty had counted further into the lost epochs than another, so the command refused, as [the manual](../../docs/emergencies.md) says that it may.
 
-**How it showed.** The test had passed until `944d933e`, which changes nothing about lanes. That commit takes one disk operation out of each replica's start, so we think that it only shifts the seed's timing. The test passes again with the patch in `experiments/admission`, which fits that guess. Moving the loss to just after a step of T was proposed, but that would hide the bug, so the seed and the timing were left as they are.
+**How it showed.** The test had passed until `944d933e`, which changes nothing about lanes, and only shifted the seed's timing. Its last batch comes a second before the loss, so the epochs in dispute were empty.
 
-**What is left to try.** The test's last batch comes a second before the loss, so the epochs in dispute may well be empty. A duty that has counted them could say so, and the loss could then be accepted. That has not been checked.
+**Cause.** An epoch must never have two contents, and nobody could tell that those epochs had none. A duty gets only its own classes of a lane, so its empty share says nothing about the others.
 
-**Test.** `LostLaneEndTest.statusNamesTheNodesAndAcceptingTheLossEndsTheWait`, which is marked `@KnownBug`. Its checks of status still run.
+**Options.**
+
+| Evidence that an epoch was empty | Why not, or why |
+|---|---|
+| The shares that the surviving duties got | A node whose disk is lost may have counted other classes, and its credits may live on in a tally. |
+| The surviving changes and credits | They mix all lanes, so this helps only in an idle cluster. |
+| The leader's gossip | The feed can be ahead of it. |
+| A number that travels with the feed | Chosen. Whoever has read an epoch also knows whether the lane had nothing in it. |
+
+**Fix.** From format 10 on, each piece of a lane's feed says how many epochs in a row have been wholly empty. Every node remembers the last 64 such *lulls* (`feed.Lulls`), and `LossAcceptance` demands of the duties only the epochs before them.
+
+**Cost.** A few bytes in each message of a lane's feed.
+
+**Still open.** If a lost epoch had batches, and one duty has counted it while another has not, the command must still refuse. Accepting that would take either the batch itself, or a way to take epochs back out of change logs and tallies, which are permanent records.
+The lulls are only in memory, so they do not help after all nodes have restarted.
+
+**Tests.** In `LostLaneEndTest`, `statusNamesTheNodesAndAcceptingTheLossEndsTheWait` is unchanged. Whether it meets the bug depends on timing, and with today's it does not.
+So `epochsThatWereEmptyNeedNotHaveBeenCountedEverywhere` keeps one duty behind on purpose, and fails without the fix. `aBatchThatOnlySomeDutiesHaveCountedCanBeGivenUp` is expected to fail.

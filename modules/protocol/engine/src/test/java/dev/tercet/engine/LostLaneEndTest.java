@@ -41,7 +41,6 @@ class LostLaneEndTest {
     }
 
     @Test
-    @KnownBug(page = "loss-that-cannot-be-accepted", failsWith = "have been counted elsewhere")
     void statusNamesTheNodesAndAcceptingTheLossEndsTheWait() {
         // The lanes move to site c, so that the three disks do not hold all the replicas of a part as well.
         world.cutLink(0, 1);
@@ -64,6 +63,52 @@ class LostLaneEndTest {
         cluster.operate(operations -> operations.acceptLoss("a", 0));
         cluster.awaitWhole();
         cluster.assertGraphsHoldEveryEdge();
+    }
+
+    /** Site b is down, so the duty that it shares with site a is left many epochs behind those of site c. */
+    @Test
+    void epochsThatWereEmptyNeedNotHaveBeenCountedEverywhere() {
+        loseTheEndWhileSiteBIsDown(() -> {});
+
+        acceptEveryLoss();
+
+        cluster.awaitWhole();
+        cluster.assertGraphsHoldEveryEdge();
+    }
+
+    @Test
+    @KnownBug(page = "loss-that-cannot-be-accepted", failsWith = "have been counted elsewhere")
+    void aBatchThatOnlySomeDutiesHaveCountedCanBeGivenUp() {
+        loseTheEndWhileSiteBIsDown(() -> cluster.grow(2));
+
+        acceptEveryLoss();
+
+        cluster.awaitWhole();
+    }
+
+    private void loseTheEndWhileSiteBIsDown(Runnable meanwhile) {
+        world.cutLink(0, 1);
+        world.runFor(10_000);
+        cluster.grow(3);
+        world.runFor(20_000);
+        world.machines(1).forEach(Machine::kill);
+        world.runFor(15_000);
+        meanwhile.run();
+        world.runFor(5_000);
+        startEmpty(holders());
+        world.heal();
+        world.machines(1).forEach(cluster::start);
+        world.runFor(60_000);
+    }
+
+    /** Each ledger is a loss of its own, and status shows one at a time. */
+    private void acceptEveryLoss() {
+        for (int round = 0; round < 10 && cluster.status().state() == Status.State.FROZEN; round++) {
+            if (cluster.status().heldBackBy().toString().contains("accept-loss a/0")) {
+                cluster.operate(operations -> operations.acceptLoss("a", 0));
+            }
+            world.runFor(15_000);
+        }
     }
 
     /** The leader of the lane that has taken the batches, and its partner, with the spare between them. */

@@ -13,4 +13,9 @@ public interface FeedSource {
      *     try again, perhaps elsewhere
      */
     Chunk read(long after, long tags, int referencesFor);
+
+    /** How many epochs in a row, ending with this one, are known to hold nothing for any reader. */
+    default long emptyEpochs(long through) {
+        return 0;
+    }
 }

@@ -30,6 +30,7 @@ public final class Feeds {
     private final CopyThrottle throttle;
     private final Map<FeedId, FeedSource> sources = new ConcurrentHashMap<>();
     private final Map<FeedId, Long> passedThrough = new ConcurrentHashMap<>();
+    private final Map<FeedId, Lulls> lulls = new ConcurrentHashMap<>();
     private final Queue<Merge> laneMerges = new ConcurrentLinkedQueue<>();
     private long mergedThrough;
     private References references = (chunk, _) -> chunk;
@@ -45,18 +46,24 @@ public final class Feeds {
         this.network = membership.network();
         this.throttle = membership.copyThrottle();
         this.gateway = new Gateway(platform, state, this);
-        network.serveStream(Pull.RPC, (pull, out) -> {
-            try (LocalStream local = new LocalStream(pull)) {
-                long burstBytes = burstBytes(pull);
-                int pieceBytes = Math.min(pull.pieceBytes(), platform.tuning().feed().localPieceBytes);
-                for (long sent = 0; sent < burstBytes; ) {
-                    long after = local.cursor;
-                    Chunk chunk = local.next(Scheduler.FOREVER).upTo(burstBytes - sent);
-                    Pieces.split(chunk, after, pieceBytes, out);
-                    sent += chunk.bytes();
-                }
+        network.serveStream(Pull.RPC, this::serve);
+        network.serveStream(
+                Pull.WITH_LULLS,
+                (pull, out) ->
+                        serve(pull, piece -> out.accept(lullsOf(pull.feed()).passOnWith(piece))));
+    }
+
+    private void serve(Pull pull, Consumer<Chunk> out) {
+        try (LocalStream local = new LocalStream(pull)) {
+            long burstBytes = burstBytes(pull);
+            int pieceBytes = Math.min(pull.pieceBytes(), platform.tuning().feed().localPieceBytes);
+            for (long sent = 0; sent < burstBytes; ) {
+                long after = local.cursor;
+                Chunk chunk = local.next(Scheduler.FOREVER).upTo(burstBytes - sent);
+                Pieces.split(chunk, after, pieceBytes, out);
+                sent += chunk.bytes();
             }
-        });
+        }
     }
 
     /** Serves the feed for as long as the scope lasts. Readers find it through this node's report. */
@@ -65,7 +72,9 @@ public final class Feeds {
             if (scope.isClosed()) {
                 throw notHere(feed);
             }
-            return source.read(after, tags, referencesFor);
+            Chunk chunk = source.read(after, tags, referencesFor);
+            lullsOf(feed).note(chunk.through(), source.emptyEpochs(chunk.through()));
+            return chunk;
         };
         sources.put(feed, whileOpen);
         scope.ended().thenRun(() -> sources.remove(feed, whileOpen));
@@ -95,6 +104,15 @@ public final class Feeds {
                 .filter(feed -> feed.getKey().kind() != FeedId.Kind.LANE)
                 .mapToLong(Map.Entry::getValue)
                 .reduce(mergedThrough, Math::max);
+    }
+
+    /** The latest of which this process has heard. */
+    public List<Lull> lulls(FeedId lane) {
+        return lullsOf(lane).all();
+    }
+
+    private Lulls lullsOf(FeedId feed) {
+        return lulls.computeIfAbsent(feed, _ -> new Lulls());
     }
 
     /** Empties every buffer of the lane on this node, and begins {@link #passedThrough} anew. */
@@ -143,7 +161,12 @@ public final class Feeds {
     }
 
     Network.Inbound<Chunk> connect(String node, Pull pull) {
-        return node.equals(state.self()) ? new LocalStream(pull) : network.open(node, Pull.RPC, pull);
+        if (node.equals(state.self())) {
+            return new LocalStream(pull);
+        }
+        return pull.feed().kind() == FeedId.Kind.LANE && state.record().format() >= Pull.FORMAT_WITH_LULLS
+                ? lullsOf(pull.feed()).learnFrom(network.open(node, Pull.WITH_LULLS, pull))
+                : network.open(node, Pull.RPC, pull);
     }
 
     /** A site that has just returned may not know yet how far behind it is. It gets one epoch, and has to ask again. */

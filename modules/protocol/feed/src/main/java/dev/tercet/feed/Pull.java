@@ -19,6 +19,9 @@ record Pull(
         long burstBytes) {
     static final Rpc<Pull, Chunk> RPC = new Rpc<>("pull", Pull.class, Chunk.class);
 
+    static final Rpc<Pull, Lulls.Piece> WITH_LULLS = new Rpc<>("pull-lane", Pull.class, Lulls.Piece.class);
+    static final int FORMAT_WITH_LULLS = 10;
+
     /** What the asked node is to the feed. */
     enum Role {
         /** It makes the feed. */

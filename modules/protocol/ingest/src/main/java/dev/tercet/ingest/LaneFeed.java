@@ -106,6 +106,11 @@ final class LaneFeed implements FeedSource {
         return after >= recent.start() ? recent.chunk(after, tuning.chunkBytes, toPayload) : replay(after, toPayload);
     }
 
+    @Override
+    public long emptyEpochs(long through) {
+        return recent.emptyEpochs(through);
+    }
+
     private Chunk replay(long after, Function<List<SealedEpochs.Piece>, byte[]> toPayload) {
         if (after <= log.trimmedMark()) {
             throw new TercetException(

@@ -5,12 +5,14 @@ import dev.tercet.cluster.CrossSiteCalls;
 import dev.tercet.cluster.Peers;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Feeds;
+import dev.tercet.feed.Lull;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -33,8 +35,13 @@ record LaneReaders(Platform platform, ClusterState state, Peers peers, CrossSite
      * @param lane the newest epoch of the lane that the node has sent or received
      * @param counted see {@link Feeds#countedThrough}
      * @param lostSegment one that the node has found to be lost as the lane's leader, or 0
+     * @param lulls none from a node of format 9
      */
-    record Answer(long lane, long counted, long lostSegment) {}
+    record Answer(long lane, long counted, long lostSegment, List<Lull> lulls) {
+        Answer {
+            lulls = Objects.requireNonNullElse(lulls, List.of());
+        }
+    }
 
     private static final Rpc<Question, Answer> READ_THROUGH =
             new Rpc<>("lane-read-through", Question.class, Answer.class);
@@ -49,7 +56,8 @@ record LaneReaders(Platform platform, ClusterState state, Peers peers, CrossSite
                 case NONE -> {}
             }
             FeedId feed = FeedId.lane(id.site(), id.index());
-            Answer answer = new Answer(feeds.passedThrough(feed), feeds.countedThrough(), lostSegment);
+            Answer answer =
+                    new Answer(feeds.passedThrough(feed), feeds.countedThrough(), lostSegment, feeds.lulls(feed));
             if (question.order == Order.FORGET) {
                 feeds.forget(feed);
             }

@@ -9,6 +9,7 @@ import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LaneWait;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.TallyReport;
+import dev.tercet.feed.Lull;
 import dev.tercet.log.Loss;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
  * <p>An epoch must never have two contents. So the lost epochs are divided at the newest one that any node still has in a
  * log or a buffer. Those after it are empty from now on. Those through it keep their edges, and the lane never
  * serves them again: a replica that lacks them copies them from another. That needs every duty to have counted them.
+ * Epochs that are known to have been empty all along may lie on either side.
  *
  * <p>This node takes the log over while the others stand back. Whoever serves the lane next has taken it over later, and
  * so either knows of the loss or has kept it from being saved.
@@ -115,11 +117,20 @@ record LossAcceptance(
             long counted = Math.clamp(countedThrough(answers), intactThrough, lostThrough);
             long seen = Math.clamp(
                     answers.stream().mapToLong(LaneReaders.Answer::lane).reduce(0, Math::max), counted, lostThrough);
-            if (counted > intactThrough) {
-                requireCounted(id, counted);
-            }
-            if (seen == counted || new Frontier(state, peers).dutyBefore(seen).isEmpty()) {
+            Frontier frontier = new Frontier(state, peers);
+            if (frontier.dutyBefore(seen).isEmpty()) {
                 return seen;
+            }
+            List<Lull> lulls =
+                    answers.stream().flatMap(answer -> answer.lulls().stream()).toList();
+            long kept = frontier.dutyBefore(counted).isEmpty()
+                    ? counted
+                    : Math.max(intactThrough, Lull.lastOutside(lulls, counted));
+            if (kept > intactThrough) {
+                requireCounted(id, kept);
+            }
+            if (seen == counted) {
+                return kept;
             }
             order = LaneReaders.Order.FORGET;
         }

@@ -5,6 +5,7 @@ import dev.tercet.log.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,12 @@ final class SealedEpochs {
         while (bytes > maxBytes) {
             dropThrough(pieces.firstKey());
         }
+    }
+
+    long emptyEpochs(long through) {
+        return through > sealed || through <= start
+                ? 0
+                : through - Objects.requireNonNullElse(pieces.floorKey(through), start);
     }
 
     /** The next sealed epochs. A chunk is cut by the size of the edges, even if it carries only references to them. */
