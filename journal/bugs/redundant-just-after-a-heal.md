@@ -8,6 +8,9 @@ A site was cut off while records went in. For three seconds after the heal, stat
 
 **Fix.** While no site is missing, a replica's graph and tally must also be within 6 s of the furthest replica of their part. That holds for status, its metric and `/readyz`.
 
-**What is left.** After a cut of under about 6 s, status can still say `redundant` a moment early.
+**A second fix.** After a cut of under about 6 s, status still said so too early. No graph gets ahead in so short a cut, since the missing site's lanes hold them all back, so comparing replicas shows nothing. What has piled up lies in the lanes.
+A node that hears a site again after 1.5 s of silence now notes how far the lanes have sealed, and status calls no replica caught up before it has reached that epoch. While T is over 15 s behind that epoch, only the first rule applies.
 
-**Test.** `HealedCutTest`.
+**Cost.** After any such silence, `redundant` returns a second or two later.
+
+**Test.** `HealedCutTest`, whose `norIsItAfterACutOfAFewSeconds` holds the second fix.

@@ -41,6 +41,7 @@ public final class Peers {
     private final Map<String, Fitness> unfit = new TreeMap<>();
     private long listeningSinceMillis;
     private long lastTickMillis;
+    private long sealedAtLastReturn;
     private long abandonedUntilMillis = Long.MIN_VALUE;
 
     Peers(Platform platform, ClusterState state) {
@@ -154,6 +155,11 @@ public final class Peers {
                 .filter(site -> state.record().isAwaited(site) && !isReachable(site))
                 .boxed()
                 .toList();
+    }
+
+    /** The newest epoch that any lane had sealed when a site was last heard again after a silence; or 0. */
+    public long sealedAtLastReturn() {
+        return sealedAtLastReturn;
     }
 
     /** The node's last report, however old. */
@@ -274,7 +280,13 @@ public final class Peers {
         unfit.compute(report.node(), (_, _) -> report.fitness() == Fitness.FIT ? null : report.fitness());
         Report.SiteSummary summary = report.siteSummary();
         if (summary != null) {
-            summaries.put(site, new HeardSummary(summary, scheduler.monotonicMillis()));
+            HeardSummary before = summaries.put(site, new HeardSummary(summary, scheduler.monotonicMillis()));
+            if (before != null && ageMillis(before.atMillis) >= deadlines.nodeSilenceMillis) {
+                sealedAtLastReturn = heard.values().stream()
+                        .flatMap(each -> each.report.lanes().stream())
+                        .mapToLong(LaneReport::sealed)
+                        .reduce(0, Math::max);
+            }
         }
         return Optional.of(report);
     }

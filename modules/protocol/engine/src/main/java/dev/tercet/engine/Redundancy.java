@@ -63,6 +63,17 @@ final class Redundancy {
     }
 
     /**
+     * After a short cut every replica is still near T, though some have yet to fetch all that has piled up. While T is stale
+     * anyway, that may be far ahead of all of them, and they are measured only against each other.
+     */
+    private boolean lacksWhatASilenceHeldUp(Part part, String node) {
+        Copies copies = new Copies(state, peers);
+        long needed = peers.sealedAtLastReturn();
+        return needed <= state.progress().watermark() + state.record().epochs(freshMillis)
+                && Math.min(copies.graphEpoch(part, node), copies.tallyEpoch(part, node)) < needed;
+    }
+
+    /**
      * Counting runs ahead of the disk, and the lanes are trimmed as soon as two sites have synced. A site's only replica
      * holds the trimming back instead, so it is measured against T as well.
      */
@@ -146,7 +157,7 @@ final class Redundancy {
             if (!peers.isAlive(node)) {
                 String absence = peers.isReachable(state.record().topology().siteOf(node)) ? "down" : "out of reach";
                 troubles.add(node + " is " + absence + ", and with it a copy of");
-            } else if (!isCurrent(part, node)) {
+            } else if (!isCurrent(part, node) || lacksWhatASilenceHeldUp(part, node)) {
                 troubles.add(node + " is catching up on");
             } else if (!isOnDisk(part, node) && !reportsDamage(node)) {
                 troubles.add(node + " has not got on its disk all of");

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.KnownBug;
+import dev.tercet.api.Status;
+import dev.tercet.cluster.Copies;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -31,6 +34,34 @@ class HealedCutTest {
                 cluster.world.runFor(100);
             }
             assertThat(said).as("with no new fault, it is never taken back").isSorted();
+            cluster.awaitWhole();
+        }
+    }
+
+    @Test
+    void norIsItAfterACutOfAFewSeconds() {
+        try (Cluster cluster = overNarrowLinks()) {
+            cluster.world.cutSite(1);
+            Ingest ingest = cluster.call("c-1", Engine::ingest);
+            Random random = new Random(1);
+            for (int batch = 0; batch < 40; batch++) {
+                Edges records = callsAtSiteB(random, 5_000);
+                cluster.world.machine("c-1").start(() -> ingest.save(new Ingest.Batch(null, 0, records)));
+                cluster.world.runFor(100);
+            }
+            cluster.await(status -> !status.redundant(), 5_000);
+            long cutUntilMillis = cluster.world.nowMillis();
+            cluster.world.heal();
+
+            cluster.await(Status::redundant, 60_000);
+
+            long counted = cluster.call(
+                    "b-1",
+                    engine -> new Copies(
+                                    engine.membership().state(),
+                                    engine.membership().peers())
+                            .graphEpoch(new Part(1, 0), "b-1"));
+            assertThat(cluster.record().settings().stampOf(counted)).isGreaterThan(cutUntilMillis - 1_000);
             cluster.awaitWhole();
         }
     }
@@ -95,22 +126,30 @@ class HealedCutTest {
                 .watermark();
     }
 
-    /** Much has happened in that site's region since. */
-    private static Cluster withACutOffSite() {
+    private static Edges callsAtSiteB(Random random, int records) {
+        return Edges.wrap(random.longs(2L * records, 0, 200_000)
+                .map(index -> 200_000_000_000L + 499_979 * index)
+                .toArray());
+    }
+
+    private static Cluster overNarrowLinks() {
         Topology line = Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 1));
         List<Topology.Link> narrow = line.links().stream()
                 .map(link -> new Topology.Link(link.between(), link.roundTripMs(), 2))
                 .toList();
         Cluster cluster = new Cluster(5, new Topology(line.sites(), narrow, line.settings())).startAll();
         cluster.awaitWhole();
+        return cluster;
+    }
+
+    /** Much has happened in that site's region since. */
+    private static Cluster withACutOffSite() {
+        Cluster cluster = overNarrowLinks();
         cluster.world.cutSite(1);
         cluster.world.runFor(10_000);
         Random random = new Random(1);
         for (int batch = 0; batch < 60; batch++) {
-            // All in the region of the site that is cut off.
-            Edges records = Edges.wrap(random.longs(10_000, 0, 200_000)
-                    .map(index -> 200_000_000_000L + 499_979 * index)
-                    .toArray());
+            Edges records = callsAtSiteB(random, 5_000);
             cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)));
             cluster.world.runFor(200);
         }
