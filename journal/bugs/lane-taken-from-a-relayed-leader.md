@@ -9,5 +9,9 @@ ledger traffic. The new leader sealed epochs, so nobody replaced it, but it coul
 
 **Fix.** A neighbour that answers pings through a relay keeps its lanes, even while its gossip is missing.
 
-**What is left.** If the relay is found only after the neighbour is taken for dead, the same can still happen. A leader that cannot
-read its receipts should then hand the lane back, and that is not built.
+**A second fix.** If the relay was found only after the neighbour had been taken for dead, the same could still happen. It also
+happened, with no luck needed, when such a node took a lane only to even out the load. A node no longer does that to a neighbour
+which it reaches only through a relay. And a leader that cannot read its receipts now reports every holder that it cannot reach
+directly. A neighbour that finds itself named there takes the lane back.
+
+**Tests.** In `MembersTest`, `aLaneStaysWithTheNeighbourThatAloneCanReadItsReceipts` has both cases.

@@ -6,8 +6,8 @@ It showed in both runs with `epoch_ms` 50, and in none of three with 250. There 
 
 **Likely cause.** `LossAcceptance` skips retired nodes, which may have counted an epoch that is now empty, and `Stores` takes a comparison of checksums from anybody.
 
-**Fix.** A call does not say who sent it, so a replica no longer believes a caller whose checksum differs. It notes the epoch, and at its next comparison asks the present replicas about that epoch itself. Only their replies can begin a dispute.
+**Fix.** A call does not say who sent it, so a replica no longer believes a caller whose checksum differs. It at once asks the present replicas about that epoch itself. Only their replies can begin a dispute.
 
-**Cost.** The replica that was called learns of a real difference one comparison later. The caller learns of it at once, as before.
+A first patch waited for the next regular comparison, and `DamageTest.replicasWhoseContentDiffersGiveNoAnswersAndNoCopies` failed with that.
 
 **Test.** `StoringTest.aCallerThatIsNoReplicaStartsNoDispute`.

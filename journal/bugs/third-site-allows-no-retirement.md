@@ -6,6 +6,9 @@ The founding site with one voter is lost. Two sites and two of the three voters 
 
 **Cause.** `ClusterRecord.obstacleToRetiring` and `isMajority` count the sites that have a founding region, and not the voters.
 
-**Still open.** No fix has been tried. Both must count voters, and the voters' own rules for retired sites must be checked for two seats at one site. Meanwhile, start empty nodes under the lost site's names.
+**Fix.** Both count voters, and demand two sites besides, for the two copies. So the site with two voters is still no majority by itself, and does not take the other's lanes.
+The voters' own rules needed no change, since they go by seats.
 
-**Test.** `MembersTest.ofTwoFoundingSitesAndAThirdTheOneWithASingleVoterCanBeRetired` is expected to fail.
+**What is left.** The founding site with two of the three voters cannot be retired, since the quorum goes with it. Nor can either, if each has a single node. [The manual](../../docs/deployment.md) says so.
+
+**Test.** `MembersTest.ofTwoFoundingSitesAndAThirdTheOneWithASingleVoterCanBeRetired`. The simulated registry has no second voter at a site, so it cannot play the whole retirement.

@@ -194,11 +194,20 @@ public record ClusterRecord(
         return with(topology, retired, layout, pending.withInvited(others));
     }
 
-    /** Whether these sites are enough for the registry: most of those that have a voter and are awaited. */
+    /** Whether these sites are enough for the registry and for two copies. Only those count that are awaited. */
     public boolean isMajority(IntPredicate sites) {
-        int[] voting =
-                IntStream.range(0, topology.regions()).filter(this::isAwaited).toArray();
-        return 2 * IntStream.of(voting).filter(sites).count() > voting.length;
+        int[] voting = voterSites().filter(this::isAwaited).toArray();
+        return 2 * IntStream.of(voting).filter(sites).count() > voting.length
+                && IntStream.range(0, sites())
+                                .filter(this::isAwaited)
+                                .filter(sites)
+                                .count()
+                        >= Math.min(2, sites());
+    }
+
+    /** A site comes once for each of its voters. */
+    private IntStream voterSites() {
+        return topology.voterPlaces().stream().mapToInt(Topology.VoterPlace::site);
     }
 
     /** See {@link Revocation#merge}. */
@@ -306,10 +315,9 @@ public record ClusterRecord(
 
     /** Why the site may not be retired now, if that is so. */
     public Optional<String> obstacleToRetiring(int site) {
-        long voters = IntStream.range(0, topology.regions())
-                .filter(other -> other != site && !isRetired(other))
-                .count();
-        if (voters < 2 || 2 * voters <= topology.regions()) {
+        IntPredicate isLeft = other -> other != site && !isRetired(other);
+        if (IntStream.range(0, sites()).filter(isLeft).count() < 2
+                || 2 * voterSites().filter(isLeft).count() <= voterSites().count()) {
             return Optional.of("too few sites would be left for two copies and a quorum");
         }
         List<String> lost = topology.nodeNames(site);

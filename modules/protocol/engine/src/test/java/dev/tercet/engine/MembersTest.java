@@ -3,14 +3,21 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines and sites that come and go. */
 class MembersTest {
@@ -37,11 +44,98 @@ class MembersTest {
     }
 
     @Test
-    @KnownBug(page = "third-site-allows-no-retirement", failsWith = "too few sites")
     void ofTwoFoundingSitesAndAThirdTheOneWithASingleVoterCanBeRetired() {
         ClusterRecord record = Founding.record(Topologies.withoutLastRegion(topology), 1, 0);
 
         assertThat(record.obstacleToRetiring(1)).isEmpty();
+        assertThat(record.obstacleToRetiring(0)).isPresent();
+        assertThat(record.isMajority(site -> site != 1)).isTrue();
+        assertThat(record.isMajority(site -> site != 0)).isFalse();
+        assertThat(record.isMajority(site -> site == 0)).isFalse();
+    }
+
+    @Test
+    void aLeavingNodeLeadsWhileItsNeighbourIsDown() {
+        try (Cluster cluster = new Cluster(5, topology).startAll()) {
+            cluster.fill(5);
+            cluster.remove(cluster.world.machine("b-2"));
+            cluster.world.machine("b-1").kill();
+
+            assertGoesOnWithBatchesAt("b-2", cluster);
+
+            cluster.start(cluster.world.machine("b-1"));
+            cluster.awaitWhole();
+            cluster.assertExact();
+        }
+    }
+
+    @Test
+    void leavingNodesHoldTheSecondCopiesUntilTheirSuccessorsAreUp() {
+        Topology old = topology.withoutNodes(List.of("b-2", "c-2"));
+        Topology wanted = topology.withoutNodes(List.of("b-1", "c-1"));
+        try (Cluster cluster = new Cluster(5, old).startAll()) {
+            cluster.fill(5);
+            List<Machine> successors = List.of(cluster.world.addMachine("b-2", 1), cluster.world.addMachine("c-2", 2));
+            successors.forEach(Machine::boot);
+            cluster.operate(operations -> operations.replan(wanted));
+            cluster.start(cluster.world.machine("a-2"));
+            cluster.start(cluster.world.machine("b-1"));
+
+            assertGoesOnWithBatchesAt("a-2", cluster);
+
+            successors.forEach(machine -> cluster.start(machine, wanted));
+            cluster.awaitWhole();
+            cluster.assertExact();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaneStaysWithTheNeighbourThatAloneCanReadItsReceipts(boolean isTakenForDead) {
+        try (Cluster cluster = new Cluster(5, topology).startAll()) {
+            Machine leader = cluster.world.machine("a-1");
+            Machine neighbour = cluster.world.machine("a-2");
+            neighbour.kill();
+            cluster.world.runFor(10_000);
+            List<Long> stamps = saveNamedBatches(cluster);
+            cluster.world.runFor(5_000);
+            int partners = topology.siteOf(cluster.status().buffers().getFirst().partner());
+            neighbour.lose(leader);
+            cluster.world.machines(partners).forEach(neighbour::lose);
+            cluster.start(neighbour);
+            cluster.world.runFor(90_000);
+            if (isTakenForDead) {
+                leader.pause();
+                cluster.world.runFor(8_000);
+                leader.resume();
+                cluster.world.runFor(15_000);
+            }
+
+            assertThat(saveNamedBatches(cluster)).isEqualTo(stamps);
+        }
+    }
+
+    private static List<Long> saveNamedBatches(Cluster cluster) {
+        return cluster.call(
+                "a-1",
+                engine -> LongStream.rangeClosed(1, 4)
+                        .mapToObj(sequence -> engine.ingest()
+                                .save(new Ingest.Batch("feed", sequence, Edges.wrap(new long[] {sequence, 9})))
+                                .stamp())
+                        .toList());
+    }
+
+    private static void assertGoesOnWithBatchesAt(String node, Cluster cluster) {
+        cluster.world.runFor(20_000);
+        assertThat(cluster.status().state()).isEqualTo(Status.State.FRESH);
+        long repairs = cluster.count(Counter.SEGMENT_REPAIRS);
+        cluster.sendBatchesTo(node);
+        cluster.grow(3);
+        cluster.world.runFor(5_000);
+        cluster.assertExact();
+        assertThat(cluster.count(Counter.SEGMENT_REPAIRS))
+                .as("copies are not moved from one leaving node to another")
+                .isEqualTo(repairs);
     }
 
     private static void checkAtStart(Cluster cluster, Topology.Node self) {

@@ -67,8 +67,12 @@ final class Assignment {
                 .map(node -> new Load(node, new ArrayList<>()))
                 .toList();
         List<LaneId> leaderless = new ArrayList<>();
+        List<LaneId> wanted = new ArrayList<>();
         for (LaneId id : LaneId.all(state.record())) {
             String leader = id.leader(peers).filter(this::mayLead).orElse(null);
+            if (leader != null && needsThisNodesCopy(id, leader)) {
+                wanted.add(id);
+            }
             Optional<Load> here =
                     loads.stream().filter(load -> load.node.equals(leader)).findFirst();
             if (here.isPresent()) {
@@ -87,10 +91,9 @@ final class Assignment {
         if (!mayTakeOver) {
             return List.of();
         }
-        if (leaderless.isEmpty()) {
+        if (leaderless.isEmpty() && wanted.isEmpty()) {
             return mayRebalance && now - steadySinceMillis >= tuning.rebalanceMillis ? surplus(loads) : List.of();
         }
-        List<LaneId> wanted = new ArrayList<>();
         for (LaneId id : leaderless) {
             List<Load> candidates = leastLoadedFirst(loads);
             candidates.getFirst().lanes.add(id);
@@ -114,6 +117,17 @@ final class Assignment {
                 .isPresent();
     }
 
+    /** Whether a neighbour that leads the lane waits for receipts on this node's bookie, which it cannot reach. */
+    private boolean needsThisNodesCopy(LaneId id, String leader) {
+        return links.answersThroughRelay(leader)
+                && state.record().topology().siteOf(leader) == state.site()
+                && peers.report(leader).stream()
+                        .flatMap(report -> report.laneWaits().stream())
+                        .anyMatch(wait -> id.equals(new LaneId(wait.site(), wait.index()))
+                                && !wait.isLost()
+                                && wait.nodes().contains(state.self()));
+    }
+
     /** A node that is slow or stopping leads only while no fitter neighbour can. */
     private boolean mayLead(String node) {
         Fitness fitness = peers.fitness(node);
@@ -124,8 +138,13 @@ final class Assignment {
                                         canWrite(other) && peers.fitness(other).compareTo(fitness) < 0));
     }
 
+    /** A node that is leaving writes only while no neighbour that is staying can. */
     private boolean canWrite(String node) {
-        return !links.isStranded(node) && !state.record().isLeaving(node);
+        ClusterRecord record = state.record();
+        return !links.isStranded(node)
+                && (!record.isLeaving(node)
+                        || peers.liveNodes(record.topology().siteOf(node)).stream()
+                                .allMatch(other -> record.isLeaving(other) || links.isStranded(other)));
     }
 
     /** In a new cluster the first node up would take every lane, and later pause one under load to give it back. */
@@ -140,7 +159,11 @@ final class Assignment {
         List<Load> sorted = leastLoadedFirst(loads);
         List<LaneId> most = sorted.getLast().lanes;
         boolean uneven = most.size() - sorted.getFirst().lanes.size() >= 2;
-        return uneven && sorted.getFirst().node.equals(state.self()) ? List.of(most.getLast()) : List.of();
+        return uneven
+                        && !links.needsRelay(sorted.getLast().node)
+                        && sorted.getFirst().node.equals(state.self())
+                ? List.of(most.getLast())
+                : List.of();
     }
 
     private static List<Load> leastLoadedFirst(List<Load> loads) {

@@ -58,16 +58,13 @@ final class Bookies {
     /**
      * One bookie here, a <i>spare</i> on a second node here if there is one, and one at another site. Any of them can
      * tell where the log ends, so a death beside a restart stops nothing. It is empty if no other site is within reach.
+     * The partner is a node that is leaving only if no other site has one that is staying.
      *
      * @param suspects nodes that may have died unnoticed, and so get no spare
      */
     Optional<List<Copy>> best(List<String> suspects) {
-        List<Partner> partners = partnerSites().stream()
-                .filter(site -> links.isLinkUp(state.site(), site))
-                .flatMap(site -> partnerAt(site).stream())
-                .sorted(Comparator.comparing((Partner partner) -> links.needsRelay(partner.node))
-                        .thenComparingLong(partner -> links.suspectSinceMillis(partner.site)))
-                .toList();
+        List<Partner> staying = partners(false);
+        List<Partner> partners = staying.isEmpty() ? partners(true) : staying;
         return partners.stream().findFirst().map(partner -> {
             List<Copy> local = localCopies(suspects);
             List<Copy> first = standIn(local, partners).map(List::of).orElse(local);
@@ -84,6 +81,15 @@ final class Bookies {
                 .filter(partner -> !links.needsRelay(partner.node) && !links.isSlow(state.site(), partner.site))
                 .findFirst()
                 .map(partner -> copyAt(partner.node));
+    }
+
+    private List<Partner> partners(boolean isLeaving) {
+        return partnerSites().stream()
+                .filter(site -> links.isLinkUp(state.site(), site))
+                .flatMap(site -> partnerAt(site, isLeaving).stream())
+                .sorted(Comparator.comparing((Partner partner) -> links.needsRelay(partner.node))
+                        .thenComparingLong(partner -> links.suspectSinceMillis(partner.site)))
+                .toList();
     }
 
     boolean couldAddSpare(List<Copy> copies) {
@@ -169,6 +175,11 @@ final class Bookies {
         return peers.isAlive(node) && !links.needsRelay(node);
     }
 
+    /** Whether some of the nodes are running, but none can be asked. */
+    boolean areOnlyRelayed(List<String> nodes) {
+        return nodes.stream().noneMatch(this::isReachable) && !nodes.stream().allMatch(this::isDown);
+    }
+
     /** Whether every copy is on a live node that is staying, and has not restarted since the copy was checked. */
     boolean areIntact(List<Copy> copies) {
         return copies.stream()
@@ -194,9 +205,12 @@ final class Bookies {
                 : Optional.empty();
     }
 
-    /** Whether the node is leaving, or has been out of reach for so long that its copies should be made again elsewhere. */
+    /**
+     * Whether the node's copies should be made again elsewhere: it has long been out of reach, or it is leaving and there
+     * are nodes to take its place.
+     */
     boolean isGivenUp(String node) {
-        if (state.record().isLeaving(node)) {
+        if (isLeaving(node) && (isDown(node) || canDoWithoutLeavingNodes())) {
             return true;
         }
         // Ledger traffic is not relayed, so a copy behind a dead link is of no more use than one on a dead node.
@@ -209,6 +223,10 @@ final class Bookies {
         }
         long now = scheduler.monotonicMillis();
         return isGone(node) || now - deadSinceMillis.computeIfAbsent(node, _ -> now) >= tuning.replaceAfterMillis;
+    }
+
+    private boolean canDoWithoutLeavingNodes() {
+        return !isLeaving(localNode()) && !partners(false).isEmpty();
     }
 
     /** Asks the registry, because the end of a log rests on the answer and gossip may be out of date. */
@@ -238,7 +256,7 @@ final class Bookies {
         failedLocalMillis.values().removeIf(failedMillis -> now - failedMillis >= tuning.failureMemoryMillis);
         failedAgain.retainAll(failedLocalMillis.keySet());
         String first = localNode();
-        List<String> nodes = new ArrayList<>(usable(state.site()));
+        List<String> nodes = new ArrayList<>(usable(state.site(), false));
         Collections.rotate(nodes, -nodes.indexOf(first));
         Stream<Copy> spares = nodes.stream()
                 .filter(node -> !node.equals(first) && isReachable(node) && !suspects.contains(node))
@@ -254,19 +272,19 @@ final class Bookies {
      * one, in case the local bookie is at fault unnoticed.
      */
     private String localNode() {
-        List<String> sound = usable(state.site()).stream()
+        List<String> sound = usable(state.site(), false).stream()
                 .filter(node -> !failedLocalMillis.containsKey(copyAt(node)))
                 .toList();
-        List<String> nodes = sound.isEmpty() ? usable(state.site()) : sound;
+        List<String> nodes = sound.isEmpty() ? usable(state.site(), false) : sound;
         return nodes.isEmpty()
                 ? state.self()
                 : nodes.get((Math.max(0, nodes.indexOf(state.self())) + failures.failures() / 2) % nodes.size());
     }
 
     /** Writers spread over the partner's nodes by their own position, and avoid the one that failed last. */
-    private Optional<Partner> partnerAt(int site) {
+    private Optional<Partner> partnerAt(int site, boolean isLeaving) {
         // Time passes even within a turn, so a second look might find none of them alive.
-        List<String> nodes = new ArrayList<>(usable(site));
+        List<String> nodes = new ArrayList<>(usable(site, isLeaving));
         if (nodes.isEmpty()) {
             return Optional.empty();
         }
@@ -277,8 +295,8 @@ final class Bookies {
     }
 
     /** The site's live nodes with disk space. Those that are hard to reach or about to stop are left out, unless that would leave none. */
-    private List<String> usable(int site) {
-        return avoiding(avoiding(withRoom(site), links::isHardToReach), this::isStopping);
+    private List<String> usable(int site, boolean isLeaving) {
+        return avoiding(avoiding(withRoom(site, isLeaving), links::isHardToReach), this::isStopping);
     }
 
     private static List<String> avoiding(List<String> nodes, Predicate<String> isWorse) {
@@ -290,9 +308,9 @@ final class Bookies {
         return !node.equals(state.self()) && peers.fitness(node) == Fitness.STOPPING;
     }
 
-    private List<String> withRoom(int site) {
+    private List<String> withRoom(int site, boolean isLeaving) {
         return peers.liveNodes(site).stream()
-                .filter(node -> !state.record().isLeaving(node))
+                .filter(node -> isLeaving(node) == isLeaving)
                 .filter(node -> peers.report(node)
                         .filter(report -> report.diskFreeBytes() >= tuning.minFreeBytes)
                         .isPresent())

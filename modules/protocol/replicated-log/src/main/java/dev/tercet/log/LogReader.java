@@ -123,7 +123,7 @@ public final class LogReader {
     /** Those that are down and may return, of the nodes that hold the next record. */
     public List<String> absentNodes() {
         return current().nodes().stream()
-                .filter(node -> bookies.isDown(node) && !bookies.isGone(node))
+                .filter(node -> !bookies.isReachable(node) && !bookies.isGone(node))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package dev.tercet.store;
 
+import dev.tercet.platform.Signal;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -22,6 +23,7 @@ final class Comparer {
     private static final int REMEMBERED_ROUNDS = 3;
 
     private final Scheduler scheduler;
+    private final Signal wasDoubted;
     private final StoreTuning tuning;
     private final OtherReplicas others;
     private final Part part;
@@ -36,6 +38,7 @@ final class Comparer {
 
     Comparer(Platform platform, OtherReplicas others, Part part) {
         this.scheduler = platform.scheduler();
+        this.wasDoubted = new Signal(scheduler);
         this.tuning = platform.tuning().store();
         this.others = others;
         this.part = part;
@@ -69,7 +72,7 @@ final class Comparer {
     /** An error stays in a running checksum, so it is enough that the replica that is behind asks the one that is ahead. */
     void run() {
         while (true) {
-            scheduler.sleep(tuning.compareMillis);
+            wasDoubted.await(() -> doubted != null && !disagrees(), tuning.compareMillis);
             Calls.Checksum toConfirm = doubted;
             doubted = null;
             for (String node : others.nodes()) {
@@ -100,6 +103,7 @@ final class Comparer {
         Map.Entry<Long, Long> own = other.epoch() <= through ? checksums.floorEntry(other.epoch()) : null;
         if (own != null && own.getValue() != other.checksum()) {
             doubted = new Calls.Checksum(part, other.epoch(), own.getValue());
+            wasDoubted.fire();
             return true;
         }
         return false;
