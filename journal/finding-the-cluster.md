@@ -23,15 +23,23 @@ Empty machines whose file names only each other are in exactly the state of a fi
 
 | Option | Why not, or why |
 |---|---|
-| Found only on an explicit order | It is the only complete answer, but every deployment that follows the released manual would stop coming up. |
+| Found only on an explicit order | Chosen, at the second attempt. It is the only complete answer. It was rejected at first because a new deployment then takes one more step. |
+| An option, `--join`, that forbids founding | Built first, and removed. It protected only those who remembered to add it. |
+| An option that allows founding | It stays in the service's definition, and then protects nobody. |
+| A mark outside the data volume | A container has no such place, and a new machine has no mark. |
 | Put the cluster's name in the file | A file without the name must still found a cluster, so it protects no more than a flag, and older nodes refuse unknown fields. |
 | Give silent nodes some seconds, and then found | A slow boot would decide whether data is lost. |
-| Found only when every node of the file says that it is empty and knows of no cluster | Chosen. One node with data, or one that does not answer, is enough to prevent it. |
+| Found only when every node of the file says that it is empty and knows of no cluster | Chosen too. One node with data, or one that does not answer, is enough to prevent it. |
 
-Two things cover what is left. `--join` tells a node that the cluster exists. And `replan` asks each new node whose it is: a cluster that consists of new nodes only and has no edge is disbanded, and any other makes the replan fail.
+The order, `tercet found`, is a lock on a file in one node's data folder. A file by itself could be left under a mount point, and come to light years later when the volume fails to mount. A lock ends with its process.
+
+A file whose nodes are all on loopback is a trial, and local clusters and many scripts start those without any order. It counts as its own order until a node has joined and left a mark beside it. One machine has one file system, so the mark works there.
+
+An order can still be mistaken, and a trial can be given a new file. So `replan` asks each new node whose it is: a cluster that consists of new nodes only and has no edge is disbanded, and any other makes the replan fail.
 Disbanding counts the edges, closes every node to clients, waits until no acknowledgement can follow, and counts again. The folders are set aside, and not deleted.
+A node says for 1.5 s that it is founding before it does, and `replan` waits for such nodes. So it either invites all of them in time, or finds their cluster finished.
 
 ## What it costs
 
-A first start needs every node of the file, and takes at least 1.5 s, so that a cluster which misses the node can call it. Without `--join`, a cluster all of whose folders are empty at once is still founded anew. Its real folders are then untouched, and work again once they are mounted.
+A first start needs every node of the file and one more command, and takes 1.5 s longer. A trial on loopback is still founded anew if all its folders are empty and its file has a new name or has lost its mark.
 Nodes of format 9 neither ask nor answer, so a cluster has none of this until they are upgraded.

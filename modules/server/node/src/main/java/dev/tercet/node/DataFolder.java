@@ -14,6 +14,7 @@ import java.util.List;
 
 /** A node's folder, which only its user may enter, locked against a second process for as long as this one lives. */
 public final class DataFolder implements AutoCloseable {
+    private static final String LOCK = "lock";
     private static final String FILES = "files";
     private static final String STORAGE = "storage";
     private static final String STANDING = "standing";
@@ -25,11 +26,19 @@ public final class DataFolder implements AutoCloseable {
     public DataFolder(Path root) throws IOException {
         this.root = Files.createDirectories(root);
         Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
-        this.lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        this.lock = FileChannel.open(root.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
             lock.close();
             throw new TercetException(ErrorCode.CONFLICT, root + " is in use by another process");
         }
+    }
+
+    static boolean hasBeenOpened(Path root) {
+        return Files.exists(root.resolve(LOCK));
+    }
+
+    static boolean hasJoined(Path root) {
+        return Files.exists(root.resolve(STANDING).resolve(Roster.PATH));
     }
 
     /** ZooKeeper's and BookKeeper's. */

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds a starting node's cluster, and decides whether there is none. Until the node has joined, it asks every node that
- * it knows of for its {@link Roster}, and goes by the newest. An empty cluster is founded only once every node of the
- * file has said that it is empty too, and knows of no cluster. See journal/finding-the-cluster.md. Thread-safe.
+ * it knows of for its {@link Roster}, and goes by the newest. An empty cluster is founded only on a {@link
+ * FoundingOrder}, and once every node of the file has said that it is empty too, and knows of no cluster. Thread-safe.
  */
 final class Discovery implements Bearings, AutoCloseable {
     /**
@@ -35,11 +36,15 @@ final class Discovery implements Bearings, AutoCloseable {
      *
      * @param cluster the one that the node's files belong to, if any
      * @param isBlank whether the node has no files, and has heard of no cluster
+     * @param hasOrder whether it is blank, and has been told to found a cluster
+     * @param isFounding whether it has set about that, and has yet to join what it founds
      * @param roster only that of its own cluster, so that no rumour outlives a cluster
      */
     record Card(
             @Nullable Long cluster,
             boolean isBlank,
+            boolean hasOrder,
+            boolean isFounding,
             @Nullable Roster roster) {}
 
     /** Names the roster that the caller has. One that is no newer is left out of the reply. */
@@ -60,14 +65,17 @@ final class Discovery implements Bearings, AutoCloseable {
     private static final long POLL_MILLIS = 200;
     /** Every 10 s. */
     private static final int LOG_ROUNDS = 50;
-    /** Time for a cluster that misses this node to call it, although the file names none of that cluster's nodes. */
+    /**
+     * A node says for this long that it is founding before it does. So a cluster that misses it has time to call, and an
+     * invitation from one that has just found it idle does not come too late.
+     */
     private static final Duration LISTENING = Duration.ofMillis(3 * INVITE_MILLIS);
 
     private final Network network;
     private final Topology file;
     private final String self;
-    private final boolean onlyJoins;
-    private final Stopwatch listened = Stopwatch.createStarted();
+    private final BooleanSupplier hasOrder;
+    private final Stopwatch sinceFoundingBegan = Stopwatch.createUnstarted();
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("discovery").daemon().factory());
     private final CompletableFuture<Void> hasRoster = new CompletableFuture<>();
@@ -82,12 +90,12 @@ final class Discovery implements Bearings, AutoCloseable {
     private int rounds;
 
     /** @param cluster the one that the node's files belong to, if any */
-    Discovery(Network network, Topology file, String self, @Nullable Long cluster, boolean onlyJoins) {
+    Discovery(Network network, Topology file, String self, @Nullable Long cluster, BooleanSupplier hasOrder) {
         this.network = network;
         this.file = file;
         this.self = self;
         this.cluster = cluster;
-        this.onlyJoins = onlyJoins;
+        this.hasOrder = hasOrder;
         listeners.add(network::learn);
     }
 
@@ -95,7 +103,9 @@ final class Discovery implements Bearings, AutoCloseable {
     void start() throws InterruptedException, ExecutionException {
         network.serve(MEET, known -> {
             Card own = card();
-            return known.covers(own.roster) ? new Card(own.cluster, own.isBlank, null) : own;
+            return known.covers(own.roster)
+                    ? new Card(own.cluster, own.isBlank, own.hasOrder, own.isFounding, null)
+                    : own;
         });
         network.serve(INVITE, theirs -> {
             hear(theirs);
@@ -115,13 +125,18 @@ final class Discovery implements Bearings, AutoCloseable {
                         : network.call(node, INVITE, own, CALL_MILLIS).thenApply(_ -> card));
     }
 
-    private synchronized CompletableFuture<Card> meet(String node) {
+    synchronized CompletableFuture<Card> meet(String node) {
         Known known = roster == null ? new Known(0, Registry.ABSENT) : new Known(roster.cluster(), roster.version());
         return network.call(node, MEET, known, CALL_MILLIS);
     }
 
     synchronized Card card() {
-        return new Card(cluster, cluster == null && roster == null && !onlyJoins, cluster == null ? null : roster);
+        if (cluster != null) {
+            return new Card(cluster, false, false, false, roster);
+        }
+        boolean isFounding = sinceFoundingBegan.isRunning()
+                && (roster == null || roster.topology().nodeNames().equals(file.nodeNames()));
+        return new Card(null, roster == null, roster == null && hasOrder.getAsBoolean(), isFounding, null);
     }
 
     /** Goes by this roster from now on, if it is newer and not another cluster's. */
@@ -158,6 +173,9 @@ final class Discovery implements Bearings, AutoCloseable {
         if (++rounds % LOG_ROUNDS == 0 && cluster == null) {
             explainWait();
         }
+        if (!sinceFoundingBegan.isRunning() && areAllSetToFound()) {
+            sinceFoundingBegan.start();
+        }
         // With a roster, a node only looks out for a newer one.
         if (roster == null || rounds % 5 == 1) {
             Stream.concat(file.nodeNames().stream(), topology().nodeNames().stream())
@@ -186,12 +204,16 @@ final class Discovery implements Bearings, AutoCloseable {
         if (roster != null) {
             LOG.info(
                     "{} is empty, and waits to join the cluster whose voters are {}. To found another in its place, stop"
-                            + " all of its nodes and this one, and start them on empty folders",
+                            + " all of its nodes and this one, start them on empty folders, and run `tercet found`",
                     self,
                     roster.topology().voters());
-        } else if (onlyJoins) {
-            LOG.warn("{} is empty, and has heard of no cluster to join. Is its data folder mounted?", self);
-        } else if (!mayFound()) {
+        } else if (!isOrdered()) {
+            LOG.warn(
+                    "{} is empty, and has heard of no cluster. If it should have data, stop it, and mount or restore its"
+                            + " folder. If it is new to a cluster, run `tercet replan`. To begin a new, empty cluster, run"
+                            + " `tercet found --data DIR` on one node",
+                    self);
+        } else if (!areAllSetToFound()) {
             LOG.warn(
                     "{} is empty, and founds a cluster only once every node of the file is up and empty too. It has not"
                             + " heard from {}, and {} have data or wait for a cluster. If this node should have data,"
@@ -228,9 +250,15 @@ final class Discovery implements Bearings, AutoCloseable {
     @Override
     public synchronized boolean mayFound() {
         return cluster != null
-                || (card().isBlank
-                        && others().allMatch(this::isBlank)
-                        && listened.elapsed().compareTo(LISTENING) >= 0);
+                || (areAllSetToFound() && sinceFoundingBegan.elapsed().compareTo(LISTENING) >= 0);
+    }
+
+    private boolean areAllSetToFound() {
+        return card().isBlank && others().allMatch(this::isBlank) && isOrdered();
+    }
+
+    private boolean isOrdered() {
+        return card().hasOrder || answers.values().stream().anyMatch(Card::hasOrder);
     }
 
     /** Returns once the registry has a cluster's record, or this node may write the first. */

@@ -25,8 +25,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Checks who answers for the nodes of a new configuration, before it is adopted. Empty machines whose file names only each
- * other cannot tell that they are meant for a running cluster, and found one of their own. If that is still empty, it is
+ * Checks who answers for the nodes of a new configuration, before it is adopted. They may have founded a cluster
+ * of their own, in a trial with a new file or on a mistaken {@link FoundingOrder}. If that is still empty, it is
  * disbanded, and its nodes join this one. Otherwise the change is refused.
  */
 final class Newcomers {
@@ -133,7 +133,12 @@ final class Newcomers {
         engine.operations().preview(new Replan(wanted, false, false, null));
         network.learn(
                 wanted.withAddressesOf(engine.membership().state().record().topology()));
-        Map<String, Card> strangers = strangersAmong(absent);
+        awaitFounders(absent);
+        Map<String, Card> strangers = cardsOf(absent, discovery::invite);
+        strangers
+                .values()
+                .removeIf(card -> card.cluster() == null
+                        || card.cluster().equals(discovery.card().cluster()));
         if (!strangers.isEmpty()) {
             try {
                 disband(strangers);
@@ -148,22 +153,30 @@ final class Newcomers {
         }
     }
 
-    private Map<String, Card> strangersAmong(List<String> nodes) {
+    /** A node that is founding can be neither invited nor disbanded. */
+    private void awaitFounders(List<String> nodes) {
+        long deadlineMillis = scheduler.monotonicMillis() + CALL_MILLIS;
+        while (cardsOf(nodes, discovery::meet).values().stream().anyMatch(Card::isFounding)) {
+            if (scheduler.monotonicMillis() >= deadlineMillis) {
+                throw new TercetException(
+                        ErrorCode.NOT_READY, "the nodes " + nodes + " are founding a cluster of their own; try again");
+            }
+            scheduler.sleep(Discovery.INVITE_MILLIS);
+        }
+    }
+
+    private Map<String, Card> cardsOf(List<String> nodes, Function<String, CompletableFuture<Card>> ask) {
         Map<String, CompletableFuture<Card>> calls = new TreeMap<>();
-        nodes.forEach(node -> calls.put(node, discovery.invite(node)));
-        Map<String, Card> strangers = new TreeMap<>();
+        nodes.forEach(node -> calls.put(node, ask.apply(node)));
+        Map<String, Card> cards = new TreeMap<>();
         calls.forEach((node, call) -> {
             try {
-                Card card = scheduler.await(call);
-                if (card.cluster() != null
-                        && !card.cluster().equals(discovery.card().cluster())) {
-                    strangers.put(node, card);
-                }
+                cards.put(node, scheduler.await(call));
             } catch (TercetException down) {
                 // The voters go on calling it.
             }
         });
-        return strangers;
+        return cards;
     }
 
     private void disband(Map<String, Card> strangers) {

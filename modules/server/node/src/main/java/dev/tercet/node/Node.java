@@ -58,6 +58,7 @@ public final class Node {
     private final Topology topology;
     private final Topology.Node self;
     private final Secrets secrets;
+    private final FoundingOrder order;
     private Bridge bridge;
     /** The cluster that this node is to join, since the one that it had founded has been disbanded. */
     private volatile @Nullable Roster successor;
@@ -74,6 +75,7 @@ public final class Node {
         requireHeapForStatedParts(topology, options.name(), Runtime.getRuntime().maxMemory());
         this.secrets = Secrets.load(options.secrets(), options.name());
         Secrets.requireOutside(options.secrets(), options.data());
+        this.order = new FoundingOrder(options.data(), options.config(), topology);
         this.bridge = newBridge();
         if (options.listenAll()) {
             Listening.everywhere();
@@ -229,7 +231,7 @@ public final class Node {
             // over.
             warmUp.get();
         }
-        Discovery discovery = new Discovery(network, topology, self.name(), cluster.orElse(null), options.onlyJoins());
+        Discovery discovery = new Discovery(network, topology, self.name(), cluster.orElse(null), order::isGiven);
         discovery.hear(cluster.isPresent() ? Roster.load(standing).orElse(null) : successor);
         successor = null;
         discovery.start();
@@ -238,6 +240,7 @@ public final class Node {
 
     private void welcomeOthers(
             Platform platform, HostNetwork network, Engine engine, Discovery discovery, Disk standing) {
+        platform.scheduler().offload(order::useUp);
         new RosterKeeper(platform, engine.membership(), engine.cluster(), discovery, standing).start();
         Newcomers newcomers = new Newcomers(platform, network, engine, discovery);
         bridge.vetWith((wanted, isDryRun) -> {

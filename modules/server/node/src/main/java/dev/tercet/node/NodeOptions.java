@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
  * The command line of one node. Whatever was not given is null, or 0 for numbers.
  *
  * @param config the topology, as JSON
- * @param onlyJoins never found an empty cluster
  * @param insecure listen beyond loopback even without certificates
  * @param listenAll listen on every address, and not only on the node's host in the topology
  * @param secrets holds {@code token.pub}, and for TLS {@code ca.pem}, {@code NAME.pem} and {@code NAME.key}
@@ -22,7 +21,6 @@ public record NodeOptions(
         Path config,
         String name,
         Path data,
-        boolean onlyJoins,
         boolean insecure,
         boolean listenAll,
         @Nullable Path secrets,

@@ -17,7 +17,7 @@ import java.util.Optional;
  * @param version of a record of the cluster that had this topology
  */
 record Roster(long cluster, int version, Topology topology) {
-    private static final String PATH = "nodes";
+    static final String PATH = "nodes";
 
     /** Empty if it is missing or damaged. The other nodes have theirs. */
     static Optional<Roster> load(Disk disk) {

@@ -45,8 +45,8 @@ class DiscoveryTest {
 
     @Test
     void emptyNodesFoundAClusterOnlyOnceAllHaveAnswered() throws Exception {
-        Discovery first = node(0, null, false);
-        Discovery second = node(1, null, false);
+        Discovery first = node(0, null, true);
+        Discovery second = node(1, null, true);
         first.start();
         assertItFoundsNothing(first);
 
@@ -56,7 +56,7 @@ class DiscoveryTest {
 
     @Test
     void anEmptyNodeLeavesTheFoundingToOneThatHasBeenRestored() throws Exception {
-        Discovery empty = node(0, null, false);
+        Discovery empty = node(0, null, true);
         Discovery restored = node(1, CLUSTER, false);
         restored.start();
         empty.start();
@@ -66,14 +66,30 @@ class DiscoveryTest {
     }
 
     @Test
-    void oneNodeThatOnlyJoinsKeepsAllFromFounding() throws Exception {
-        Discovery plain = node(0, null, false);
-        Discovery joining = node(1, null, true);
-        joining.start();
-        plain.start();
+    void withoutAnOrderEmptyNodesFoundNothing() throws Exception {
+        Discovery first = node(0, null, false);
+        Discovery second = node(1, null, false);
+        second.start();
+        first.start();
 
+        assertItFoundsNothing(first);
+        assertThat(second.mayFound()).isFalse();
+    }
+
+    @Test
+    void oneOrderDoesForAllAndEachSaysThatItIsFoundingBeforeItDoes() throws Exception {
+        Discovery plain = node(0, null, false);
+        plain.start();
         assertItFoundsNothing(plain);
-        assertThat(joining.mayFound()).isFalse();
+
+        node(1, null, true).start();
+
+        await(() -> plain.card().isFounding());
+        await(plain::mayFound);
+        plain.hear(new Roster(CLUSTER, 0, file));
+        assertThat(plain.card().isFounding()).isTrue();
+        plain.vouchFor(new Roster(CLUSTER, 0, file));
+        assertThat(plain.card().isFounding()).isFalse();
     }
 
     @Test
@@ -105,11 +121,11 @@ class DiscoveryTest {
         assertThat(Roster.load(disk)).isEmpty();
     }
 
-    private Discovery node(int index, Long cluster, boolean onlyJoins) throws Exception {
+    private Discovery node(int index, Long cluster, boolean hasOrder) throws Exception {
         String name = file.nodeNames().get(index);
         HostScheduler scheduler = new HostScheduler(() -> 0);
         HostNetwork network = HostNetwork.listen(scheduler, file, name, Optional.empty(), null);
-        Discovery discovery = new Discovery(network, file, name, cluster, onlyJoins);
+        Discovery discovery = new Discovery(network, file, name, cluster, () -> hasOrder);
         opened.addAll(List.of(network, scheduler, discovery));
         return discovery;
     }

@@ -61,6 +61,6 @@ class NodeTest {
         Path config =
                 Files.writeString(folder.resolve("cluster.json"), example.replace("oslo-1.example.net", osloHost));
         Node.run(new NodeOptions(
-                config, name, folder.resolve("data"), false, false, false, null, httpHost, 0, 0, null, null, 0));
+                config, name, folder.resolve("data"), false, false, null, httpHost, 0, 0, null, null, 0));
     }
 }

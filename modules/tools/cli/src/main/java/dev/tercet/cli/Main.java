@@ -11,6 +11,7 @@ import picocli.CommandLine.HelpCommand;
             DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            FoundCommand.class,
             IngestCommand.class,
             BatchCommand.class,
             KafkaCommand.class,

@@ -24,16 +24,6 @@ final class NodeCommand implements Callable<Void> {
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Where it keeps its data.")
     private Path data;
 
-    // Empty machines whose file names only each other cannot tell a first start from a mistake, such as volumes that
-    // are
-    // not mounted. This tells them. It is off because a cluster's first start must do without it, so turn it on after
-    // that
-    // (journal/finding-the-cluster.md).
-    @Option(
-            names = "--join",
-            description = "Never found an empty cluster. Give it to every node once the cluster exists.")
-    private boolean onlyJoins;
-
     // Secrets give the node tokens and TLS; without them, everybody who can reach it is an operator. There is no
     // default because the operator must make them first, so give them to every production node. The gain is safety,
     // which was not measured; journal/security.md has the cost of checking a token, 420 µs the first time.
@@ -100,7 +90,6 @@ final class NodeCommand implements Callable<Void> {
                 config,
                 name,
                 data,
-                onlyJoins,
                 insecure,
                 listenAll,
                 secrets,

@@ -18,11 +18,13 @@ class FoundingTest {
     private Path folder;
 
     private Machines machines;
+    private Path first;
 
     @BeforeEach
     void found() throws Exception {
         machines = new Machines(folder);
-        machines.start(machines.file(11, 21, 31), 11, 21, 31);
+        first = machines.file(11, 21, 31);
+        machines.start(first, 11, 21, 31);
         settle(11);
         ingest(11, CLIQUE);
     }
@@ -54,6 +56,71 @@ class FoundingTest {
         assertThat(machines.tercet(11, "replan", "--config", next).exitsWith(2).err())
                 .contains("another cluster", "it has 3 edges");
         assertThat(edgesAt(12)).isEqualTo(3);
+    }
+
+    @Test
+    void nodesWhoseVolumesAreAllMissingFoundAClusterOnlyOnAnOrder() throws Exception {
+        assertThat(machines.tercet(11, "found", "--data", machines.data(11))
+                        .exitsWith(2)
+                        .err())
+                .contains("belongs to a cluster already");
+        machines.kill(11, 21, 31);
+        for (int node : new int[] {11, 21, 31}) {
+            Files.move(machines.data(node), folder.resolve("unmounted-" + node));
+        }
+        machines.reboot();
+
+        machines.start(first, 11, 21, 31);
+
+        for (int node : new int[] {11, 21, 31}) {
+            machines.process(node).awaitLog("is empty, and has heard of no cluster");
+        }
+        machines.tercet(21, "found", "--data", machines.data(21)).exitsWith(0);
+        settle(11);
+        assertThat(edgesAt(11)).isZero();
+    }
+
+    @Test
+    void aReplanWaitsForNewMachinesThatAreFounding() throws Exception {
+        Path next = machines.file(12, 22, 32);
+        machines.start(next, 12, 22, 32);
+        machines.process(12).awaitLog("starts without a leader");
+
+        machines.tercet(11, "replan", "--config", next, "--timeout", "300s").exitsWith(0);
+
+        settle(12);
+        assertThat(edgesAt(12)).isEqualTo(CLIQUE.edges());
+    }
+
+    @Test
+    void newMachinesThatHaveAcknowledgedAnErasureAreNotTakenOver() throws Exception {
+        Path next = machines.file(12, 22, 32);
+        machines.start(next, 12, 22, 32);
+        settle(12);
+        machines.tercet(12, "erase", "4790000001").exitsWith(0);
+
+        assertThat(machines.tercet(11, "replan", "--config", next).exitsWith(2).err())
+                .contains("another cluster", "it has erasures");
+    }
+
+    @Test
+    void aReplanDoesNotAskWhoHasTheAddressesThatTheMachinesHaveLeft(@TempDir Path elsewhere) throws Exception {
+        machines.kill(11, 21, 31);
+        machines.move();
+        Path next = machines.file(11, 21, 31);
+        try (Machines strangers = new Machines(elsewhere)) {
+            strangers.start(strangers.file(11, 21, 31), 11, 21, 31);
+            machines.start(next, 11, 21, 31);
+            for (int node : new int[] {11, 21, 31}) {
+                strangers.process(node).awaitLog("has joined the cluster");
+                machines.process(node).awaitLog("has joined the cluster");
+            }
+
+            machines.tercet(11, "replan", "--config", next).exitsWith(0);
+        }
+
+        settle(11);
+        assertThat(edgesAt(11)).isEqualTo(CLIQUE.edges());
     }
 
     @Test

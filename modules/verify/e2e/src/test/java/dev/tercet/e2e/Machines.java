@@ -22,9 +22,22 @@ final class Machines implements AutoCloseable {
 
     private final Path folder;
     private final Map<Integer, Program> running = new HashMap<>();
+    private Path memory;
+    private boolean hasMoved;
 
     Machines(Path folder) {
         this.folder = folder;
+        this.memory = folder;
+    }
+
+    /** From now on, every node has another address. */
+    void move() {
+        hasMoved = true;
+    }
+
+    /** The voters forget what they keep in their machines' memory. */
+    void reboot() throws IOException {
+        memory = Files.createTempDirectory(folder, "memory");
     }
 
     /** Writes a file that has just these nodes. */
@@ -47,9 +60,9 @@ final class Machines implements AutoCloseable {
     }
 
     /** Local clusters leave 127.251 to 127.254 free, and the process's id keeps tests that run side by side apart. */
-    private static String host(int node) {
+    private String host(int node) {
         long pid = ProcessHandle.current().pid();
-        return "127." + (251 + pid / 256 % 4) + "." + pid % 256 + "." + node;
+        return "127." + (251 + pid / 256 % 4) + "." + pid % 256 + "." + (hasMoved ? 100 + node : node);
     }
 
     Path data(int node) {
@@ -62,7 +75,7 @@ final class Machines implements AutoCloseable {
                     node,
                     Program.tercet(
                             folder,
-                            Map.of("JAVA_TOOL_OPTIONS", "-Dtercet.memoryFolder=" + folder),
+                            Map.of("JAVA_TOOL_OPTIONS", "-Dtercet.memoryFolder=" + memory),
                             "node",
                             "--config=" + file,
                             "--name=" + name(node),
