@@ -309,7 +309,9 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
             failedLedger = present.ledger();
             bookies.reportFailure(present.copies(), appender.laggards());
         }
-        boolean old = scheduler.monotonicMillis() - openedMillis >= rollMillis();
+        // Beside a bookie that is about to be found slow, a roll would choose it again, and wait for it a second time.
+        long delayMillis = appender.isSlow(bookies.timeoutMillis() / 2) ? bookies.timeoutMillis() : 0;
+        boolean old = scheduler.monotonicMillis() - openedMillis >= rollMillis() + delayMillis;
         boolean large = present.offsetBytes() - catalog.open().getFirst().offsetBytes() >= rolling.afterBytes();
         boolean suspect = failedLedger == present.ledger() || !bookies.areIntact(present.copies());
         if (appender.isBroken()
