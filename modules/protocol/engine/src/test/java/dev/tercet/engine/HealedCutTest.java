@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.Copies;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;

@@ -175,9 +175,8 @@ final class Bookies {
         return peers.isAlive(node) && !links.needsRelay(node);
     }
 
-    /** Whether some of the nodes are running, but none can be asked. */
-    boolean areOnlyRelayed(List<String> nodes) {
-        return nodes.stream().noneMatch(this::isReachable) && !nodes.stream().allMatch(this::isDown);
+    boolean isRelayed(String node) {
+        return !isDown(node) && !isReachable(node);
     }
 
     /** Whether every copy is on a live node that is staying, and has not restarted since the copy was checked. */

@@ -128,7 +128,8 @@ final class SegmentReader {
                             ErrorCode.NOT_FOUND, nodes + " have lost entry " + entryId + " of ledger " + ledger);
                 }
                 Collections.rotate(nodes, -1);
-                if (timeout.failures() == ATTEMPTS_PER_COPY * nodes.size() || bookies.areOnlyRelayed(nodes)) {
+                if (timeout.failures() == ATTEMPTS_PER_COPY * nodes.size()
+                        || (timeout.failures() == nodes.size() && nodes.stream().anyMatch(bookies::isRelayed))) {
                     throw lacks ? new TercetException(ErrorCode.NO_REPLY, failed.getMessage()) : failed;
                 }
             }

@@ -176,10 +176,12 @@ final class Tail {
         }
     }
 
-    /** The nodes that are down, once no running bookie has anything left to say. */
+    /** The nodes that are down, once no running bookie has anything left to say. Until then, those that cannot be asked. */
     private List<String> neededNodes() {
         List<String> silent = silentNodes();
-        return silent.stream().allMatch(bookies::isDown) ? silent : List.of();
+        return silent.stream().allMatch(bookies::isDown)
+                ? silent
+                : silent.stream().filter(bookies::isRelayed).toList();
     }
 
     private boolean hasEnded() {

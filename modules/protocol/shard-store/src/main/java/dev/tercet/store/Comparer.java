@@ -1,9 +1,9 @@
 package dev.tercet.store;
 
-import dev.tercet.platform.Signal;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.StoreTuning;
 import java.util.Map;
 import java.util.TreeMap;
