@@ -21,4 +21,4 @@ while its share of the link is 37 kB/s. It gains ground only as the test's graph
 
 **Not solved.** A load that adds to the logs faster than that share, for good, can still keep a move from ending. Status then shows how far behind T each new replica is.
 
-**Test.** `SlowMoveTest.redundancyReturnsAfterARetirementUnderLoad`. `alsoIfTheGraphNeverFillsUp` is expected to fail.
+**Test.** `SlowMoveTest.redundancyReturnsAfterARetirementUnderLoad`. `alsoIfTheGraphNeverFillsUp` is expected to fail. It allows 120 s, and takes 25 s under a light load.

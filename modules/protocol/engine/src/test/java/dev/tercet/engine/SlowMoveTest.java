@@ -142,7 +142,7 @@ class SlowMoveTest {
     @Test
     @KnownBug(page = "moves-with-nothing-left", failsWith = "redundant under load")
     void alsoIfTheGraphNeverFillsUp() {
-        start(4, 1, 24);
+        start(4, 1, 8);
         world.machines(duty).forEach(Machine::wipe);
         world.runFor(10_000);
         cluster.operate(operations -> operations.retire(cluster.topology.siteName(duty)));
@@ -151,7 +151,7 @@ class SlowMoveTest {
         Random random = new Random(1);
         for (int second = 0; second < 120 && !cluster.status().redundant(); second++) {
             Edges records = Edges.wrap(
-                    random.longs(8_000, 100_000_000_000L, 500_000_000_000L).toArray());
+                    random.longs(24_000, 100_000_000_000L, 500_000_000_000L).toArray());
             var _ = world.machine("a-1").start(() -> ingest.save(new Ingest.Batch(null, 0, records)));
             world.runFor(1_000);
         }

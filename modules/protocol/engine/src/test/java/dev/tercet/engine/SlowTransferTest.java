@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -56,13 +57,21 @@ class SlowTransferTest {
             cluster.operate(operations -> operations.reassign(Map.of("a,a,a", taker)));
             cluster.await(
                     status -> {
-                        assertThat(status.now() - status.watermark())
-                                .as("the age of T")
-                                .isLessThan(15_000);
+                        assertFresh(status);
                         return cluster.record().newestRules().assignment().settledAt() > 0
                                 && status.moves().stream().allMatch(move -> move.from() == null);
                     },
                     2 * batches * millisPerBatch);
+
+            // The last steps have only been ordered so far.
+            for (int second = 0; second < 40; second++) {
+                cluster.world.runFor(1_000);
+                assertFresh(cluster.status());
+            }
         }
+    }
+
+    private static void assertFresh(Status status) {
+        assertThat(status.now() - status.watermark()).as("the age of T").isLessThan(15_000);
     }
 }
