@@ -18,6 +18,6 @@ Refusing a long rewind was no cure, since it would leave a site unable to count 
 **A smaller excess is by design.** Another seed passed the budget by 3%, with no rewind. In 30 more seeds, the only such excess was 1.7%: the deltas had passed their share, and the caches had not yet given way.
 A replica checks the memory only after each epoch, so each may pass its share by one epoch's changes. On a node of 1 MB that is a few percent.
 
-**Test.** `RewriteTest.aLongRewindStaysWithinTheBudget` and `aSpillLeavesThePermanentRecordAlone`. In one trial every rewind was made to spill, and 48 seeds of the simulation passed, with 603 spills.
+**Test.** `RewriteTest.aLongRewindStaysWithinTheBudget` and `aSpillLeavesThePermanentRecordAlone`. `aLongRewindStaysWithinTheBudgetOnADiskWithoutRoomToSpare` shows what is left. In one trial every rewind was made to spill, and 48 seeds of the simulation passed, with 603 spills.
 
 **Cost.** A long rewind and the way back wait for each spill, which rewrites one shard's file. A spilled shard takes twice its disk space meanwhile.

@@ -78,6 +78,22 @@ class DenseGroupsTest {
         assertThat(groups.rings()).hasSizeGreaterThan(30);
     }
 
+    @Test
+    void aLargeRingIsNotSearchedOneTriangleAtATime() {
+        long[] members = LongStream.range(0, 300).toArray();
+        long triangles = 300 * 299 * 298 / 6;
+        clique(true, members);
+        DenseGroups groups = new DenseGroups(
+                members, LongStream.of(members).map(_ -> 299).toArray(), new long[members.length], edges, List.of());
+        long bytes = 0;
+        while (!groups.isDone()) {
+            bytes += groups.step(1);
+        }
+
+        assertThat(groups.rings()).extracting(Answers.Ring::closed).containsExactly(triangles);
+        assertThat(bytes).isLessThan(Long.BYTES * triangles);
+    }
+
     private void clique(boolean recent, long... members) {
         for (int i = 0; i < members.length; i++) {
             link(recent, members[i], Arrays.copyOf(members, i));

@@ -3,6 +3,7 @@ package dev.tercet.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.PageReader;
@@ -188,6 +189,27 @@ class RewriteTest {
             rig.assertAllExact();
             assertThat(machine.haltReason()).isEmpty();
             assertThat(machine.disk().files()).noneMatch(path -> path.endsWith(ShardFolder.SPILL));
+        }
+    }
+
+    @Test
+    @KnownBug(page = "long-rewind-passes-the-budget", failsWith = "the deltas after a rewind")
+    void aLongRewindStaysWithinTheBudgetOnADiskWithoutRoomToSpare() {
+        try (Rig rig = new Rig(9, false)) {
+            Machine machine = rig.machine("a-1");
+            machine.setMemoryBytes(200_000);
+            rig.setArchiving(false);
+            rig.start();
+            rig.world.runFor(100_000);
+            rig.setFlowing(false);
+            rig.world.runFor(3_000);
+            PartStore store = rig.store("a-1");
+            rig.pause("a-1");
+            machine.fillDisk(PageReader.PAGE_BYTES);
+
+            machine.run(() -> store.seek(rig.archived()));
+
+            assertThat(store.deltaBytes()).as("the deltas after a rewind").isLessThan(200_000);
         }
     }
 
