@@ -7,10 +7,8 @@ import dev.tercet.api.Privacy;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -176,17 +174,15 @@ final class EraseCommand implements Callable<Integer> {
     /** The whole file is checked before anybody is erased. */
     private static List<Long> read(InputFile input) throws IOException {
         List<Long> numbers = new ArrayList<>();
-        try (BufferedReader lines = new BufferedReader(
-                new InputStreamReader(input.decompress(input.openRaw(), true), StandardCharsets.UTF_8))) {
-            int count = 0;
-            for (String line; (line = lines.readLine()) != null; ) {
-                count++;
+        try (InputStream bytes = input.decompress(input.openRaw(), true)) {
+            Lines lines = new Lines(input, bytes);
+            for (String line; (line = lines.beginRow()) != null; ) {
                 try {
                     if (!line.isBlank()) {
                         numbers.add(new SubscriberNumber.AsWritten().convert(line.strip()));
                     }
                 } catch (TypeConversionException e) {
-                    throw input.badRecord("line " + count + ": " + e.getMessage());
+                    throw input.badRecord("line " + lines.rowLine() + ": " + e.getMessage());
                 }
             }
         }

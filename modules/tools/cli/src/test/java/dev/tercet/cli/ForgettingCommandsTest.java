@@ -12,6 +12,7 @@ import dev.tercet.model.Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -151,6 +152,12 @@ class ForgettingCommandsTest {
         assertThat(tercet("retention", 0, "--yes").err()).contains("off for good", "take a backup");
         policy = six.changedTo(0, null, 0, Settings.DEFAULT);
         assertThat(tercet("retention", 0, "--yes").err()).isEmpty();
+    }
+
+    @Test
+    void aFileOfNumbersMayComeFromASpreadsheet() throws IOException {
+        tercet("erase", "--file", Files.writeString(folder.resolve("numbers.csv"), "\uFEFF47\r\n48\r\n"));
+        assertThat(changes).containsExactly("/v1/erasures?numbers=47,48");
     }
 
     @Test
