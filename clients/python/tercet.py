@@ -17,6 +17,7 @@ import dataclasses
 import http.client
 import itertools
 import json
+import os
 import pathlib
 import random
 import re
@@ -126,7 +127,8 @@ class Client:
         if not self._urls:
             raise ValueError("there is no node to ask")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
-        self._tls = ssl.create_default_context(cafile=ca)
+        self._ca, self._ca_version = ca, _version_of(ca)
+        self._trust = ssl.create_default_context(cafile=ca)
         self._producer = f"python-{uuid.uuid4()}"
         self._sequences = itertools.count(1)
         self._site: str | None = None
@@ -647,10 +649,19 @@ class Client:
                 raise TercetError("no_reply", f"{url}: it does not answer /livez either, and seems to be paused", may_be_saved=give_up())
         return outcome.result()
 
+    def _tls(self) -> ssl.SSLContext:
+        """The authority may be replaced while a program runs. A file that is half written is read again at its next change."""
+        version = _version_of(self._ca)
+        if version != self._ca_version:
+            with contextlib.suppress(OSError):
+                self._trust = ssl.create_default_context(cafile=self._ca)
+            self._ca_version = version
+        return self._trust
+
     def _is_paused(self, url):
         """Only silence counts: an error shows that the process is running or gone."""
         try:
-            with urllib.request.urlopen(urllib.parse.urljoin(url, "/livez"), timeout=_PROBE_TIMEOUT_S, context=self._tls):
+            with urllib.request.urlopen(urllib.parse.urljoin(url, "/livez"), timeout=_PROBE_TIMEOUT_S, context=self._tls()):
                 return False
         except (OSError, http.client.HTTPException) as error:
             return isinstance(getattr(error, "reason", error), socket.timeout)
@@ -676,7 +687,7 @@ class Client:
 
     def _open(self, request: urllib.request.Request, timeout_s: float = _WATCH_SILENCE_S) -> typing.Any:
         try:
-            return urllib.request.urlopen(request, timeout=timeout_s, context=self._tls)
+            return urllib.request.urlopen(request, timeout=timeout_s, context=self._tls())
         except urllib.error.HTTPError as reply:
             raise _problem(reply) from None
         except urllib.error.URLError as error:
@@ -692,6 +703,13 @@ def _pages(ask: typing.Callable[[str | None], Json]) -> typing.Iterator[Json]:
     while page["next"] is not None:
         page = ask(page["next"])
         yield page
+
+
+def _version_of(file: str | None) -> tuple[float, int] | None:
+    try:
+        return None if file is None else (os.path.getmtime(file), os.path.getsize(file))
+    except OSError:
+        return None
 
 
 def _given(**values: typing.Any) -> Json:

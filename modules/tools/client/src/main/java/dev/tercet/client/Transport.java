@@ -31,13 +31,16 @@ import org.jspecify.annotations.Nullable;
 public final class Transport {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
-    private final Map<String, HttpClient> byScheme = new ConcurrentHashMap<>();
+    /** @param caVersion tells the file of certificates that it trusts from any later one */
+    private record Connections(HttpClient http, long caVersion) {}
+
+    private final Map<String, Connections> byScheme = new ConcurrentHashMap<>();
     private final @Nullable String token;
     private final @Nullable Path ca;
 
     /**
      * @param token null to send none
-     * @param ca a PEM file of the certificates to trust, or null for the JDK's own
+     * @param ca a PEM file of the certificates to trust, which is read again when it changes; null for the JDK's own
      */
     public Transport(@Nullable String token, @Nullable Path ca) {
         this.token = token;
@@ -54,7 +57,7 @@ public final class Transport {
         }
         HttpRequest built = request.build();
         CompletableFuture<HttpResponse<T>> exchange =
-                byScheme.computeIfAbsent(built.uri().getScheme(), this::open).sendAsync(built, handler);
+                clientFor(built.uri().getScheme()).sendAsync(built, handler);
         return exchange.copy()
                 .orTimeout(built.timeout().orElseThrow().toMillis(), TimeUnit.MILLISECONDS)
                 .whenComplete((_, _) -> exchange.cancel(true));
@@ -74,6 +77,26 @@ public final class Transport {
             reply.cancel(true);
             throw Backoff.interrupted();
         }
+    }
+
+    /** A command may run for months, and the authority may be replaced meanwhile. */
+    private HttpClient clientFor(String scheme) {
+        long version =
+                ca == null ? 0 : 31 * ca.toFile().lastModified() + ca.toFile().length();
+        return byScheme.compute(scheme, (_, known) -> {
+                    try {
+                        return known != null && known.caVersion == version
+                                ? known
+                                : new Connections(open(scheme), version);
+                    } catch (TercetException unreadable) {
+                        if (known == null) {
+                            throw unreadable;
+                        }
+                        // The file may be half written, and is read again at its next change.
+                        return new Connections(known.http, version);
+                    }
+                })
+                .http;
     }
 
     private HttpClient open(String scheme) {
