@@ -17,6 +17,7 @@ public final class Membership {
     private final Scrubber scrubber;
     private final ReadBudget readBudget;
     private final Reporter reporter;
+    private final int boot;
     private final Diagnosis diagnosis;
     private final CopyThrottle copyThrottle;
 
@@ -32,6 +33,7 @@ public final class Membership {
         copyThrottle = new CopyThrottle(platform, state, peers, clock);
         scrubber = new Scrubber(platform);
         readBudget = new ReadBudget(platform);
+        this.boot = boot;
         reporter = new Reporter(platform, state, clock, links, scrubber, boot);
         diagnosis = new Diagnosis(platform.tuning(), state, peers, links, clock);
     }
@@ -47,6 +49,10 @@ public final class Membership {
 
     public ClusterState state() {
         return state;
+    }
+
+    public int boot() {
+        return boot;
     }
 
     public Peers peers() {

@@ -18,7 +18,6 @@ import dev.tercet.platform.Owner;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
-import dev.tercet.platform.tuning.EngineTuning;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -105,11 +104,11 @@ final class Joiner {
                 Founding.owner(record, name).cluster(),
                 Crc.of(scheduler.await(reads.get(3)).bytes())));
         Platform joined = labelled.withNetwork(new ClusterNetwork(platform.network(), cluster));
-        Witness witness = Witness.begin(labelled, name, starts);
-        EngineTuning tuning = platform.tuning().engine();
-        long everyMillis = Math.max(
-                tuning.witnessMillis,
-                tuning.witnessMillisPerNode * record.topology().nodeNames().size());
+        Witness witness = Witness.begin(
+                labelled,
+                record.topology().withAddressesOf(configured).node(name).orElseThrow(),
+                starts);
+        long everyMillis = Witness.everyMillis(platform.tuning(), record);
         platform.scope().spawn("witness", () -> witness.run(everyMillis));
         Membership membership = new Membership(joined, name, witness.boot(), record, progress);
         platform.scope()

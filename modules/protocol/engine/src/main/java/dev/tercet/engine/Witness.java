@@ -15,6 +15,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Wire;
+import dev.tercet.platform.tuning.Tuning;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * Keeps this node out of a registry that has forgotten something that the node has seen, as it has when most voters are
@@ -39,18 +41,32 @@ public final class Witness {
 
     /**
      * @param boot the version that it gave the document
-     * @param token tells it from a start in another past, which may have had the same number
+     * @param token tells it from a start in another past, which may have had the same number. Its lower half is a
+     *     hash of the node's address, except from a release of format 9.
      */
-    record Start(int boot, long token) {}
+    record Start(int boot, long token) {
+        static Start at(Topology.Node node, int boot, long random) {
+            return new Start(
+                    boot,
+                    random << Integer.SIZE
+                            | Integer.toUnsignedLong(addressOf(node).hashCode()));
+        }
+
+        boolean wasAt(Topology.Node node) {
+            return (int) token == addressOf(node).hashCode();
+        }
+    }
 
     private final Platform platform;
+    private final Topology.Node self;
     private final String name;
     private final int boot;
     private Registry.Document seen;
 
-    private Witness(Platform platform, String name, Registry.Document seen) {
+    private Witness(Platform platform, Topology.Node self, Registry.Document seen) {
         this.platform = platform;
-        this.name = name;
+        this.self = self;
+        this.name = self.name();
         this.boot = seen.version();
         this.seen = seen;
     }
@@ -60,54 +76,95 @@ public final class Witness {
      * CONFLICT or NO_QUORUM. Another cluster's folder passes, and is refused when the node joins.
      *
      * @param unlabelled is read at once
+     * @param timer is done after so many milliseconds
      */
     public static Function<Registry, CompletableFuture<?>> checkFor(
-            Topology.Node self, Disk unlabelled, Scheduler scheduler) {
+            Topology.Node self, Disk unlabelled, Scheduler scheduler, LongFunction<CompletableFuture<?>> timer) {
         String name = self.name();
         Optional<Owner> owner = FolderCheck.ownerOf(unlabelled, name);
-        Optional<Registry.Document> stored =
-                owner.flatMap(known -> load(new LabelledDisk(unlabelled, scheduler, new Counters(), known)));
-        if (stored.isEmpty()) {
-            return _ -> CompletableFuture.completedFuture(true);
-        }
+        Optional<Registry.Document> stored = load(name, unlabelled, scheduler);
         return registry -> {
             CompletableFuture<Registry.Document> own = registry.read(key(name));
-            return registry.read(ClusterRecord.KEY)
-                    .thenCompose(record ->
-                            record.version() != Registry.ABSENT && owner.get().equals(ownerIn(record, name))
-                                    ? own.thenCompose(found -> compare(registry, name, stored.get(), found, true)
-                                            .thenApply(fits -> {
-                                                requireNotReplaced(self, record, stored.get(), found);
-                                                return fits;
-                                            }))
-                                    : CompletableFuture.completedFuture(true));
+            return registry.read(ClusterRecord.KEY).thenCompose(record -> {
+                if (record.version() == Registry.ABSENT
+                        || owner.filter(known -> !known.equals(ownerIn(record, name)))
+                                .isPresent()) {
+                    return CompletableFuture.completedFuture(null);
+                }
+                return own.thenCompose(found -> stored.map(seen -> compare(registry, name, seen, found, true))
+                        .orElse(CompletableFuture.completedFuture(true))
+                        .thenCompose(_ -> requireNotReplaced(self, recordIn(record), stored, found, registry, timer)));
+            });
         };
     }
 
     /**
-     * A node may start on an old disk, or at an address that the cluster has yet to adopt. With both, it is a machine that
-     * has been replaced, and its start would make the others ignore its successor.
+     * A node may start at an address that the cluster has yet to adopt. But if its disk has missed a start elsewhere, or
+     * a process is running elsewhere under its name, it is a machine that has been replaced, and its start would make the
+     * others ignore its successor.
      */
-    private static void requireNotReplaced(
-            Topology.Node self, Registry.Document record, Registry.Document seen, Registry.Document own) {
-        Topology.Node listed = Json.read(record.bytes(), ClusterRecord.class)
-                .topology()
-                .node(self.name())
-                .orElse(self);
-        boolean isElsewhere = !listed.host().equals(self.host()) || listed.port() != self.port();
-        if (isElsewhere && !Arrays.equals(seen.bytes(), own.bytes())) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT,
-                    "this machine has been replaced: " + self.name()
-                            + " has since run on another disk, and its address is " + listed.host() + ":"
-                            + listed.port()
-                            + ". Disable this one. To move the node back here, first run `tercet replan --config FILE`");
+    private static CompletableFuture<Void> requireNotReplaced(
+            Topology.Node self,
+            ClusterRecord record,
+            Optional<Registry.Document> stored,
+            Registry.Document own,
+            Registry registry,
+            LongFunction<CompletableFuture<?>> timer) {
+        List<Start> starts = startsIn(own);
+        if (isListed(self, record) || starts.isEmpty() || starts.getLast().wasAt(self)) {
+            return CompletableFuture.completedFuture(null);
         }
+        CompletableFuture<Boolean> hasASuccessor = stored.isPresent()
+                ? CompletableFuture.completedFuture(!Arrays.equals(stored.get().bytes(), own.bytes()))
+                : timer.apply(3 * everyMillis(Tuning.SHIPPED, record))
+                        .thenCompose(_ -> registry.read(key(self.name())))
+                        .thenApply(later -> later.version() > own.version());
+        return hasASuccessor.thenAccept(isReplaced -> {
+            if (isReplaced) {
+                throw new TercetException(ErrorCode.CONFLICT, replaced(self, record));
+            }
+        });
+    }
+
+    private static String replaced(Topology.Node self, ClusterRecord record) {
+        return "this machine has been replaced: " + self.name() + " has since run on another disk, and its address is "
+                + addressOf(record.topology().node(self.name()).orElse(self))
+                + ". Disable this one. To move the node here, stop it there, and run `tercet replan --config FILE`";
+    }
+
+    private static boolean isListed(Topology.Node self, ClusterRecord record) {
+        return addressOf(record.topology().node(self.name()).orElse(self)).equals(addressOf(self));
+    }
+
+    private static String addressOf(Topology.Node node) {
+        return node.host() + ":" + node.port();
+    }
+
+    /** How often a running node writes its document. */
+    static long everyMillis(Tuning tuning, ClusterRecord record) {
+        return Math.max(
+                tuning.engine().witnessMillis,
+                tuning.engine().witnessMillisPerNode
+                        * record.topology().nodeNames().size());
+    }
+
+    private static ClusterRecord recordIn(Registry.Document record) {
+        Upgrade.requireReadable(record.bytes());
+        return Json.read(record.bytes(), ClusterRecord.class);
+    }
+
+    /** The number of the last start that the node's files have seen. */
+    public static Optional<Integer> lastBoot(String name, Disk unlabelled, Scheduler scheduler) {
+        return load(name, unlabelled, scheduler).map(seen -> startsIn(seen).getLast().boot);
+    }
+
+    private static Optional<Registry.Document> load(String name, Disk unlabelled, Scheduler scheduler) {
+        return FolderCheck.ownerOf(unlabelled, name)
+                .flatMap(owner -> load(new LabelledDisk(unlabelled, scheduler, new Counters(), owner)));
     }
 
     private static Owner ownerIn(Registry.Document record, String name) {
-        Upgrade.requireReadable(record.bytes());
-        return Founding.owner(Json.read(record.bytes(), ClusterRecord.class), name);
+        return Founding.owner(recordIn(record), name);
     }
 
     static String key(String name) {
@@ -123,8 +180,10 @@ public final class Witness {
     }
 
     /** Adds this start to the node's document. */
-    static Witness begin(Platform platform, String name, Registry.Document own) {
-        Start start = new Start(own.version() + 1, platform.scheduler().random().nextLong());
+    static Witness begin(Platform platform, Topology.Node self, Registry.Document own) {
+        String name = self.name();
+        Start start =
+                Start.at(self, own.version() + 1, platform.scheduler().random().nextLong());
         List<Start> all = startsIn(own);
         all.add(start);
         List<Start> kept = all.subList(Math.max(0, all.size() - STARTS_KEPT), all.size());
@@ -135,7 +194,7 @@ public final class Witness {
         if (!platform.scheduler().await(platform.registry().write(key(name), starts.array(), own.version()))) {
             throw new TercetException(ErrorCode.NOT_READY, "an earlier start of this node was still being recorded");
         }
-        return new Witness(platform, name, new Registry.Document(start.boot, starts.array()));
+        return new Witness(platform, self, new Registry.Document(start.boot, starts.array()));
     }
 
     /** Higher than at any earlier start of this node. */
@@ -143,7 +202,7 @@ public final class Witness {
         return boot;
     }
 
-    /** Halts the node if the registry goes back while it runs. Returns if another process has started under its name. */
+    /** Halts the node if the registry goes back while it runs. It does so too once it has been replaced. */
     void run(long everyMillis) {
         Scheduler scheduler = platform.scheduler();
         while (true) {
@@ -156,9 +215,26 @@ public final class Witness {
                 throw scheduler.halt(String.valueOf(rolledBack.getMessage()));
             }
             if (!Arrays.equals(own.bytes(), seen.bytes())) {
-                return;
+                haltOnceUnlisted(everyMillis);
             }
             seen = own;
+        }
+    }
+
+    /** Another process has started under this name. If both had the listed address, a halt would make them take turns. */
+    private void haltOnceUnlisted(long everyMillis) {
+        Scheduler scheduler = platform.scheduler();
+        while (true) {
+            try {
+                ClusterRecord record =
+                        recordIn(scheduler.await(platform.registry().read(ClusterRecord.KEY)));
+                if (!isListed(self, record)) {
+                    throw scheduler.halt(replaced(self, record));
+                }
+            } catch (TercetException noQuorum) {
+                // The next round asks again.
+            }
+            scheduler.sleep(everyMillis);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
@@ -13,7 +14,10 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +45,64 @@ class MembersTest {
 
             assertThatThrownBy(() -> checkAtStart(cluster, elsewhere)).hasMessageContaining("has been replaced");
         }
+    }
+
+    @Test
+    void norDoesItOnAnEmptyDiskWhileItsSuccessorRuns() {
+        try (Cluster cluster = new Cluster(5, topology).startAll()) {
+            Topology.Node elsewhere = withB2Elsewhere().node("b-2").orElseThrow();
+            Platform empty = cluster.world.addMachine("old", 1).boot();
+
+            assertThatThrownBy(() -> check(cluster, elsewhere, empty)).hasMessageContaining("has been replaced");
+
+            cluster.world.machine("b-2").kill();
+            cluster.world.runFor(1_000);
+            check(cluster, elsewhere, empty);
+        }
+    }
+
+    @Test
+    void aNodeThatHasMovedMayStartOnceWithoutItsVolume() {
+        try (Cluster cluster = new Cluster(5, topology).startAll()) {
+            Machine machine = cluster.world.machine("b-2");
+            Machine.Backup volume = machine.backUp();
+            machine.wipe();
+            cluster.start(machine, withB2Elsewhere());
+            cluster.world.runFor(5_000);
+            machine.rollBack(volume);
+
+            assertThatCode(() ->
+                            checkAtStart(cluster, withB2Elsewhere().node("b-2").orElseThrow()))
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void aMachineThatWakesUpAfterItHasBeenReplacedHalts() {
+        try (Cluster cluster = new Cluster(5, topology).startAll()) {
+            Machine old = cluster.world.machine("b-2");
+            old.pause();
+            cluster.world.runFor(5_000);
+            Machine successor = cluster.world.addMachine("new", 1);
+            Platform platform = successor.boot();
+            successor.run(() -> Witness.begin(
+                    platform, withB2Elsewhere().node("b-2").orElseThrow(), cluster.world.document(Witness.key("b-2"))));
+            cluster.operate(operations -> operations.replan(withB2Elsewhere()));
+
+            old.resume();
+            cluster.world.runFor(5_000);
+
+            assertThat(old.haltReason()).get().asString().contains("has been replaced");
+        }
+    }
+
+    private Topology withB2Elsewhere() {
+        List<Topology.Site> sites = new ArrayList<>(topology.sites());
+        List<Topology.Node> nodes = sites.get(1).nodes();
+        Topology.Node moved = new Topology.Node(
+                "b-2", "elsewhere", nodes.getLast().port(), nodes.getLast().httpPort());
+        sites.set(1, sites.get(1).withNodes(List.of(nodes.getFirst(), moved)));
+        return new Topology(sites, topology.links(), topology.settings());
     }
 
     @Test
@@ -141,7 +203,15 @@ class MembersTest {
     private static void checkAtStart(Cluster cluster, Topology.Node self) {
         cluster.world.bootAll();
         Platform platform = cluster.world.machine(self.name()).platform();
-        cluster.world.await(
-                Witness.checkFor(self, platform.disk(), platform.scheduler()).apply(platform.registry()));
+        check(cluster, self, platform);
+    }
+
+    private static void check(Cluster cluster, Topology.Node self, Platform platform) {
+        LongFunction<CompletableFuture<?>> timer = millis -> platform.scope().async(() -> {
+            platform.scheduler().sleep(millis);
+            return true;
+        });
+        cluster.world.await(Witness.checkFor(self, platform.disk(), platform.scheduler(), timer)
+                .apply(platform.registry()));
     }
 }

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -54,8 +55,11 @@ class RolledBackRegistryTest {
 
         world.bootAll();
         Platform platform = world.machine("a-2").platform();
-        var forStorage =
-                Witness.checkFor(world.topology().node("a-2").orElseThrow(), platform.disk(), platform.scheduler());
+        var forStorage = Witness.checkFor(
+                world.topology().node("a-2").orElseThrow(),
+                platform.disk(),
+                platform.scheduler(),
+                _ -> new CompletableFuture<>());
         assertThatThrownBy(() -> world.await(forStorage.apply(platform.registry())))
                 .hasMessageContaining(REASON);
 

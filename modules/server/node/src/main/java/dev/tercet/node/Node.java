@@ -169,7 +169,14 @@ public final class Node {
                 DirectMemoryWatch _ = DirectMemoryWatch.start(scheduler::halt);
                 Tunnels tunnels = Tunnels.listen(topology, self.name(), counters);
                 HostNetwork network = HostNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
-                Discovery discovery = discover(network, cluster, standing, warmUp);
+                Discovery discovery = discover(
+                        network,
+                        cluster,
+                        Roster.load(
+                                standing,
+                                Witness.lastBoot(self.name(), data.disk(), scheduler)
+                                        .orElse(0)),
+                        warmUp);
                 Storage storage = Storage.start(
                         topology,
                         discovery,
@@ -179,7 +186,12 @@ public final class Node {
                         network,
                         tunnels,
                         counters,
-                        Witness.checkFor(self, data.disk(), scheduler));
+                        Witness.checkFor(
+                                self,
+                                data.disk(),
+                                scheduler,
+                                millis -> new CompletableFuture<>()
+                                        .completeOnTimeout(true, millis, TimeUnit.MILLISECONDS)));
                 // Closed first, so that no task finds its storage or network gone.
                 HostScheduler _ = scheduler) {
             storage.failure().thenAccept(scheduler::halt);
@@ -224,7 +236,7 @@ public final class Node {
     }
 
     private Discovery discover(
-            HostNetwork network, Optional<Long> cluster, Disk standing, CompletableFuture<Void> warmUp)
+            HostNetwork network, Optional<Long> cluster, Optional<Roster> stored, CompletableFuture<Void> warmUp)
             throws InterruptedException, ExecutionException {
         if (cluster.isEmpty()) {
             // Otherwise it would come between a new registry and its first record, when no replan can take the node
@@ -232,7 +244,7 @@ public final class Node {
             warmUp.get();
         }
         Discovery discovery = new Discovery(network, topology, self.name(), cluster.orElse(null), order::isGiven);
-        discovery.hear(cluster.isPresent() ? Roster.load(standing).orElse(null) : successor);
+        discovery.hear(cluster.isPresent() ? stored.orElse(null) : successor);
         successor = null;
         discovery.start();
         return discovery;

@@ -8,6 +8,7 @@ import dev.tercet.platform.DiskError;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a cluster, as its registry has committed them. A node's file says which nodes the operator wants, and
@@ -19,8 +20,13 @@ import java.util.Optional;
 record Roster(long cluster, int version, Topology topology) {
     static final String PATH = "nodes";
 
-    /** Empty if it is missing or damaged. The other nodes have theirs. */
-    static Optional<Roster> load(Disk disk) {
+    /** @param boot the start of the node that has kept it up to date */
+    private record Stored(int boot, @Nullable Roster roster) {}
+
+    /**
+     * Empty if it is missing or damaged, or if the node has since run a release that keeps none. The other nodes have theirs.
+     */
+    static Optional<Roster> load(Disk disk, int lastBoot) {
         byte[] stored;
         try {
             stored = disk.list("").contains(PATH) ? disk.readAll(PATH) : new byte[0];
@@ -29,12 +35,14 @@ record Roster(long cluster, int version, Topology topology) {
         }
         byte[] json = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
         return json.length > 0 && ByteBuffer.wrap(stored).getInt(json.length) == Crc.of(json)
-                ? Optional.of(Json.read(json, Roster.class))
+                ? Optional.of(Json.read(json, Stored.class))
+                        .filter(kept -> kept.boot >= lastBoot)
+                        .map(Stored::roster)
                 : Optional.empty();
     }
 
-    void save(Disk disk) {
-        byte[] json = Json.write(this);
+    void save(Disk disk, int boot) {
+        byte[] json = Json.write(new Stored(boot, this));
         disk.replace(
                 PATH,
                 ByteBuffer.allocate(json.length + Integer.BYTES)

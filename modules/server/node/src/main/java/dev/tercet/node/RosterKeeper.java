@@ -28,7 +28,7 @@ record RosterKeeper(Platform platform, Membership membership, long cluster, Disc
             Roster roster = present();
             discovery.vouchFor(roster);
             try {
-                platform.scheduler().offload(() -> roster.save(disk));
+                platform.scheduler().offload(() -> roster.save(disk, membership.boot()));
                 state.changed()
                         .await(() -> state.record().version() != roster.version()
                                 && !state.record().topology().equals(roster.topology()));

@@ -108,17 +108,20 @@ class DiscoveryTest {
     }
 
     @Test
-    void aDamagedRosterIsNotBelieved(@TempDir Path folder) {
+    void aDamagedOrOutdatedRosterIsNotBelieved(@TempDir Path folder) {
         Disk disk = new FileDisk(folder);
         Roster roster = new Roster(CLUSTER, 3, committed);
-        roster.save(disk);
-        assertThat(Roster.load(disk)).contains(roster);
+        roster.save(disk, 4);
+        assertThat(Roster.load(disk, 4)).contains(roster);
+        assertThat(Roster.load(disk, 5))
+                .as("after a start that did not keep it")
+                .isEmpty();
 
         String path = disk.paths().getFirst();
         byte[] bytes = disk.readAll(path);
         bytes[bytes.length / 2] ^= 1;
         disk.replace(path, bytes);
-        assertThat(Roster.load(disk)).isEmpty();
+        assertThat(Roster.load(disk, 4)).isEmpty();
     }
 
     private Discovery node(int index, Long cluster, boolean hasOrder) throws Exception {
