@@ -25,6 +25,8 @@ final class ExportCommand implements Callable<Void> {
     /** One share waits for a distant site most of the time. This many keep the file's writer busy. */
     private static final int SHARES = 12;
 
+    private static final int MAX_RESTARTS = 3;
+
     private record Result(long watermark, long rows, String file) {}
 
     @Parameters(
@@ -63,6 +65,30 @@ final class ExportCommand implements Callable<Void> {
         if (!Files.isDirectory(folder)) {
             throw new TercetException(ErrorCode.NOT_FOUND, "there is no folder " + folder);
         }
+        Result result = exportWithRestarts(format, folder);
+        target.seen().raiseTo(result.watermark);
+        output.print(
+                result,
+                () -> Words.number(result.rows) + " " + table.id() + " written to " + out + ", at "
+                        + Words.watermark(result.watermark));
+        return null;
+    }
+
+    /** The cluster gives an export's T up after a long pause, a change of plan, or a restart of all replicas of a part. */
+    private Result exportWithRestarts(TableFile.Format format, Path folder) throws IOException {
+        for (int restarts = 0; ; restarts++) {
+            try {
+                return export(format, folder);
+            } catch (TercetException e) {
+                if (e.code() != ErrorCode.HISTORY_GONE || when.moment().at() != null || restarts == MAX_RESTARTS) {
+                    throw e;
+                }
+                output.note("The cluster no longer has this export's T, so it starts again at the present one.");
+            }
+        }
+    }
+
+    private Result export(TableFile.Format format, Path folder) throws IOException {
         Answers.Count start = target.ask(client -> client.count(when.moment()));
         Path partial = Files.createTempFile(folder, out.getFileName() + ".", ".partial");
         // Also runs on Ctrl-C.
@@ -78,12 +104,7 @@ final class ExportCommand implements Callable<Void> {
         } finally {
             Files.deleteIfExists(partial);
         }
-        target.seen().raiseTo(result.watermark);
-        output.print(
-                result,
-                () -> Words.number(result.rows) + " " + table.id() + " written to " + out + ", at "
-                        + Words.watermark(result.watermark));
-        return null;
+        return result;
     }
 
     private Result copyAt(Answers.Count whole, TableFile file) {

@@ -24,6 +24,7 @@ class ExportCommandTest {
     Path folder;
 
     private final AtomicInteger edgePages = new AtomicInteger();
+    private final AtomicInteger pagesGone = new AtomicInteger();
     private HttpServer node;
     private volatile String lastPage = "{'watermark': 7, 'rows': [[3, 1, 2]], 'next': null}";
 
@@ -88,6 +89,14 @@ class ExportCommandTest {
     }
 
     @Test
+    void anExportWhoseTIsGivenUpStartsAgain() throws IOException {
+        Path out = folder.resolve("counts.csv");
+        pagesGone.set(2);
+        assertThat(export(out).exitCode()).isZero();
+        assertThat(out).hasContent("subscriber,triangles,contacts\n1,1,2\n2,1,2\n3,1,2\n");
+    }
+
+    @Test
     void theFileIsSyncedBeforeItGetsItsNameAndItsFolderAfterwards() throws IOException {
         Path events = folder.resolve("events.jfr");
         try (Recording recording = new Recording()) {
@@ -116,6 +125,9 @@ class ExportCommandTest {
     private String subscriberPage(String target) {
         if (target.contains("cursor=0")) {
             return "{'watermark': 7, 'rows': [[1, 1, 2], [2, 1, 2]], 'next': 'more'}";
+        }
+        if (target.contains("cursor=more") && pagesGone.getAndDecrement() > 0) {
+            return "{'status': 410, 'code': 'history_gone', 'detail': 'the plan has changed'}";
         }
         return target.contains("cursor=more") ? lastPage : "{'watermark': 7, 'rows': [], 'next': null}";
     }
