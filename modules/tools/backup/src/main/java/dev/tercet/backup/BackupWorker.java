@@ -46,6 +46,9 @@ public final class BackupWorker implements AutoCloseable {
     /** It gives up once a part that it waits for has had no news for this long. */
     private static final long PATIENCE_MILLIS = 3_600_000;
 
+    /** One that has taken part in the last backup gives the others this long to begin another. */
+    private static final long RERUN_PATIENCE_MILLIS = 60_000;
+
     private static final int MAX_RESTARTS = 3;
 
     /** The heap for merging one part, and comparing it with a chain of earlier backups. */
@@ -184,11 +187,17 @@ public final class BackupWorker implements AutoCloseable {
 
     /**
      * Does all that can be done without waiting for another worker, or for one more round. Returns the backup's watermark
-     * once it is whole, which is not before the job's start, nor after its {@code at}.
+     * once it is whole, which is not after the job's {@code at}. It is before the job's start only if the other workers
+     * have ended without this one.
      *
      * @param pause is called if there is nothing to do, and returns the milliseconds that it has lasted
      */
     public OptionalLong step(LongSupplier pause) {
+        OptionalLong ended = endedWithoutThisWorker();
+        if (ended.isPresent()) {
+            drafts.discard("");
+            return ended;
+        }
         List<Integer> indexes = source.ownParts();
         boolean hasNewParts = !parts.keySet().containsAll(indexes);
         List<Part> own;
@@ -221,6 +230,27 @@ public final class BackupWorker implements AutoCloseable {
         }
         await(own, pause.getAsLong());
         return OptionalLong.empty();
+    }
+
+    /**
+     * The first part's worker is gone once it has published, so nobody must wait for it at a later watermark. A note from
+     * before this worker began says that only if it goes on with drafts of that backup, and no new one begins.
+     */
+    private OptionalLong endedWithoutThisWorker() {
+        Optional<Board.Note> note = hasFirstPart() || parts.isEmpty()
+                ? Optional.empty()
+                : board.note(0).filter(Board.Note::published);
+        if (note.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        long at = Objects.requireNonNull(note.get().closed()).watermark();
+        if (!note.equals(leftOver)) {
+            return OptionalLong.of(at);
+        }
+        boolean isLateRerun = waitedMillis >= RERUN_PATIENCE_MILLIS
+                && at < startWatermark
+                && parts.values().stream().anyMatch(part -> part.draft.state().began() <= at);
+        return isLateRerun && isServedAt(at) ? OptionalLong.of(at) : OptionalLong.empty();
     }
 
     /** Only one of a backup's workers has, so that one may tidy the place. */
@@ -377,6 +407,10 @@ public final class BackupWorker implements AutoCloseable {
         }
         // Any earlier, and they could name somebody who was erased before the watermark.
         source.addAlertsTo(writer, at);
+        // A command that has been run again meanwhile needs a later watermark, and this worker with it.
+        if (board.all(note -> note.isClosedAt(at) && note.stored() != null).isEmpty()) {
+            return false;
+        }
         writer.publish(codeAt(at), sumOf(notes), stored, at < job.dueStamp);
         first.post(true);
         return true;
@@ -413,11 +447,11 @@ public final class BackupWorker implements AutoCloseable {
         if (note.filter(first -> first.isClosedAt(at) && first.published()).isEmpty()) {
             return false;
         }
-        if (!note.equals(leftOver)) {
-            return true;
-        }
-        Optional<Manifest> unread =
-                Manifest.find(job.location, at).filter(found -> at >= startWatermark && !found.equals(unfit));
+        return !note.equals(leftOver) || (at >= startWatermark && isServedAt(at));
+    }
+
+    private boolean isServedAt(long at) {
+        Optional<Manifest> unread = Manifest.find(job.location, at).filter(found -> !found.equals(unfit));
         if (unread.filter(writer::isServedBy).isPresent()) {
             return true;
         }

@@ -43,6 +43,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +81,7 @@ class RestoreTest {
     private long watermark;
     private Moment moment = Moment.LATEST;
     private int pagesToFail;
+    private Runnable beforeAlerts = () -> {};
     private long chainMillis = Long.MAX_VALUE;
     private Function<Path, DiskRoom> disks = DiskRoom::of;
 
@@ -739,6 +741,44 @@ class RestoreTest {
         assertThat(Model.edgesOf(Backup.open(location, taken))).isEqualTo(graph.edges());
     }
 
+    /** The first worker has read all parts back by the time it copies the alerts, and has yet to write the manifest. */
+    @ParameterizedTest
+    @ValueSource(strings = {"alerts", "manifest", "end"})
+    void nobodyWaitsForEverIfAWorkerThatHasStoredItsPartsIsRunAgainAt(String when) {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        List<BackupWorker> others = new ArrayList<>();
+        Runnable rerun = () -> {
+            beforeAlerts = () -> {};
+            others.removeLast().close();
+            world.runFor(2_000);
+            others.add(worker(cluster(_ -> {}), "rerun", 1_000, part -> part == 1));
+            others.getLast().step(() -> 0);
+        };
+        beforeAlerts = when.equals("alerts") ? rerun : () -> {};
+        location = when.equals("manifest") ? new Intercepted(location, "manifest", rerun) : location;
+        others.add(worker(cluster(_ -> {}), "untouched", 1_000, part -> part > 1));
+        others.add(worker(cluster(_ -> {}), "rerun", 1_000, part -> part == 1));
+        OptionalLong taken;
+        try (BackupWorker first = worker(cluster(_ -> {}), "first", 1_000, part -> part == 0)) {
+            for (int steps = 0; (taken = first.step(() -> 0)).isEmpty(); steps++) {
+                assertThat(steps).isLessThan(100);
+                others.forEach(other -> other.step(() -> 0));
+            }
+        }
+        if (when.equals("end")) {
+            rerun.run();
+        }
+        for (BackupWorker other : others) {
+            try (other) {
+                assertThat(LongStream.range(0, 10)
+                                .flatMap(_ -> other.step(() -> 20_000).stream())
+                                .findFirst())
+                        .isEqualTo(taken);
+            }
+        }
+    }
+
     @Test
     void aWorkerWithoutPartsSeesALongBackupEnd() {
         world.machines().forEach(machine -> restore(machine, 7));
@@ -896,7 +936,9 @@ class RestoreTest {
             }
 
             @Override
-            public void addAlertsTo(BackupWriter writer, long at) {}
+            public void addAlertsTo(BackupWriter writer, long at) {
+                beforeAlerts.run();
+            }
 
             @Override
             public SavedBatches savedThrough(long at, int page) {

@@ -288,7 +288,7 @@ final class BackupCommand implements Callable<Void> {
         if (start.isLaterThan(result.watermark, target.client())) {
             throw new TercetException(
                     ErrorCode.NOT_READY,
-                    "this node has no part to save, and the other machines' backup is at " + result.watermark
+                    "the other machines have stored a backup at " + result.watermark
                             + ", which is before this command began. It is whole, but may lack batches or erasures that"
                             + " were acknowledged since. To have those too, run the command on every machine again");
         }
