@@ -431,7 +431,8 @@ class RestoreTest {
                     .isEqualTo(edgesByStamp.floorEntry(taken).getValue());
             EdgeCode code = Backup.open(location, taken).manifest().edgeCode();
             Map<List<Long>, Integer> dates = new HashMap<>();
-            edgesByStamp.forEach((stamp, edges) -> edges.forEach(edge -> dates.putIfAbsent(edge, Dates.of(stamp))));
+            edgesByStamp.forEach(
+                    (stamp, edges) -> edges.forEach(edge -> dates.putIfAbsent(edge, Dates.live(Dates.of(stamp)))));
             Model.readEdges(
                     Backup.open(location, taken),
                     (first, second) -> assertThat(code.date(second))
@@ -653,7 +654,7 @@ class RestoreTest {
             }
         }
 
-        assertThat(slowCursors).as("its part is begun only once").containsOnlyOnce("0/6");
+        assertThat(slowCursors).as("its part is begun only once").containsOnlyOnce("0/6" + ExportTable.MARK_LIVE);
         assertThat(graph.warnings).isEmpty();
         assertThat(folder).isDirectoryNotContaining("glob:**/tercet-backup-*");
         Backup backup = Backup.open(location, null);
@@ -872,7 +873,7 @@ class RestoreTest {
         roomBytes[0] = 1L << 30;
         long taken = backUpWithAges(noting).watermark();
 
-        assertThat(asked).as("a part is begun only once").containsOnlyOnce("0/6");
+        assertThat(asked).as("a part is begun only once").containsOnlyOnce("0/6" + ExportTable.MARK_LIVE);
         assertThat(Model.edgesOf(Backup.open(location, taken))).isEqualTo(graph.edges());
     }
 
