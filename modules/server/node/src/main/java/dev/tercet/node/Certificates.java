@@ -57,7 +57,7 @@ public final class Certificates {
 
     /**
      * Makes whatever the folder lacks and keeps whatever it has, so it also serves to add nodes. A node whose
-     * host has changed gets a new certificate, which has the old one's names too.
+     * host has changed, or that lacks an alias, gets a new certificate, which has the old one's names too.
      *
      * @param aliases further names or addresses by which clients reach the nodes, such as a load balancer's
      * @return the nodes that got a certificate
@@ -74,14 +74,17 @@ public final class Certificates {
         List<String> made = new ArrayList<>();
         TokenIssuer.loadOrCreate(folder);
         Certificates maker = new Certificates(folder);
+        List<String> allAliases = maker.remember(aliases);
         try {
             if (!Files.exists(Pem.certificateFile(folder, Secrets.AUTHORITY))) {
                 maker.makeAuthority();
             }
             for (Topology.Node node : nodes) {
                 List<GeneralName> had = maker.namesOf(node);
-                if (!had.contains(hostName(node.host()))) {
-                    maker.makeNode(node, had, aliases);
+                if (!Stream.concat(Stream.of(node.host()), allAliases.stream())
+                        .map(Certificates::hostName)
+                        .allMatch(had::contains)) {
+                    maker.makeNode(node, had, allAliases);
                     made.add(node.name());
                 }
             }
@@ -89,6 +92,21 @@ public final class Certificates {
             throw new IOException("cannot make certificates in " + folder + ": " + e.getMessage(), e);
         }
         return made;
+    }
+
+    /** Returns these aliases and those of earlier runs, since a renewal begins by deleting the certificate that had them. */
+    private List<String> remember(List<String> aliases) throws IOException {
+        Path file = folder.resolve("aliases");
+        List<String> earlier = Files.exists(file) ? Files.readAllLines(file) : List.of();
+        List<String> all = Stream.concat(earlier.stream(), aliases.stream())
+                .map(String::strip)
+                .filter(alias -> !alias.isEmpty())
+                .distinct()
+                .toList();
+        if (!earlier.containsAll(aliases)) {
+            Files.write(file, all);
+        }
+        return all;
     }
 
     /** None if the node has no certificate. */

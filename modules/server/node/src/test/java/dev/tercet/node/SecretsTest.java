@@ -35,7 +35,8 @@ class SecretsTest {
 
     @Test
     void addsNodesAndKeepsWhatThereIs() throws Exception {
-        assertThat(Certificates.make(topology("a"), folder, List.of())).containsExactly("a");
+        assertThat(Certificates.make(topology("a"), folder, List.of("tercet.example", ELSEWHERE)))
+                .containsExactly("a");
         List<String> kept = List.of("ca.pem", "ca.key", "token.key", "token.pub", "a.pem", "a.key");
         List<String> before = contents(kept);
         assertThat(Certificates.make(topology("a", "b"), folder, List.of("tercet.example", ELSEWHERE)))
@@ -51,6 +52,20 @@ class SecretsTest {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve(key))))
                     .isEqualTo("rw-------");
         }
+    }
+
+    @Test
+    void anAliasCanBeAddedLaterAndOutlivesARenewal() throws Exception {
+        Topology topology = topology("a", "b");
+        Certificates.make(topology, folder, List.of());
+        assertThat(Certificates.make(topology, folder, List.of("tercet.example")))
+                .containsExactly("a", "b");
+
+        Files.delete(folder.resolve("a.pem"));
+        assertThat(Certificates.make(topology, folder, List.of())).containsExactly("a");
+        assertThat(Pem.certificates(folder, "a").getFirst().getSubjectAlternativeNames())
+                .map(name -> (String) name.get(1))
+                .contains("tercet.example");
     }
 
     @Test

@@ -25,7 +25,7 @@ final class CertsCommand implements Callable<Void> {
             names = "--secrets",
             required = true,
             paramLabel = "DIR",
-            description = "Where they go. What is there already is kept.")
+            description = "Where they go. What is there already is kept, unless it lacks a name.")
     private Path secrets;
 
     @Option(
