@@ -1,6 +1,6 @@
 # Ordinary times were refused, and a date passed for a number
 
-`--time-column day,clock` refused `2027-01-08,160500`, although the manual asks for six digits. The zones `MEZ` and `MET` were refused even with `--time-zone`. And with `--region DK`, the date `22-01-2027` in a caller's column became a subscriber.
+`--time-column day,clock` refused `2027-01-08,160500`, although the manual asks for six digits. The zones `MEZ` and `MET` were refused even with `--time-zone`. And with `--region DK`, the date `22-01-2027` in a caller's column became a subscriber. `erase --file` also refused a file with a byte-order mark, and now reads its lines as `ingest` does.
 
 **Found by** a tester, on real processes. The date was found by reading the code after the same tester's find of dates with points.
 
