@@ -75,9 +75,13 @@ final class Bookies {
 
     /** A bookie at a third site stands in for this site's only one if that keeps lagging, since T would wait for it. */
     private Optional<Copy> standIn(List<Copy> local, List<Partner> partners) {
+        // A site whose disks are full does not lag. It needs an operator, and ingest is refused meanwhile.
+        boolean lags = local.size() == 1
+                && failedAgain.contains(local.getFirst())
+                && !withRoom(state.site(), false).isEmpty();
         return partners.stream()
                 .skip(1)
-                .filter(_ -> local.size() == 1 && failedAgain.contains(local.getFirst()))
+                .filter(_ -> lags)
                 .filter(partner -> !links.needsRelay(partner.node) && !links.isSlow(state.site(), partner.site))
                 .findFirst()
                 .map(partner -> copyAt(partner.node));
