@@ -8,7 +8,8 @@
 A return takes away no more than was reserved that day, so it cannot raise the quota.
 
 **What failed.** The first version took the records back into the balance whenever the registry had no quorum. But such a write may still take effect, and they could then have been spent twice. Now they are taken back only if nothing was written.
+A tester then saw that nothing returned a reservation which came too late for its batch, and that a failed return was never repeated. Both are now returned five seconds later.
 
-**Tests.** `IngestQuotaTest.aRefusedBatchCanBeSentToAnotherNode` and the two after it, and `TokensTest.returnedRecordsCanBeReservedAgainButNeverRaiseTheQuota`.
+**Tests.** `IngestQuotaTest.aRefusedBatchCanBeSentToAnotherNode` and the three after it, and `TokensTest.returnedRecordsCanBeReservedAgainButNeverRaiseTheQuota`.
 
 **Cost.** The refusal of such a batch takes two rounds of the quorum longer. A return that ends in doubt may cost its records for the rest of the day.

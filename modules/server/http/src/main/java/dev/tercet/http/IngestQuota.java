@@ -29,6 +29,8 @@ final class IngestQuota {
     private static final long RETRY_NANOS = 1_000_000_000;
     /** Half of the time in which a batch is answered, which leaves enough to save it. The reservation itself goes on. */
     private static final long WAIT_NANOS = 2_500_000_000L;
+    /** What could not be returned at a refusal stays this long, in which the batch may come to this node again. */
+    private static final long RETURN_NANOS = 5_000_000_000L;
 
     private final Operations operations;
     private final Executor background;
@@ -58,6 +60,7 @@ final class IngestQuota {
                         .join();
             } catch (CompletionException e) {
                 if (e.getCause() instanceof TimeoutException) {
+                    account.returnExcessLater();
                     throw new TercetException(
                             ErrorCode.NO_QUORUM, "more of this token's quota could not be reserved in time");
                 }
@@ -93,6 +96,7 @@ final class IngestQuota {
         private final long share;
         private long balance;
         private CompletableFuture<Void> refill = CompletableFuture.completedFuture(null);
+        private CompletableFuture<Void> pause = CompletableFuture.completedFuture(null);
         private long refillStartNanos;
 
         Account(Token token) {
@@ -129,6 +133,14 @@ final class IngestQuota {
                 }
             } catch (TercetException failure) {
                 add(failure.code().mayHaveLanded() ? 0 : excess);
+                returnExcessLater();
+            }
+        }
+
+        synchronized void returnExcessLater() {
+            if (pause.isDone()) {
+                pause = new CompletableFuture<Void>().completeOnTimeout(null, RETURN_NANOS, TimeUnit.NANOSECONDS);
+                var _ = pause.runAfterBothAsync(refill.exceptionally(_ -> null), this::returnExcess, background);
             }
         }
 

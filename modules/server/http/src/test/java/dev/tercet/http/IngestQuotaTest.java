@@ -8,7 +8,10 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +63,19 @@ class IngestQuotaTest extends Served {
         new IngestQuota(cluster, Runnable::run).take(token, 200);
         first.take(token, 150);
         assertThat(cluster.reservedRecords).isBetween(950L, 970L);
+    }
+
+    @Test
+    void whatWasReservedTooLateForItsBatchIsReturned() throws Exception {
+        var token = issuer.issue("feed", Role.INGEST, null, 1_000L).claims();
+        BlockingQueue<Runnable> background = new LinkedBlockingQueue<>();
+        IngestQuota node = new IngestQuota(cluster, background::add);
+        assertThatThrownBy(() -> node.take(token, 600)).hasMessageContaining("in time");
+        background.remove().run();
+        assertThat(cluster.reservedRecords).isEqualTo(600);
+
+        assertThat(background.poll(1, TimeUnit.MINUTES)).isNotNull().satisfies(Runnable::run);
+        assertThat(cluster.reservedRecords).isEqualTo(5);
     }
 
     @Test
