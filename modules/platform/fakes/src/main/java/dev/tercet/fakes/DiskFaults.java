@@ -135,6 +135,11 @@ public final class DiskFaults {
         return fails;
     }
 
+    void forgetProcess() {
+        scratches.clear();
+        syncsEndMicros = 0;
+    }
+
     long nextSyncMicros() {
         long micros = microsUpTo(syncMillis);
         syncsEndMicros = Math.max(syncsEndMicros, loop.nowMicros() + micros);

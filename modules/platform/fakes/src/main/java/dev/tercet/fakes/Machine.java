@@ -99,7 +99,7 @@ public final class Machine {
         boots++;
         haltReason = null;
         bookie.boot();
-        diskFaults.scratches.clear();
+        diskFaults.forgetProcess();
         runsBookie = bookie.opensFor(world.seed + " " + name);
         Arrays.fill(bytesSent, 0);
         process = new FakeScheduler(world.loop, name, () -> world.nowMillis() + clockOffsetMillis, this::halt);

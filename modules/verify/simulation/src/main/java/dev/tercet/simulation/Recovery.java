@@ -18,6 +18,8 @@ final class Recovery {
     /** Status comes from gossip, so for a moment it may still describe the time before the heal. */
     private static final long GOSSIP_MILLIS = 3_000;
 
+    private record Lack(String words, boolean isOnlyOfCopies) {}
+
     private final Cluster cluster;
 
     Recovery(Cluster cluster) {
@@ -28,12 +30,12 @@ final class Recovery {
         LOG.info("Healing");
         cluster.heal();
         long healedMillis = cluster.now();
-        long limitMillis = Math.max(TIMEOUT_MILLIS, syncingMillis() + AFTER_A_SYNC_MILLIS);
+        long copiesMillis = Math.max(TIMEOUT_MILLIS, syncingMillis() + AFTER_A_SYNC_MILLIS);
         cluster.orderChanges();
         cluster.sleep(GOSSIP_MILLIS);
-        for (Optional<String> lack = lack(healedMillis); lack.isPresent(); lack = lack(healedMillis)) {
-            if (cluster.now() - healedMillis > limitMillis) {
-                throw new Violation(PROMISE, lack.get());
+        for (Optional<Lack> lack = lack(healedMillis); lack.isPresent(); lack = lack(healedMillis)) {
+            if (cluster.now() - healedMillis > (lack.get().isOnlyOfCopies ? copiesMillis : TIMEOUT_MILLIS)) {
+                throw new Violation(PROMISE, lack.get().words);
             }
             cluster.sleep(500);
         }
@@ -64,7 +66,7 @@ final class Recovery {
         }
     }
 
-    private Optional<String> lack(long healedMillis) {
+    private Optional<Lack> lack(long healedMillis) {
         for (Machine machine : cluster.liveMachines()) {
             Cluster.Reply<Status> reply =
                     cluster.ask(machine, engine -> engine.operations().status());
@@ -75,27 +77,26 @@ final class Recovery {
                 continue;
             }
             if (!reply.isOk()) {
-                return Optional.of(machine.name() + " gives no status: " + reply.detail());
+                return Optional.of(new Lack(machine.name() + " gives no status: " + reply.detail(), false));
             }
             Status status = reply.get();
             boolean isReady = Boolean.TRUE.equals(
                     cluster.ask(machine, engine -> engine.operations().isReady())
                             .value());
-            if (status.watermark() < healedMillis + GOSSIP_MILLIS
-                    || !status.redundant()
-                    || !status.moves().isEmpty()
-                    || !isReady) {
-                return Optional.of("%s (ready: %s) has T %d ms old, held back by %s, with repairs %s and moves %s"
+            boolean isServing = isReady && status.watermark() >= healedMillis + GOSSIP_MILLIS;
+            if (!isServing || !status.redundant() || !status.moves().isEmpty()) {
+                String words = "%s (ready: %s) has T %d ms old, held back by %s, with repairs %s and moves %s"
                         .formatted(
                                 machine.name(),
                                 isReady,
                                 cluster.now() - status.watermark(),
                                 status.heldBackBy(),
                                 status.repairs(),
-                                status.moves()));
+                                status.moves());
+                return Optional.of(new Lack(words, isServing));
             }
             if (cluster.isLeaving(machine)) {
-                return Optional.of(machine.name() + " was removed, and has not stopped");
+                return Optional.of(new Lack(machine.name() + " was removed, and has not stopped", true));
             }
         }
         return Optional.empty();
