@@ -17,7 +17,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A bookie went on confirming entries into a folder that had been deleted](folder-replaced-under-a-bookie.md)
 - [A look-up said 404 for a batch that its site had forgotten](forgotten-batch-is-denied.md)
 - [A full disk made a bookie drop acknowledged entries](full-disk-flush.md)
-- [A node took a lane whose receipts it could not reach](lane-taken-from-a-relayed-leader.md) (**open**)
+- [A node took a lane whose receipts it could not reach](lane-taken-from-a-relayed-leader.md)
 - [A lane waited for ever for a node of a retired site](lane-waited-for-a-retired-node.md)
 - [One node's death can close every lane while T is fresh](lanes-filled-behind-a-dead-shadow.md)
 - [A lane's log was ended without its one intact copy](log-ended-without-its-intact-copy.md)
@@ -42,7 +42,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [All counting stopped while the host of a retired site's lanes was down](retired-lanes-at-an-absent-host.md)
 - [A site that returned took the lanes of a healthy one](returning-site-took-a-lane.md)
 - [A batch was saved after a look-up had denied it](saved-after-its-denial.md)
-- [A slow disk was blamed on a sound machine at another site](slow-disk-blamed-on-the-partner.md) (**open**)
+- [A slow disk was blamed on a sound machine at another site](slow-disk-blamed-on-the-partner.md)
 - [Slow neighbours kept taking a lane from each other](slow-neighbours-fenced-each-other.md) (**open**)
 - [Without a quorum, the death of a spare's node stops its lane](spare-dies-without-a-quorum.md) (**open**)
 - [A takeover stopped reading the spare that it had waited for, and acknowledged batches vanished](takeover-left-the-returning-spare.md)
@@ -55,7 +55,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A returning site read its receipts one ledger at a time](receipts-read-one-ledger-at-a-time.md)
 - [Two nodes that swapped addresses got each other's copies](swapped-addresses.md)
 - [A removal left a node that could not start again](removal-leaves-too-small-a-heap.md)
-- [T freezes while a site's only live node is one that is leaving](leaving-node-takes-no-lane.md) (**open**)
+- [T freezes while a site's only live node is one that is leaving](leaving-node-takes-no-lane.md)
 
 ## Voters and the registry
 
@@ -107,7 +107,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A voter that was asked while it waited later spoke for an old disk](waiting-voter-forgot-a-move.md)
 - [A node waited for voters that only its file named](file-names-the-wrong-voters.md)
 - [New machines founded an empty cluster of their own](new-machines-found-their-own-cluster.md) (**open**)
-- [Replacing all machines still has three faults](new-machines-before-their-replan.md) (**open**)
+- [Replacing all machines still has three faults](new-machines-before-their-replan.md)
 - [A replaced machine that booted shut its successor out](replaced-machine-returns.md)
 
 ## The graph, the tallies and their files
@@ -158,9 +158,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [In an overload with very large batches, a producer of small ones was starved](small-producer-starved.md)
 - [One long epoch shut every lane](long-epoch-shut-every-lane.md)
 - [T went stale when the capacity kept falling in an overload](capacity-that-kept-falling.md)
-- [A somewhat slow node handed a graph beyond memory to a neighbour that was slower still](handover-to-a-cold-neighbour.md)
+- [A somewhat slow node handed a graph beyond memory to a neighbour that was slower still](handover-to-a-cold-neighbour.md) (**open**)
 - [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
-- [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
+- [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md) (**open**)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
 - [A cache that was resized never filled](resized-cache-never-filled.md)
 - [A node passed its memory budget while its syncs were slow](cache-waited-for-a-sync.md)
@@ -176,10 +176,11 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A sweep halved the same pages again for every row](pages-halved-again-and-again.md)
 - [Searches for rings, or pages of an export, filled the heap side by side](reads-side-by-side-filled-the-heap.md)
 - [A hub's edited row, and a neighbour's epochs, were on the heap whole](whole-rows-and-epochs-on-the-heap.md)
-- [Earlier calls change no date until 10 s after finalizing](dates-around-finalizing.md) (**open**)
-- [Dates fade behind a T that stands still for over 12 hours](dates-fade-behind-a-frozen-t.md) (**open**)
-- [Replicas could differ in their dates, and nobody would notice](replicas-did-not-compare-dates.md) (**open**)
-- [A retired site begins a dispute after its loss was accepted](retired-site-disputes-an-accepted-loss.md) (**open**)
+- [Earlier calls change no date until 10 s after finalizing](dates-around-finalizing.md)
+- [Dates fade behind a T that stands still for over 12 hours](dates-fade-behind-a-frozen-t.md)
+- [Replicas could differ in their dates, and nobody would notice](replicas-did-not-compare-dates.md)
+- [A retired site begins a dispute after its loss was accepted](retired-site-disputes-an-accepted-loss.md)
+- [A dated replay of a topic's history all but stood still](dated-history-crawled.md)
 
 ## Admission, overload and expiry
 
@@ -189,7 +190,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [After a restart, expiry made T stale](expiry-after-a-restart.md)
 - [After a restore or an upgrade, expiry can make T stale](expiry-after-a-restore.md) (**open**)
 - [Under retention, T crosses a long stop slowly](slow-catch-up-under-retention.md) (**open**)
-- [After a restart of all nodes, cold caches make T stale](cold-caches-after-a-restart.md) (**open**)
+- [After a restart of all nodes, cold caches make T stale](cold-caches-after-a-restart.md)
 - [Turning retention on made T stale, and crowded out ingest](expiry-held-t-back.md)
 - [Expiry was paced too late if the edges fell due after the first slack](expiry-paced-too-late.md)
 - [The overload test failed on a machine that was too fast to be overloaded](flood-that-was-absorbed.md)
@@ -202,8 +203,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Large batches passed the limit on what an outage lets in](large-batches-as-an-outage-begins.md) (**open**)
 - [A paused node's old request undid a later setting](late-setting-undid-a-later-one.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](leaps-of-t.md)
-- [The least backlog is too much for machines that count very slowly](least-backlog-on-slow-machines.md) (**open**)
-- [A flood of costly records made an idle cluster stale](first-allowance-too-large.md) (**open**)
+- [The least backlog is too much for machines that count very slowly](least-backlog-on-slow-machines.md)
+- [A flood of costly records made an idle cluster stale](first-allowance-too-large.md)
 - [A lane that moved during an overload was taken for idle](moved-lane-taken-for-idle.md)
 - [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
 - [After an overload during an outage, a retirement left T stale for minutes](overload-during-an-outage.md)
@@ -213,7 +214,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
 - [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md) (**open**)
-- [A node that returns does not catch up while rewrites limit the cluster](slow-recovery-beyond-memory.md)
+- [A node that returns does not catch up while rewrites limit the cluster](slow-recovery-beyond-memory.md) (**open**)
 - [A node that had done its neighbour's work did not catch up after that neighbour's return](survivor-kept-its-neighbours-work.md)
 - [Twenty batches of 1,000 records made T 27 to 46 s old](small-batches-among-hubs.md)
 - [Many small batches queued on an uplink that had narrowed](small-batches-on-a-narrowing-uplink.md)
@@ -230,7 +231,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A move took away a site's ability to count](duty-left-part-by-part.md)
 - [A change of plan ran out of heap on one quiet hub](hub-copied-in-one-step.md)
 - [A node halted when another site lost a node](index-into-a-shrunk-site.md)
-- [The least pace of a copy is too much for very slow machines](least-pace-of-a-copy-on-slow-machines.md) (**open**)
+- [The least pace of a copy is too much for very slow machines](least-pace-of-a-copy-on-slow-machines.md)
 - [A node removed itself and told nobody](leaver-told-nobody.md)
 - [After a retirement under load, moves showed nothing left and did not end](moves-with-nothing-left.md) (**open**)
 - [A node deleted every folder that the registry did not name](old-generation-deleted-on-sight.md)
@@ -249,11 +250,12 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Readers stayed with a stalled replica that was less than a second behind](stalled-twin-just-behind.md)
 - [T stood still when one replica was down and the other had lost its totals](stuck-beside-a-dead-twin.md)
 - [Status was redundant while a replica synced nothing](unsynced-shadow-passed.md)
-- [A cluster that has grown from two sites to three cannot retire a founding site](third-site-allows-no-retirement.md) (**open**)
+- [A cluster that has grown from two sites to three cannot retire a founding site](third-site-allows-no-retirement.md)
+- [A retirement after hours takes over 30 s to make T fresh](late-retirement-is-slow.md) (**open**)
 
 ## Links and gossip
 
-- [A returning site leader calls every link dead](returning-leader-called-links-dead.md) (**open**)
+- [A returning site leader calls every link dead](returning-leader-called-links-dead.md)
 - [While catching up, gateways fetched the same feeds again and again](gateway-fetched-again.md)
 - [T waited for a home that its shadow had long passed](home-behind-narrow-links.md)
 - [One large epoch looked like a dead link](large-epoch-looks-like-silence.md)
@@ -301,7 +303,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The remedy for a lost page of alerts gave up edges](lost-page-had-a-harmful-remedy.md)
 - [A closed alert stayed closed when its ring merged with another](merged-ring-stayed-closed.md)
 - [Replacing disks by the runbook lost every alert](new-disks-lost-the-alerts.md)
-- [An added site gave no local answers while it was cut off](new-site-without-answers.md)
+- [An added site gave no local answers while it was cut off](new-site-without-answers.md) (**open**)
 - [One analyst's searches looked like a lost site to everybody](overload-reported-as-a-lost-site.md)
 - [A node that was paused put an erased number back on a list](paused-node-listed-an-erased-number.md)
 - [Removed nodes could take confirmed notes with them](removed-node-took-its-alerts.md)
@@ -316,7 +318,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Questions got `site_unreachable` while all sites were up](unreachable-while-all-were-up.md)
 - [A verdict spread to numbers that no analyst had seen](verdict-spread-to-others.md)
 - [One ring raised several alerts](one-ring-raised-several-alerts.md)
-- [A watched number closed thirty triangles and raised nothing](watched-number-raised-nothing.md) (**open**)
+- [A watched number closed thirty triangles and raised nothing](watched-number-raised-nothing.md)
 - [A local question ignored its timeout](local-question-ignored-its-timeout.md)
 - [A double-click closed an unread alert](double-click-closed-an-unread-alert.md)
 - [The console's exports and listings were cut short in silence](console-exports-were-cut-short.md)
@@ -340,6 +342,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A verdict with `if_edges` covered a member that its author never saw](verdict-covered-an-unseen-member.md)
 - [The webhook never got some verdicts](webhook-lost-a-verdict.md)
 - [A full store drops alerts before their 90 days](full-store-drops-alerts.md) (**open**)
+- [An export failed as soon as the cluster gave its T up](export-gave-up-with-its-t.md)
+- [A full alert swallowed a watched number](full-alert-swallowed-a-watched-number.md)
+- [An alert that had left the list still took a verdict by its tick](hidden-tick-took-a-verdict.md)
+- [A question about large rings was never answered, and could stall a node's links](large-rings-were-never-answered.md)
+- [A node that starts while its site is cut off gives no local answers](no-local-answers-after-a-start.md) (**open**)
+- [One open watch ended everybody's local answers when links flapped](one-watch-ended-local-answers.md)
+- [A provider's change of keys made renewals fail without a reason](withdrawn-key-gave-503.md)
 
 ## Clients, files and Kafka
 
@@ -400,11 +409,14 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Joined files were read by the first one's columns](joined-files-gave-false-edges.md)
 - [The Kafka source committed past messages that it never sent](kafka-source-trusted-offsets.md)
 - [A number's spelling decided whose it was](one-number-had-two-readings.md)
-- [A Kafka replay that was read differently undid an erasure](replay-that-was-read-differently-undid-an-erasure.md) (**open**)
+- [A Kafka replay that was read differently undid an erasure](replay-that-was-read-differently-undid-an-erasure.md)
 - [An ingest that was stopped by a signal did not say what it had saved](stopped-ingest-said-nothing.md)
 - [Text from a file reached a spreadsheet as a formula](text-reached-a-spreadsheet-as-a-formula.md)
 - [Calls were saved hours or months off](times-were-guessed.md)
 - [A watermark in Kafka vouched for rows that were not there](topic-of-changes-differed-from-the-export.md) (**open**)
+- [A running client never learned of a new authority](clients-kept-the-old-authority.md)
+- [The feed of changes ended after a long outage](feed-ended-after-a-long-outage.md)
+- [Ordinary times were refused, and a date passed for a number](ordinary-times-were-refused.md)
 
 ## Backups, restores and upgrades
 
@@ -449,8 +461,11 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A restored cluster invented the history before its backup](history-before-a-restore.md)
 - [A restored cluster denies a batch that it counts](restored-cluster-denies-a-batch.md) (**open**)
 - [After a restore, edges stay longer than in the original](restored-edges-stay-longer.md) (**open**)
-- [Rings that formed just before a backup were never reported after a restore](ring-before-a-backup-had-no-alert.md) (**open**)
+- [Rings that formed just before a backup were never reported after a restore](ring-before-a-backup-had-no-alert.md)
 - [After an upgrade or a restore, a verdict hid the new members of its ring](verdict-hid-a-ring-after-a-restore.md) (**open**)
+- [A machine without parts reported a backup from before its command](idle-machine-printed-an-earlier-backup.md)
+- [A command that was run again left a backup's other commands waiting](rerun-hung-a-backup.md)
+- [`upgrade check` passed heaps that the new release then refused](upgrade-check-took-parts-from-the-file.md)
 
 ## Security and the audit log
 
@@ -484,7 +499,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Hundreds of large calls filled a node's heap](large-calls-filled-the-heap.md) (**open**)
 - [The warm-up's ports took anybody on the machine](warm-up-took-anybody.md)
 - [Another application's token exported the graph and erased a number](another-applications-token.md)
-- [A refused batch keeps its token's quota at one node](refused-batch-keeps-the-quota.md) (**open**)
+- [A refused batch keeps its token's quota at one node](refused-batch-keeps-the-quota.md)
 - [A verdict was refused with 429, and was saved](refused-edit-was-saved.md)
 - [After one `revoke-older`, every renewed sign-in was refused](renewal-lost-its-date.md)
 - [A revoked sign-in went on](revoked-sign-in-went-on.md)
@@ -505,14 +520,30 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`tercet plan` promised rates that no run had given](plan-promised-too-much.md)
 - [A killed node could not start again: its port was taken](port-taken-while-down.md)
 - [A node that woke from a pause said `redundant` while another was dead](redundant-after-a-pause.md)
-- [Status said redundant just after a heal](redundant-just-after-a-heal.md) (**open**)
+- [Status said redundant just after a heal](redundant-just-after-a-heal.md)
 - [The nodes of a local cluster ran out of a small heap for no good reason](small-heap-without-old-generation.md)
 - [Local clusters that started together could choose the same ports](two-clusters-one-block.md)
 - [Two quotas shared one gauge](two-quotas-shared-a-gauge.md)
 - [Settings that passed validation stopped every node](valid-settings-could-not-be-founded.md)
 - [Status did not say what it was waiting for](waits-without-a-name.md)
-- [Status does not say that an overload is being refused](status-hides-an-overloads-refusals.md) (**open**)
+- [Status does not say that an overload is being refused](status-hides-an-overloads-refusals.md)
 - [A failed backup or restore leaves numbers where no erasure reaches](copies-that-no-erasure-reaches.md) (**open**)
 - [Scheduled backups stopped once the authority was replaced](schedule-kept-the-old-authority.md)
 - [Status advises `accept-loss`, which then refuses](loss-that-cannot-be-accepted.md) (**open**)
-- [Redundancy is not back two minutes after slow syncs and a lost site](redundancy-late-after-slow-syncs.md) (**open**)
+- [Redundancy is not back two minutes after slow syncs and a lost site](redundancy-late-after-slow-syncs.md)
+- [T is stale once if counting suddenly becomes far slower](capacity-that-falls-at-once.md) (**open**)
+- [`tercet certs` ignored a new alias, and a renewal dropped the old ones](certificates-lost-their-aliases.md)
+- [A dense batch of edges that the graph already has is refused as too costly](dense-repeats-refused.md) (**open**)
+- [One edge between two hubs can outgrow the heap](edge-between-two-hubs.md) (**open**)
+- [A lane kept its least backlog after counting had slowed](least-backlog-outlived-its-speed.md)
+- [A local watch ran ahead of the node's local answers](local-watch-ran-ahead.md)
+- [Python's erasure was acknowledged, and erased nobody](python-erased-nobody.md)
+- [Python waited 30 s for a node that paused during a call](python-waited-for-a-paused-node.md)
+- [A call of four minutes ago was refused as over five minutes old](recent-call-was-forbidden.md)
+- [A log rolled over onto a bookie that had stalled](roll-chose-a-stalled-bookie.md)
+- [A node trusted its list of voters after a return to the old release](roster-outlived-a-return-to-the-old-release.md)
+- [Three of the Prometheus rules did not fire](rules-that-did-not-fire.md)
+- [A sample that found wrong results halted the sound site](sample-halted-the-sound-site.md)
+- [Added seeds hid that salvages had become rare](seeds-hid-that-salvages-had-become-rare.md)
+- [A slow node kept its work, because it did less of it](slow-node-did-less-work.md)
+- [T waits for storing replicas to wake if both sites of a duty lose a machine](slow-waking-at-both-sites.md) (**open**)
