@@ -68,6 +68,20 @@ record LossAcceptance(
         long lostSegment = askAll(id, LaneReaders.Order.STAND_BACK).stream()
                 .mapToLong(LaneReaders.Answer::lostSegment)
                 .reduce(0, Math::max);
+        while (true) {
+            try {
+                return takeOverAndGiveUp(id, scope, lostSegment);
+            } catch (TercetException failed) {
+                // A takeover that had begun before its node stood back may fence this one.
+                if (failed.code() != ErrorCode.FENCED) {
+                    throw failed;
+                }
+                platform.scheduler().sleep(platform.tuning().deadlines().retryMillis);
+            }
+        }
+    }
+
+    private Loss takeOverAndGiveUp(LaneId id, Scope scope, long lostSegment) {
         long counted = peers.readFromLanesThrough();
         List<Loss> accepted = new ArrayList<>();
         ReplicatedLog log = logs.takeOver(scope, id.logKey(), NEVER, _ -> {}, end -> {
