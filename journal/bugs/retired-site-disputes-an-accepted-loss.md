@@ -6,7 +6,7 @@ It showed in both runs with `epoch_ms` 50, and in none of three with 250. There 
 
 **Likely cause.** `LossAcceptance` skips retired nodes, which may have counted an epoch that is now empty, and `Stores` takes a comparison of checksums from anybody.
 
-**Fix.** A call does not say who sent it, so a replica no longer believes a caller whose checksum differs. It at once asks the present replicas about that epoch itself. Only their replies can begin a dispute.
+**Fix.** A call does not say who sent it, so a replica no longer believes a caller whose checksum differs. It at once asks the present replicas about that epoch itself. Only their replies can begin a dispute. The comparison of dates does the same, at its next round.
 
 A first patch waited for the next regular comparison, and `DamageTest.replicasWhoseContentDiffersGiveNoAnswersAndNoCopies` failed with that.
 

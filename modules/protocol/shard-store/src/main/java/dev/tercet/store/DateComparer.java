@@ -24,6 +24,9 @@ final class DateComparer {
     /** A sample that has differed. It is compared from then on, since the next ones are of other stretches. */
     private Calls.@Nullable Checksum disputed;
 
+    /** This replica's own, at an epoch for which some caller had another. */
+    private Calls.@Nullable Checksum doubted;
+
     DateComparer(Replica replica, Stores node) {
         this.replica = replica;
         this.node = node;
@@ -34,6 +37,7 @@ final class DateComparer {
     void restart(long epoch) {
         samples.clear();
         disputed = null;
+        doubted = null;
         through = epoch;
     }
 
@@ -65,33 +69,39 @@ final class DateComparer {
     void run() {
         while (true) {
             node.platform.scheduler().sleep(node.tuning.compareMillis);
-            replica.others.nodes().forEach(this::compare);
-        }
-    }
-
-    private void compare(String other) {
-        if (!samples.isEmpty()) {
-            Calls.Checksum own = disputed == null ? samples.lastEntry().getValue() : disputed;
-            if (replica.others.ask(other, Calls.COMPARE_DATES, own).orElse(false)) {
-                dispute(own, "those on " + other);
+            Calls.Checksum toConfirm = doubted;
+            doubted = null;
+            for (String other : replica.others.nodes()) {
+                if (toConfirm != null) {
+                    compare(other, toConfirm);
+                }
+                if (!samples.isEmpty()) {
+                    compare(other, disputed == null ? samples.lastEntry().getValue() : disputed);
+                }
             }
         }
     }
 
-    /** False also if this replica cannot tell. */
+    private void compare(String other, Calls.Checksum own) {
+        if (replica.others.ask(other, Calls.COMPARE_DATES, own).orElse(false)) {
+            dispute(own, other);
+        }
+    }
+
+    /** False also if this replica cannot tell. As in {@link Comparer}, a difference counts once a present replica confirms it. */
     boolean differsFrom(Calls.Checksum other) {
         Calls.Checksum own =
                 disputed != null && disputed.epoch() == other.epoch() ? disputed : samples.get(other.epoch());
         if (own == null || own.equals(other)) {
             return false;
         }
-        dispute(own, "another replica's");
+        doubted = own;
         return true;
     }
 
-    private void dispute(Calls.Checksum own, String whose) {
+    private void dispute(Calls.Checksum own, String other) {
         // Both sides end up with the earliest, which each then keeps.
         disputed = disputed == null || own.epoch() < disputed.epoch() ? own : disputed;
-        replica.comparer.noteDifference("its dates at epoch " + own.epoch() + " differ from " + whose);
+        replica.comparer.noteDifference("its dates at epoch " + own.epoch() + " differ from those on " + other);
     }
 }

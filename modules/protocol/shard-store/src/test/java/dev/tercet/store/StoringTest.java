@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The replica on a-2 only stores, and its twin on a-1 leads. */
@@ -84,11 +86,17 @@ class StoringTest {
     @Test
     void aCallerThatIsNoReplicaStartsNoDispute() {
         try (Rig rig = start(false)) {
-            rig.world.runFor(25_000);
+            rig.world.runFor(25_000 + Tuning.SHIPPED.store().dateSampleMillis);
             PartStore store = rig.store("a-1");
             Calls.Checksum foreign = new Calls.Checksum(Rig.PART, store.logged() - 1, 7);
 
             assertThat(rig.machine("a-1").call(() -> store.opened().comparer.differsFrom(foreign)))
+                    .isTrue();
+
+            assertThat(rig.machine("a-1")
+                            .call(() -> LongStream.range(Rig.ORIGIN, store.logged())
+                                    .anyMatch(epoch ->
+                                            store.opened().dates.differsFrom(new Calls.Checksum(Rig.PART, epoch, 7)))))
                     .isTrue();
 
             assertThat(rig.world.runUntil(store::disagrees, 30_000)).isFalse();
