@@ -209,7 +209,7 @@ final class Discovery implements Bearings, AutoCloseable {
                     roster.topology().voters());
         } else if (!isOrdered()) {
             LOG.warn(
-                    "{} is empty, and has heard of no cluster. If it should have data, stop it, and mount or restore its"
+                    "Waiting to join: {} is empty, and has heard of no cluster. If it should have data, stop it, and mount or restore its"
                             + " folder. If it is new to a cluster, run `tercet replan`. To begin a new, empty cluster, run"
                             + " `tercet found --data DIR` on one node",
                     self);

@@ -253,7 +253,6 @@ public final class Node {
     private void welcomeOthers(
             Platform platform, HostNetwork network, Engine engine, Discovery discovery, Disk standing) {
         platform.scheduler().offload(order::useUp);
-        new RosterKeeper(platform, engine.membership(), engine.cluster(), discovery, standing).start();
         Newcomers newcomers = new Newcomers(platform, network, engine, discovery);
         bridge.vetWith((wanted, isDryRun) -> {
             HeapCheck.require(
@@ -268,6 +267,8 @@ public final class Node {
             successor = roster;
             engine.leave("its cluster has been disbanded");
         });
+        // From here on the node names its cluster, and may be asked to disband it.
+        new RosterKeeper(platform, engine.membership(), engine.cluster(), discovery, standing).start();
     }
 
     private Engine join(Platform platform, Storage storage, HostNetwork network, ApiServer server) {

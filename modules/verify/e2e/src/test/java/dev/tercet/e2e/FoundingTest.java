@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,7 +85,11 @@ class FoundingTest {
     void aReplanWaitsForNewMachinesThatAreFounding() throws Exception {
         Path next = machines.file(12, 22, 32);
         machines.start(next, 12, 22, 32);
-        machines.process(12).awaitLog("starts without a leader");
+        Instant deadline = Instant.now().plusSeconds(300);
+        while (!(machines.process(12).err() + machines.process(22).err()).contains("starts without a leader")) {
+            assertThat(Instant.now()).as("the wait for a new voter").isBefore(deadline);
+            Thread.sleep(100);
+        }
 
         machines.tercet(11, "replan", "--config", next, "--timeout", "300s").exitsWith(0);
 
@@ -110,11 +115,9 @@ class FoundingTest {
         Path next = machines.file(11, 21, 31);
         try (Machines strangers = new Machines(elsewhere)) {
             strangers.start(strangers.file(11, 21, 31), 11, 21, 31);
+            strangers.awaitJoined(11, 21, 31);
             machines.start(next, 11, 21, 31);
-            for (int node : new int[] {11, 21, 31}) {
-                strangers.process(node).awaitLog("has joined the cluster");
-                machines.process(node).awaitLog("has joined the cluster");
-            }
+            machines.awaitJoined(11, 21, 31);
 
             machines.tercet(11, "replan", "--config", next).exitsWith(0);
         }

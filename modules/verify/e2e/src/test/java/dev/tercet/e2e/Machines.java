@@ -85,6 +85,12 @@ final class Machines implements AutoCloseable {
         }
     }
 
+    void awaitJoined(int... nodes) throws IOException, InterruptedException {
+        for (int node : nodes) {
+            process(node).awaitLog("has joined the cluster");
+        }
+    }
+
     Program process(int node) {
         return running.get(node);
     }
