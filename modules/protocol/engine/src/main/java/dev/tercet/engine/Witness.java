@@ -49,11 +49,11 @@ public final class Witness {
             return new Start(
                     boot,
                     random << Integer.SIZE
-                            | Integer.toUnsignedLong(addressOf(node).hashCode()));
+                            | Integer.toUnsignedLong(Replacement.addressOf(node).hashCode()));
         }
 
         boolean wasAt(Topology.Node node) {
-            return (int) token == addressOf(node).hashCode();
+            return (int) token == Replacement.addressOf(node).hashCode();
         }
     }
 
@@ -93,51 +93,10 @@ public final class Witness {
                 }
                 return own.thenCompose(found -> stored.map(seen -> compare(registry, name, seen, found, true))
                         .orElse(CompletableFuture.completedFuture(true))
-                        .thenCompose(_ -> requireNotReplaced(self, recordIn(record), stored, found, registry, timer)));
+                        .thenCompose(_ ->
+                                new Replacement(self).requireNone(recordIn(record), stored, found, registry, timer)));
             });
         };
-    }
-
-    /**
-     * A node may start at an address that the cluster has yet to adopt. But if its disk has missed a start elsewhere, or
-     * a process is running elsewhere under its name, it is a machine that has been replaced, and its start would make the
-     * others ignore its successor.
-     */
-    private static CompletableFuture<Void> requireNotReplaced(
-            Topology.Node self,
-            ClusterRecord record,
-            Optional<Registry.Document> stored,
-            Registry.Document own,
-            Registry registry,
-            LongFunction<CompletableFuture<?>> timer) {
-        List<Start> starts = startsIn(own);
-        if (isListed(self, record) || starts.isEmpty() || starts.getLast().wasAt(self)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        CompletableFuture<Boolean> hasASuccessor = stored.isPresent()
-                ? CompletableFuture.completedFuture(!Arrays.equals(stored.get().bytes(), own.bytes()))
-                : timer.apply(3 * everyMillis(Tuning.SHIPPED, record))
-                        .thenCompose(_ -> registry.read(key(self.name())))
-                        .thenApply(later -> later.version() > own.version());
-        return hasASuccessor.thenAccept(isReplaced -> {
-            if (isReplaced) {
-                throw new TercetException(ErrorCode.CONFLICT, replaced(self, record));
-            }
-        });
-    }
-
-    private static String replaced(Topology.Node self, ClusterRecord record) {
-        return "this machine has been replaced: " + self.name() + " has since run on another disk, and its address is "
-                + addressOf(record.topology().node(self.name()).orElse(self))
-                + ". Disable this one. To move the node here, stop it there, and run `tercet replan --config FILE`";
-    }
-
-    private static boolean isListed(Topology.Node self, ClusterRecord record) {
-        return addressOf(record.topology().node(self.name()).orElse(self)).equals(addressOf(self));
-    }
-
-    private static String addressOf(Topology.Node node) {
-        return node.host() + ":" + node.port();
     }
 
     /** How often a running node writes its document. */
@@ -148,7 +107,7 @@ public final class Witness {
                         * record.topology().nodeNames().size());
     }
 
-    private static ClusterRecord recordIn(Registry.Document record) {
+    static ClusterRecord recordIn(Registry.Document record) {
         Upgrade.requireReadable(record.bytes());
         return Json.read(record.bytes(), ClusterRecord.class);
     }
@@ -215,26 +174,9 @@ public final class Witness {
                 throw scheduler.halt(String.valueOf(rolledBack.getMessage()));
             }
             if (!Arrays.equals(own.bytes(), seen.bytes())) {
-                haltOnceUnlisted(everyMillis);
+                new Replacement(self).haltOnceUnlisted(platform, everyMillis);
             }
             seen = own;
-        }
-    }
-
-    /** Another process has started under this name. If both had the listed address, a halt would make them take turns. */
-    private void haltOnceUnlisted(long everyMillis) {
-        Scheduler scheduler = platform.scheduler();
-        while (true) {
-            try {
-                ClusterRecord record =
-                        recordIn(scheduler.await(platform.registry().read(ClusterRecord.KEY)));
-                if (!isListed(self, record)) {
-                    throw scheduler.halt(replaced(self, record));
-                }
-            } catch (TercetException noQuorum) {
-                // The next round asks again.
-            }
-            scheduler.sleep(everyMillis);
         }
     }
 
@@ -298,7 +240,7 @@ public final class Witness {
         return next < starts.size() ? starts.get(next).boot - 1 : document.version();
     }
 
-    private static List<Start> startsIn(Registry.Document own) {
+    static List<Start> startsIn(Registry.Document own) {
         List<Start> starts = new ArrayList<>();
         for (ByteBuffer bytes = ByteBuffer.wrap(own.bytes()); bytes.hasRemaining(); ) {
             starts.add(new Start(bytes.getInt(), bytes.getLong()));
