@@ -9,4 +9,4 @@ A node with over 3.8 GB of graphs kept the time of its last check on disk, and c
 **Cost.** `status --wait` takes about 8 s for each GB of a restarted node, and a rolling restart waits that long for each. Answers and ingest do not wait.
 Letting status trust the old check while moves did not was rejected, since operators stop the next node on the word of status.
 
-**Test.** `ScrubTest.aRestartDoesNotHideDamage` covers the one path that is left. No test has a node large enough to have taken the other.
+**Test.** `ScrubTest.aRestartDoesNotHideDamage`, and `norDoesItOnANodeThatTakesLongToReadBack`, in which a low rate of reading stands in for a large graph.

@@ -6,6 +6,8 @@ import dev.tercet.api.Status;
 import dev.tercet.fakes.DiskFaults;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Part;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,7 +38,33 @@ class ScrubTest {
 
     @Test
     void aRestartDoesNotHideDamage() {
+        assertARestartHidesNoDamage(Tuning.SHIPPED, 600);
+    }
+
+    @Test
+    void norDoesItOnANodeThatTakesLongToReadBack() {
+        Tuning slow = Tuning.from(new Draw() {
+            @Override
+            public long within(long shipped, long least, long most) {
+                return shipped;
+            }
+
+            @Override
+            public boolean cramped() {
+                return false;
+            }
+
+            @Override
+            public long readBackRate(long shipped) {
+                return 40;
+            }
+        });
+        assertARestartHidesNoDamage(slow, 1_500);
+    }
+
+    private static void assertARestartHidesNoDamage(Tuning tuning, int ticks) {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS))
+                .with(tuning)
                 .withLittleMemory()
                 .startAll()) {
             cluster.grow(100);
@@ -51,7 +79,7 @@ class ScrubTest {
 
             cluster.start(record.machine());
             List<Status.Scrub> shown = new ArrayList<>();
-            for (int tick = 0; tick < 600; tick++) {
+            for (int tick = 0; tick < ticks; tick++) {
                 cluster.world.runFor(100);
                 Status.Node node = cluster.node("b-2");
                 node.scrubs().stream()

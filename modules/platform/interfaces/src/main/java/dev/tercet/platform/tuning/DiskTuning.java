@@ -18,7 +18,7 @@ public final class DiskTuning extends DerivedSection {
     public final long routineScrubBytesPerMilli = 16_000;
 
     /** The rate for data that is not verified. An operator may be waiting for it before restarting the next node. */
-    public final long urgentScrubBytesPerMilli = 128_000;
+    public final long urgentScrubBytesPerMilli;
 
     /** Data rests this many times as long as a routine check of it takes, so the disk is idle most of the time. */
     public final int scrubRestFactor = 9;
@@ -37,6 +37,7 @@ public final class DiskTuning extends DerivedSection {
 
     DiskTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
+        urgentScrubBytesPerMilli = draw.readBackRate(128_000);
         requireOrder("pauses grow within the timeout", firstPauseMillis, longestPauseMillis, retryTimeoutMillis);
         requireOrder(
                 "a check is not overdue while it rests",

@@ -21,6 +21,11 @@ public interface Draw {
     /** Whether buffers, files and horizons are tiny, so that a trickle of records fills them as a heavy load would. */
     boolean cramped();
 
+    /** Bytes that are read back in a millisecond. With a low rate, a test's small graph takes as long as a huge one. */
+    default long readBackRate(long shipped) {
+        return shipped;
+    }
+
     static Draw random(RandomGenerator random, boolean cramped) {
         return new Draw() {
             @Override
