@@ -139,7 +139,7 @@ epoch until that one". Every record is true by itself, so a loss is a visible ga
 that contain no whole minute. One scrub does the verifying, thinning and filling, and is also how a new replica gets its history.
 It is the one thing in a tally that grows with age, because the API promises every minute for ever: at most 19 MB and 1,460 files a year.
 
-The scrub drops each file from the operating system's cache first, except the newest file of the log, which nearly every query reads.
+The scrub drops each file from the operating system's cache first.
 
 ## The barrier and the journey
 

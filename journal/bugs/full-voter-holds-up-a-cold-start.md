@@ -10,4 +10,7 @@ On a full disk that fails, and the voter tries again every second.
 **Still open.** No fix has been tried. The third voter cannot simply take its place: it lags, and if the other one's disk were an old copy, those two would lose a committed write.
 Free some space at the voter whose disk is full. The voters then start by themselves.
 
+Two ways are left to try. The third voter could start safely if the other two are equally advanced, since every quorum then has one of them; but after a loss of power they often differ by a write.
+Or each voter could keep a few megabytes in reserve, and free them when a start fails. That would help on a disk that is really full, though not in the test below, which blocks the file in another way.
+
 **Test.** `ColdStartFaultsTest.twoVotersStartBesideOneThatCannotWrite`, with real voters, is expected to fail. Before it does, it checks that remedy.

@@ -3,9 +3,11 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Alerts.ListName;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Topology;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AlertHandoverTest {
@@ -34,6 +36,25 @@ class AlertHandoverTest {
 
             assertThat(cluster.record().topology().nodeNames()).doesNotContain("a-2");
             assertThat(cluster.call("c-2", engine -> engine.alerts().numbers(ListName.WATCH))
+                            .numbers())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    @KnownBug(page = "leaving-nodes-keep-no-alerts", failsWith = "could not be saved at two sites")
+    void aListCanBeChangedBeforeTheSuccessorsOfTwoSitesAreUp() {
+        Topology both = Topologies.of(3, 2, Cluster.FEW_SHARDS);
+        try (Cluster cluster = new Cluster(5, both.withoutNodes(List.of("b-2", "c-2"))).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.addMachine("b-2", 1);
+            cluster.world.addMachine("c-2", 2);
+            cluster.operate(operations -> operations.replan(both.withoutNodes(List.of("b-1", "c-1"))));
+            cluster.world.runFor(5_000);
+
+            cluster.call("a-1", engine -> engine.alerts().add(ListName.WATCH, 4_791_234_567L, "", "nils"));
+
+            assertThat(cluster.call("b-1", engine -> engine.alerts().numbers(ListName.WATCH))
                             .numbers())
                     .hasSize(1);
         }
