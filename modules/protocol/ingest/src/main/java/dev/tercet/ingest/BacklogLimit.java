@@ -86,7 +86,8 @@ final class BacklogLimit {
      */
     private void grantMore(long nowMillis, Totals passed) {
         long waitedMillis = Math.max(2 * tuning.minMeasureMillis, nowMillis - passed.atMillis);
-        granted = (passed.admitted - passed.counted) * tuning.quietestBacklogMillis / waitedMillis;
+        long records = (passed.admitted - passed.counted) * tuning.quietestBacklogMillis / waitedMillis;
+        granted = Math.min(records, tuning.maxGrantRecords);
         grantedUntilMillis = nowMillis + tuning.grantMillis;
     }
 

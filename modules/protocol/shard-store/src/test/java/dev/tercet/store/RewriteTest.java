@@ -289,6 +289,8 @@ class RewriteTest {
             rig.world.runFor(1_000);
             assertThat(rig.machine("a-1").haltReason()).isEmpty();
             assertThat(rig.store("a-1").disagrees()).isTrue();
+            assertThatThrownBy(() -> rig.machine("a-1").run(() -> Rig.readRows(rig.store("a-1"))))
+                    .isInstanceOf(TercetException.class);
         }
     }
 

@@ -35,6 +35,9 @@ public final class AdmissionTuning extends DerivedSection {
     /** How long a lane keeps room that it has from its last leader, or for a backlog that hardly delayed T. */
     public final long grantMillis = 4_000;
 
+    /** The latter only helps a lane to start. A busy lane that took that much more would crowd the quiet ones out. */
+    public final long maxGrantRecords = 10 * minBacklogRecords;
+
     /** The speed of costly batches is forgotten after this long without one. It is longer than any batch is held. */
     public final long idleMillis = 6_000;
 
