@@ -9,6 +9,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.feed.Chunk;
+import dev.tercet.feed.Lulls;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Json;
 import dev.tercet.model.Topology;
@@ -159,8 +160,8 @@ class StandbyTest {
                     handler.accept(
                             request,
                             reply -> out.accept(
-                                    losesRecords && isOfDuty && reply instanceof Chunk chunk
-                                            ? (R) emptied(chunk)
+                                    losesRecords && isOfDuty && reply instanceof Lulls.Piece piece
+                                            ? (R) new Lulls.Piece(emptied(piece.chunk()), piece.emptyEpochs())
                                             : reply));
                 });
             }

@@ -10,10 +10,10 @@ import java.util.List;
  * The latest lulls of one lane that this node has heard of. A reader gets only its own classes, and cannot see for itself
  * that an epoch is wholly empty. If the lane's log is lost, this is all that shows which epochs had nothing to lose.
  */
-final class Lulls {
+public final class Lulls {
     /** @param emptyEpochs how many epochs in a row, ending with the chunk's last, are known to be wholly empty */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Piece(Chunk chunk, long emptyEpochs) {}
+    public record Piece(Chunk chunk, long emptyEpochs) {}
 
     private static final int KEPT = 64;
 
