@@ -8,7 +8,7 @@ That can also happen after a retirement: T was fresh, the flood went on, and T w
 **Cause.** A lane that is under its backlog limit takes one more batch of any size. Lanes [take turns](flood-that-was-absorbed.md) with large batches only once one has been refused, and by then each may hold one.
 
 **Fixed while all links are up.** A batch is *large* if it has over 10,000 records, and more than an average lane has lately had counted in 5 s. It then needs a ticket from one node for the whole cluster, as [a costly one](../costly-batches.md) does (`Tickets`).
-The first gets in alone, and its time decides how many may follow. Nodes ask for these tickets only once format 10 is final.
+The first gets in alone, and its time decides how many may follow. That is remembered for five minutes. With 6 s, as a tester pointed out, producers that flush together began again with one batch each time. Nodes ask for these tickets only once format 10 is final.
 Three real nodes on three cores were then flooded with batches of 500,000 records, which took about 2.5 s each. T was at most 9.1 s old.
 
 **What was tried.** During a fault, T says nothing about a batch's cost.
@@ -26,3 +26,4 @@ A lane could refuse a large batch until smaller ones have shown the speed, but a
 **Test.** `UnweighedBatchesTest.batchesThatEachTakeSecondsLeaveTFresh`. `UnpacedWorkTest.itStaysFreshIfTheFloodOfLargeBatchesGoesOn` is expected to fail.
 
 **Cost.** A sudden load of large batches begins with one, and grows with each round. Each waits for a round trip to the node that keeps the tickets. If that node has just been cut off, they wait for seconds, and may be refused.
+In such a flood, a lane that holds nothing reads each batch before it is refused. `AdmissionTest.inAFloodOfLargeBatchesEveryLaneRefusesThemUnread` shows that, and is expected to fail.

@@ -41,9 +41,11 @@ final class CostGate {
         this.state = state;
         this.health = health;
         this.costs = costs;
-        costly = new Tickets(
-                platform, state, peers, calls, health, "costly", costs.costlySteps() / tuning.firstCostlyOneIn);
-        large = new Tickets(platform, state, peers, calls, health, "large", tuning.minBacklogRecords);
+        CostlyBacklog steps =
+                new CostlyBacklog(platform, costs.costlySteps() / tuning.firstCostlyOneIn, tuning.idleMillis);
+        CostlyBacklog records = new CostlyBacklog(platform, tuning.minBacklogRecords, tuning.largeIdleMillis);
+        costly = new Tickets(platform, state, peers, calls, health, "costly", steps);
+        large = new Tickets(platform, state, peers, calls, health, "large", records);
     }
 
     void serve(Network network) {

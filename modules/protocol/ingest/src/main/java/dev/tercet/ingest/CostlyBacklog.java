@@ -27,6 +27,7 @@ final class CostlyBacklog {
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
     private final long leastLimit;
+    private final long idleMillis;
     private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
     private final Deque<Signal> queue = new ArrayDeque<>();
     private long lastNumber;
@@ -35,11 +36,15 @@ final class CostlyBacklog {
     private long busyMillis;
     private boolean isLifted;
 
-    /** @param leastLimit the limit before anything has been measured */
-    CostlyBacklog(Platform platform, long leastLimit) {
+    /**
+     * @param leastLimit the limit before anything has been measured
+     * @param idleMillis a measured limit is forgotten after this long without a ticket
+     */
+    CostlyBacklog(Platform platform, long leastLimit, long idleMillis) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
         this.leastLimit = leastLimit;
+        this.idleMillis = idleMillis;
     }
 
     /** Returns a ticket's number, or {@link #NO_TICKET}. */
@@ -81,7 +86,7 @@ final class CostlyBacklog {
     void observe(long watermark, boolean isStalledByAFault) {
         long nowMillis = scheduler.monotonicMillis();
         busyMillis = tickets.isEmpty() ? busyMillis : nowMillis;
-        limit = nowMillis - busyMillis < tuning.idleMillis ? limit : 0;
+        limit = nowMillis - busyMillis < idleMillis ? limit : 0;
         for (Iterator<Ticket> all = tickets.values().iterator(); all.hasNext(); ) {
             Ticket ticket = all.next();
             long tookMillis = Math.max(tuning.minMeasureMillis, nowMillis - ticket.issuedMillis);

@@ -36,7 +36,6 @@ final class Tickets {
     private final ClusterHealth health;
     private final CostlyBacklog backlog;
 
-    /** @param firstLimit the steps that may be above T before any have been timed */
     Tickets(
             Platform platform,
             ClusterState state,
@@ -44,7 +43,7 @@ final class Tickets {
             CrossSiteCalls calls,
             ClusterHealth health,
             String kind,
-            long firstLimit) {
+            CostlyBacklog backlog) {
         this.issuing = new Rpc<>(kind + "-ticket", Request.class, Long.class);
         this.settling = new Rpc<>(kind + "-settle", Outcome.class, Boolean.class);
         this.platform = platform;
@@ -53,7 +52,7 @@ final class Tickets {
         this.peers = peers;
         this.calls = calls;
         this.health = health;
-        backlog = new CostlyBacklog(platform, firstLimit);
+        this.backlog = backlog;
     }
 
     void serve(Network network) {

@@ -350,6 +350,25 @@ class AdmissionTest {
         }
     }
 
+    /** Even and odd sequences go to different lanes, of which only one has got a batch in. */
+    @Test
+    @KnownBug(page = "slow-batch-in-every-lane", failsWith = "the room for another large batch")
+    void inAFloodOfLargeBatchesEveryLaneRefusesThemUnread() {
+        try (Cluster cluster = new Cluster(13, Topologies.of(3, 2))) {
+            // A start counts as a fault, during which no ticket is needed.
+            cluster.world.runFor(10_000);
+            cluster.millisPerBatch = 20_000;
+            new Senders(cluster, 20_000, 1).offer(10, "a-1", 10, "a-2", 10);
+            Lanes lanes = cluster.nodes.get("a-1").lanes();
+            Machine machine = cluster.world.machine("a-1");
+            for (long sequence : List.of(1L, 2L)) {
+                assertThat(Cluster.failureOf(() -> machine.run(() -> lanes.checkRoom("p", sequence, 20_000))))
+                        .as("the room for another large batch")
+                        .isEqualTo(ErrorCode.FALLING_BEHIND);
+            }
+        }
+    }
+
     private ErrorCode outcomeSoon(Cluster cluster) {
         cluster.world.runFor(2_000);
         return Cluster.failureOf(() -> cluster.save("a-1", Cluster.batch(null, ++batches, 1)));

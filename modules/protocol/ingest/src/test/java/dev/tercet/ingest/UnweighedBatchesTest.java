@@ -59,6 +59,23 @@ class UnweighedBatchesTest {
         assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
     }
 
+    /** Every 20 s, forty producers each send one. The first flushes find the speed. */
+    @Test
+    void cheapLargeBatchesThatComeTogetherAreNotTimedAnewAtEachFlush() {
+        long slowestMillis = 0;
+        for (int flush = 0; flush < 4; flush++) {
+            Senders senders = new Senders(cluster, 20_000, 1, 100L * flush);
+            long beganMillis = cluster.world.nowMillis();
+            for (int producer = 0; producer < 40; producer++) {
+                senders.send("b-1");
+            }
+            cluster.world.runUntil(() -> senders.saved("b-1") == 40, 10_000);
+            slowestMillis = cluster.world.nowMillis() - beganMillis;
+            cluster.world.runFor(20_000 - slowestMillis);
+        }
+        assertThat(slowestMillis).as("the longest wait of the last flush").isLessThan(1_000);
+    }
+
     @Test
     void aNewClusterLetsInNoMoreThanItCanCount() {
         cluster.millisPerBatch = 100;

@@ -41,6 +41,9 @@ public final class AdmissionTuning extends DerivedSection {
     /** The speed of costly batches is forgotten after this long without one. It is longer than any batch is held. */
     public final long idleMillis = 6_000;
 
+    /** That of large batches is kept for longer, since producers often send theirs together, once in a while. */
+    public final long largeIdleMillis = 300_000;
+
     /** The controller's one period: how long it remembers a refusal or a rate, and how often it checks T's progress. */
     public final long periodMillis = deadlines.freshMillis / 3;
 
