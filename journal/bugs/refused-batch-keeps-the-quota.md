@@ -8,7 +8,7 @@
 A return takes away no more than was reserved that day, so it cannot raise the quota.
 
 **What failed.** The first version took the records back into the balance whenever the registry had no quorum. But such a write may still take effect, and they could then have been spent twice. Now they are taken back only if nothing was written.
-A tester then saw that nothing returned a reservation which came too late for its batch, and that a failed return was never repeated. Both are now returned five seconds later.
+A tester then saw that nothing returned a reservation which came too late for its batch, and that a failed return was never repeated. Both are now returned two seconds later. We first waited five, and the tester's resend at another node came sooner. One that comes while a reservation is still on its way can be refused too, but only for those seconds.
 
 **Tests.** `IngestQuotaTest.aRefusedBatchCanBeSentToAnotherNode` and the three after it, and `TokensTest.returnedRecordsCanBeReservedAgainButNeverRaiseTheQuota`.
 

@@ -29,8 +29,8 @@ final class IngestQuota {
     private static final long RETRY_NANOS = 1_000_000_000;
     /** Half of the time in which a batch is answered, which leaves enough to save it. The reservation itself goes on. */
     private static final long WAIT_NANOS = 2_500_000_000L;
-    /** What could not be returned at a refusal stays this long, in which the batch may come to this node again. */
-    private static final long RETURN_NANOS = 5_000_000_000L;
+    /** What could not be returned at a refusal stays just long enough for a resend to this node. */
+    private static final long RETURN_NANOS = 2 * RETRY_NANOS;
 
     private final Operations operations;
     private final Executor background;
