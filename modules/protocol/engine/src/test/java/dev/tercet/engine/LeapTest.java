@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import dev.tercet.fakes.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +60,17 @@ class LeapTest {
         cluster.assertExact();
         // The ages that are left would make edges leave early.
         assertThatThrownBy(() -> setRetention(300, true)).hasMessageContaining("take a backup and restore it");
+    }
+
+    @Test
+    @KnownBug(page = "retention-off-for-good", failsWith = "it can be on again only in a new cluster")
+    void retentionCanBeTurnedOnAgainAfterThat() {
+        for (int change = 1; change < RetentionPolicy.SLOTS; change++) {
+            setRetention(300 + change, false);
+        }
+        setRetention(0, true);
+
+        assertThatCode(() -> setRetention(300, true)).doesNotThrowAnyException();
     }
 
     @Test

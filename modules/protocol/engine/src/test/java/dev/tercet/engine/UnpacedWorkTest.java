@@ -113,6 +113,26 @@ class UnpacedWorkTest {
     }
 
     @Test
+    @KnownBug(page = "hub-expires-in-one-epoch", failsWith = "the edges that left at once")
+    void aHubThatIsCountedOnlyAfterItsWindowLeavesInSmallSteps() {
+        int contacts = 200_000;
+        cluster.startAll();
+        cluster.call("a-1", engine -> engine.privacy().setRetention(5, true));
+        world.runFor(12_000);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(machine -> cluster.start(machine.name(), BusyProcessor.in(machine.boot(), BYTES_PER_MILLI / 2), cluster.topology));
+        world.runFor(15_000);
+        long stamp = saveStar(0, contacts);
+        cluster.await(status -> status.watermark() >= stamp + 30_000, 600_000);
+
+        for (long at = stamp, before = contacts, left; at < stamp + 30_000; before = left) {
+            at += 500;
+            left = edgesAt(at);
+            assertThat(before - left).as("the edges that left at once").isLessThan(1 << 17);
+        }
+    }
+
+    @Test
     void aHubThatHasGrownBehindAFrozenTIsErasedInSteps() {
         cluster.startAll();
         world.machines(2).forEach(Machine::losePower);

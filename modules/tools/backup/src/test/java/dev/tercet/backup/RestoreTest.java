@@ -1114,6 +1114,22 @@ class RestoreTest {
         });
     }
 
+    @Test
+    @KnownBug(page = "copies-that-no-erasure-reaches", failsWith = "the drafts can be read")
+    void theDraftsOfAFailedBackupAreWorthlessOnceItCannotGoOn() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        try (BackupWorker failed = worker(cluster(_ -> {}), null, 1_000, _ -> true)) {
+            failed.step(() -> 0);
+            world.runFor(1_000L * HISTORY_S + 5_000);
+
+            Path page = Path.of(failed.draftFolder(), "part-0", "edges-0");
+            assertThat(Files.exists(page) && DraftPage.edits(page, Backup.open(location, null).manifest().edgeCode()).next())
+                    .as("the drafts can be read")
+                    .isFalse();
+        }
+    }
+
     private boolean beginsWithASubscriber(byte[] bytes) {
         EdgeCode code = Backup.open(location, null).manifest().edgeCode();
         try {
