@@ -1,12 +1,12 @@
 package dev.tercet.engine;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import dev.tercet.fakes.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;

@@ -120,7 +120,9 @@ class UnpacedWorkTest {
         cluster.call("a-1", engine -> engine.privacy().setRetention(5, true));
         world.runFor(12_000);
         world.machines().forEach(Machine::kill);
-        world.machines().forEach(machine -> cluster.start(machine.name(), BusyProcessor.in(machine.boot(), BYTES_PER_MILLI / 2), cluster.topology));
+        world.machines()
+                .forEach(machine -> cluster.start(
+                        machine.name(), BusyProcessor.in(machine.boot(), BYTES_PER_MILLI / 2), cluster.topology));
         world.runFor(15_000);
         long stamp = saveStar(0, contacts);
         cluster.await(status -> status.watermark() >= stamp + 30_000, 600_000);

@@ -15,10 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -177,6 +180,9 @@ public final class BackupWriter {
         Manifest published = replaceWith(own, sums);
         // Another backup at this watermark may have had the last word.
         Backup found = Backup.open(location, code.watermark());
+        Set<String> named = Stream.concat(published.files(), found.manifest().files())
+                .map(Manifest.File::name)
+                .collect(Collectors.toSet());
         if (found.manifest().equals(published)) {
             found.readAlerts(_ -> {});
             found.readBatches();
@@ -185,6 +191,13 @@ public final class BackupWriter {
         }
         if (!lacksBatches && found.lacksBatches()) {
             location.delete(folder, List.of(Backup.LACKS_BATCHES));
+        }
+        List<String> unused = own.files()
+                .map(Manifest.File::name)
+                .filter(Predicate.not(named::contains))
+                .toList();
+        if (!unused.isEmpty()) {
+            location.delete(folder, unused);
         }
         return published;
     }
@@ -204,9 +217,9 @@ public final class BackupWriter {
                     sums,
                     isJoined ? null : kept.previous(),
                     isJoined ? joinChain(Backup.of(location, kept)) : kept.shares(),
-                    hasAlerts ? own.alertFiles() : kept.alertFiles(),
+                    hasAlerts ? reusing(kept.alertFiles(), own.alertFiles()) : kept.alertFiles(),
                     listsAllBatches
-                            ? own.batchFiles()
+                            ? reusing(kept.batchFiles(), own.batchFiles())
                             : Stream.concat(kept.batchFiles().stream(), own.batchFiles().stream())
                                     .distinct()
                                     .toList());
@@ -219,6 +232,16 @@ public final class BackupWriter {
                 return manifest;
             }
         }
+    }
+
+    /** A schedule may repeat a backup at a frozen T many times, and its folder must not grow with each. */
+    private static List<Manifest.File> reusing(List<Manifest.File> intact, List<Manifest.File> own) {
+        return own.stream()
+                .map(file -> intact.stream()
+                        .filter(old -> old.sha256().equals(file.sha256()))
+                        .findFirst()
+                        .orElse(file))
+                .toList();
     }
 
     /** The stored edges are kept if they are intact, since a later backup may build on them. */

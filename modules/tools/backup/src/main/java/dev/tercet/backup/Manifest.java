@@ -144,7 +144,7 @@ public record Manifest(
                 .flatMap(share -> Stream.concat(share.edgeTable.files.stream(), share.countTable.files.stream()));
     }
 
-    private Stream<File> files() {
+    Stream<File> files() {
         return Stream.concat(tableFiles(), Stream.concat(alertFiles.stream(), batchFiles.stream()));
     }
 

@@ -374,6 +374,18 @@ class BackupTest {
     }
 
     @Test
+    void repeatsAtAFrozenTAddNoFiles() {
+        graph.grow(100);
+        graph.alerts.add(new AlertArchive(List.of(), List.of(), List.of()));
+        graph.backUp(location, 100, scratch);
+        List<String> files = location.files("100");
+
+        graph.backUp(location, 100, scratch);
+        assertThat(location.files("100")).containsExactlyInAnyOrderElementsOf(files);
+        Backup.open(location, null).verify(new Progress());
+    }
+
+    @Test
     void abandonedDraftsGoWithTheNextBackupToAnyPlace() throws IOException {
         try (DraftFolder running = DraftFolder.open(scratch, "running", DiskRoom::of)) {
             Path abandoned = leaveDraft("abandoned");

@@ -1124,7 +1124,13 @@ class RestoreTest {
             world.runFor(1_000L * HISTORY_S + 5_000);
 
             Path page = Path.of(failed.draftFolder(), "part-0", "edges-0");
-            assertThat(Files.exists(page) && DraftPage.edits(page, Backup.open(location, null).manifest().edgeCode()).next())
+            assertThat(Files.exists(page)
+                            && DraftPage.edits(
+                                            page,
+                                            Backup.open(location, null)
+                                                    .manifest()
+                                                    .edgeCode())
+                                    .next())
                     .as("the drafts can be read")
                     .isFalse();
         }
