@@ -52,6 +52,8 @@ _ATTEMPT_LIFE_S = 2 * _REQUEST_TIMEOUT_S
 # An acknowledged batch is held for this long, as far as the memory allows, and is then looked up.
 _HOLD_S = 10
 _MOST_HELD_BYTES = 64 << 20
+# A site recognises a resend for at least this long.
+_REMEMBERED_S = 3600
 # After these, a change may have been made all the same.
 _MAY_HAVE_LANDED = {"in_doubt", "no_reply", "no_quorum", "internal", "corrupt", "fenced"}
 # As in files, an earlier time is a placeholder, and a later one is a mistake.
@@ -484,6 +486,9 @@ class Client:
             # A lane that has lost receipts cannot deny a batch, but it still knows a resend.
             if not is_denied and error.code != "not_ready":
                 return None if error.temporary else batch.stamp
+            # After a long idle time it may have forgotten the batch, and a new stamp could undo an erasure.
+            if not is_denied and time.monotonic() - batch.since > _REMEMBERED_S:
+                return batch.stamp
         pairs = np.frombuffer(batch.body, "<i8").reshape(-1, 2)
         try:
             stamp = self._save_in_pieces(pairs, batch.about, sequence, self.patience_s if is_denied else 0)

@@ -234,6 +234,16 @@ class StandInTest(unittest.TestCase):
         self.assertEqual(client.call("GET", "/v1/alert-feed"), {"after": 7})
         self.assertLess(time.monotonic() - began, 25)
 
+    def test_a_batch_that_its_site_may_have_forgotten_is_not_sent_again_on_a_doubt(self):
+        sent = []
+        url = self.serve(lambda path: (sent.append(path), SAVED)[1], lambda _: (503, {"code": "not_ready", "detail": "it is starting"}))
+        client = tercet.Client(url, patience_s=0)
+        client.ingest([(1, 2)])
+        clock = time.monotonic
+        with unittest.mock.patch("time.monotonic", lambda: clock() + 7200):
+            client.confirm()
+        self.assertEqual(len(sent), 1)
+
     def test_a_ranking_that_was_cut_short_says_so(self):
         client = tercet.Client(self.serve(lambda _: (200, {"watermark": 500, "subscribers": [], "cut_short": True})))
         with self.assertWarnsRegex(UserWarning, "cut short"):
