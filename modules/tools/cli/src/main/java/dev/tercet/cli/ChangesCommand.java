@@ -78,8 +78,11 @@ final class ChangesCommand implements Callable<Void> {
     private final PrintedPositions printed = new PrintedPositions(WatermarkFile.cached("positions"));
 
     private interface Round {
-        /** @param since null for a snapshot */
-        void run(@Nullable FeedPosition since, FeedPosition end);
+        /**
+         * @param since null for a snapshot
+         * @return false if a snapshot was needed, and its end had left the history
+         */
+        boolean run(@Nullable FeedPosition since, FeedPosition end);
     }
 
     @Override
@@ -137,7 +140,15 @@ final class ChangesCommand implements Callable<Void> {
             long startNanos = System.nanoTime();
             FeedPosition end = ChangeFeed.nextPosition(client);
             requireSame(cluster, end);
-            round.run(since, end);
+            if (!round.run(since, end)) {
+                if (++spoiltRounds == MOST_SPOILT_ROUNDS) {
+                    throw new TercetException(
+                            ErrorCode.HISTORY_GONE,
+                            "no snapshot could be read before its watermark had left the history");
+                }
+                since = null;
+                continue;
+            }
             long watermark = end.watermark();
             seen.raiseTo(watermark);
             if (!endRound.test(watermark)) {
@@ -184,7 +195,7 @@ final class ChangesCommand implements Callable<Void> {
     }
 
     /** A snapshot does not say who has left, so a reader whose rows are not known must first empty its store. */
-    private void print(ChangeFeed feed, PrintedRows sink, @Nullable FeedPosition since, FeedPosition end) {
+    private boolean print(ChangeFeed feed, PrintedRows sink, @Nullable FeedPosition since, FeedPosition end) {
         if (since == null && once) {
             feed.snapshot(end, sink::print);
         } else if (since == null || !catchUp(feed, since, end, sink::print)) {
@@ -192,10 +203,13 @@ final class ChangesCommand implements Callable<Void> {
                 requireKnownReader(sink, since);
                 noteSnapshot(since);
             }
-            sink.overwrite(rows -> feed.snapshot(end, rows));
+            if (!withinHistory(() -> sink.overwrite(rows -> feed.snapshot(end, rows)))) {
+                return false;
+            }
         }
         sink.endRound();
         printed.add(end);
+        return true;
     }
 
     private void noteSnapshot(FeedPosition since) {
@@ -211,18 +225,24 @@ final class ChangesCommand implements Callable<Void> {
         }
     }
 
-    private void publish(ChangeFeed feed, ChangeTopic sink, @Nullable FeedPosition since, FeedPosition end) {
+    private boolean publish(ChangeFeed feed, ChangeTopic sink, @Nullable FeedPosition since, FeedPosition end) {
         if (since == null || !catchUp(feed, since, end, sink::send)) {
             if (since != null) {
                 noteSnapshot(since);
             }
-            sink.overwrite(rows -> feed.snapshot(end, rows));
+            return withinHistory(() -> sink.overwrite(rows -> feed.snapshot(end, rows)));
         }
+        return true;
     }
 
     private static boolean catchUp(ChangeFeed feed, FeedPosition since, FeedPosition end, Consumer<long[][]> sink) {
+        return withinHistory(() -> feed.changes(since, end, sink));
+    }
+
+    /** After an outage, T can leap past the whole history even while a round begins. */
+    private static boolean withinHistory(Runnable reading) {
         try {
-            feed.changes(since, end, sink);
+            reading.run();
             return true;
         } catch (TercetException e) {
             if (e.code() != ErrorCode.HISTORY_GONE) {

@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import dev.tercet.kafka.NumberSet;
+import dev.tercet.model.TercetException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -48,11 +49,18 @@ final class PrintedRows implements AutoCloseable {
      */
     void overwrite(Consumer<Consumer<long[][]>> snapshot) {
         try (NumberSet leavers = known == null ? new NumberSet() : known) {
-            known = new NumberSet();
-            snapshot.accept(rows -> {
-                print(rows);
-                Arrays.stream(rows).forEach(row -> leavers.remove(row[0]));
-            });
+            NumberSet present = new NumberSet();
+            known = present;
+            try {
+                snapshot.accept(rows -> {
+                    print(rows);
+                    Arrays.stream(rows).forEach(row -> leavers.remove(row[0]));
+                });
+            } catch (TercetException cutShort) {
+                // The reader still has them, so the next snapshot must account for them.
+                leavers.zerosTo(rows -> Arrays.stream(rows).forEach(row -> present.add(row[0])));
+                throw cutShort;
+            }
             leavers.zerosTo(this::print);
         }
     }

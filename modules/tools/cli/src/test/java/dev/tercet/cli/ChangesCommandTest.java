@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,30 +11,40 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(60)
 class ChangesCommandTest {
-    /** The third round finds its changes gone, and another cluster's answer ends the fourth. */
     @Test
-    @Timeout(60)
     void aRunningFeedWhoseHistoryIsGoneSaysWhoHasLeft(@TempDir Path folder) throws IOException {
+        Run run = follow(folder, "--after=0");
+        assertThat(run.out().split("Complete at .*\n")).as(run.err()).hasSize(3);
+        assertThat(run.out().lines().skip(7).limit(3)).containsExactlyInAnyOrder("1,0,2", "2,0,0", "4,0,0");
+    }
+
+    @Test
+    @KnownBug(page = "feed-ended-after-a-long-outage", failsWith = "history_gone")
+    void aFeedThatWasResumedOutlastsItsHistory(@TempDir Path folder) throws IOException {
+        assertThat(follow(folder, "--after=1@live").err()).doesNotContain("history_gone");
+    }
+
+    /** The third round finds its changes and its snapshot gone, and another cluster's answer ends the fifth. */
+    private static Run follow(Path folder, String after) throws IOException {
         AtomicInteger rounds = new AtomicInteger();
         try (StandIn node = new StandIn(request -> {
             int round = request.matches(".*limit=1(&.*)?") ? rounds.incrementAndGet() : rounds.get();
             if (request.startsWith("/v1/cluster")) {
                 return "{'name': 'live'}";
-            } else if (round == 3 && !request.contains("since=0&")) {
+            } else if (round == 3 && request.contains("cursor=")) {
                 return "{'status': 410, 'code': 'history_gone', 'detail': 'too old'}";
             }
             String rows = round == 1 ? "[1,0,1],[2,0,1],[3,0,1]" : round == 2 ? "[3,0,0],[4,0,1]" : "[1,0,2]";
             return "{'watermark': %d, 'position': '%1$d@%s', 'rows': [%s]}"
-                    .formatted(round, round < 4 ? "live" : "other", rows);
+                    .formatted(round, round < 5 ? "live" : "other", rows);
         })) {
             Files.writeString(
                     folder.resolve("cluster.json"),
                     ("{'nodes': [{'name': 'oslo-1', 'site': 'oslo', 'url': '" + node.url() + "'}]}")
                             .replace('\'', '"'));
-            Run run = Run.tercet("changes", "--every=1s", "--shares=1", "-c", folder);
-            assertThat(run.out().split("Complete at .*\n")).as(run.err()).hasSize(3);
-            assertThat(run.out().lines().skip(7).limit(3)).containsExactlyInAnyOrder("1,0,2", "2,0,0", "4,0,0");
+            return Run.tercet("changes", after, "--every=1s", "--shares=1", "-c", folder);
         }
     }
 }
