@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -109,7 +110,7 @@ public final class ChangeTopic implements AutoCloseable {
     public OptionalLong watermark() {
         return inKafka(() -> {
             brokers.createCompactedIfMissing();
-            found = brokers.extents();
+            found = settledExtents();
             writer.goOnFrom(found.stream().mapToLong(Extent::end).toArray());
             isDisturbed = false;
             isWithdrawn = false;
@@ -178,7 +179,7 @@ public final class ChangeTopic implements AutoCloseable {
     public boolean endRound(long watermark) {
         List<Extent> actual = inKafka(() -> {
             brokers.requireOnlyCompaction();
-            return brokers.extents();
+            return settledExtents();
         });
         if (isDisturbed || writer.hasMetOthers() || !isAsWritten(actual)) {
             isDisturbed = true;
@@ -189,6 +190,14 @@ public final class ChangeTopic implements AutoCloseable {
         isWithdrawn = false;
         isDisturbed = writer.hasMetOthers();
         return !isDisturbed;
+    }
+
+    private List<Extent> settledExtents() throws ExecutionException, InterruptedException {
+        Optional<String> id = writer.transactionalId();
+        if (id.isPresent()) {
+            brokers.awaitMarkers(id.get());
+        }
+        return brokers.extents();
     }
 
     private boolean isAsWritten(List<Extent> actual) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -65,6 +66,10 @@ final class SoleWriter implements AutoCloseable {
     void goOnFrom(long[] ends) {
         nextOffsets = new AtomicLongArray(ends);
         hasMetOthers = false;
+    }
+
+    Optional<String> transactionalId() {
+        return Optional.ofNullable(transactionalId).map(Object::toString);
     }
 
     long nextOffset(int partition) {

@@ -16,12 +16,14 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** What the brokers say about a topic that a command writes to. */
 record TopicAdmin(Admin admin, String name) {
@@ -69,6 +71,24 @@ record TopicAdmin(Admin admin, String name) {
             }
             throw e;
         }
+    }
+
+    /** Waits until the last transaction's markers are written, so that no stray message can pass for one of them. */
+    void awaitMarkers(String transactionalId) throws ExecutionException, InterruptedException {
+        try {
+            for (int look = 0; look < LOOKS && isCommitting(transactionalId); look++) {
+                Thread.sleep(BETWEEN_LOOKS_MILLIS);
+            }
+        } catch (ExecutionException e) {
+            // Brokers before Kafka 3.0 cannot say.
+            if (!(e.getCause() instanceof UnsupportedVersionException)) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean isCommitting(String id) throws ExecutionException, InterruptedException {
+        return admin.describeTransactions(List.of(id)).description(id).get().state() == TransactionState.PREPARE_COMMIT;
     }
 
     private Config configOf(ConfigResource resource) throws ExecutionException, InterruptedException {
