@@ -23,10 +23,11 @@ That left a slice whose acknowledgement was not yet committed, since part of it 
 | Option that was not taken | Why |
 |---|---|
 | Take fewer messages in the same offsets for a compaction, and skip them | A lost tail with new messages can look the same, and those would be lost |
-| Stop whenever anybody has been erased since | In a large network that is always, so a compacted topic would need an operator after every crash |
+| Answer a producer's token about the numbers that it names | It was built first. A stolen token could have searched for every erased number, a thousand at a time |
+| Let the node leave the records out | The receipt's hash would have to ignore that, which changes the lanes. Otherwise a conflict tells who was erased |
 | Let producers read the list of erasures | Its hashes can be searched for every possible number |
 | Check every replay | A batch that has lost a record no longer matches its receipt, so ordinary replays would lose their first stamps |
 
 **Tests.** `PollLoopTest.whatACompactionHasLeftBringsNoErasedNumberBackEvenAfterASecondCrash`, and the one after it.
 
-**Cost.** A producer's token can learn whether a number that it names was erased, and the audit log counts those questions. Such a replay waits while there is no quorum. Under retention, its edges stay longer by the time that the source was down. An erasure in the moment between the question and the batch is still undone, as it is by any message that is on its way, so the manual's rule stands: erase a number once the group has committed past its last record.
+**Cost.** A producer's token learns only when the last erasure was. If that was after the messages, its source stops, and needs an operator's token until it has caught up. Such a replay waits while there is no quorum. Under retention, its edges stay longer by the time that the source was down. An erasure in the moment between the question and the batch is still undone, as it is by any message that is on its way, so the manual's rule stands: erase a number once the group has committed past its last record.

@@ -47,7 +47,7 @@ public interface Privacy {
     }
 
     /**
-     * What a producer may know of one page of the list: it names no number that the producer does not have.
+     * What one page of the list says about some numbers.
      *
      * @param last when the page's last erasure was done, or 0 if it has none
      * @param erased when each of the given numbers was last erased, as far as this page tells

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Role;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Erasure and retention. It is for operators, but a producer may ask whether numbers that it has were erased. */
+/** Erasure and retention. It is for operators, but a producer may ask when the last erasure was. */
 record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
     private static final String SUBSCRIBER = "/v1/subscribers/{number}";
     private static final String ERASURES = "/v1/erasures";
@@ -92,7 +93,9 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
     private void among(Exchange exchange) throws IOException {
         Parameters given = exchange.parameters();
         List<Long> numbers = given.subscribers("numbers");
-        if (!numbers.isEmpty()) {
+        if (!numbers.isEmpty() && exchange.token().role() != Role.OPERATOR) {
+            throw new TercetException(ErrorCode.FORBIDDEN, "only an operator may ask which numbers were erased");
+        } else if (!numbers.isEmpty()) {
             audit.record(exchange.token(), exchange.client(), "check-erasures", Map.of("numbers", numbers.size()));
         }
         exchange.reply(Privacy.Matches.of(privacy.erasures(0, given.text("cursor")), numbers));

@@ -46,6 +46,17 @@ class IngestTest extends Served {
     }
 
     @Test
+    void aProducerLearnsWhenTheLastErasureWasButNotWhose() throws IOException {
+        for (Role role : new Role[] {Role.INGEST, Role.BACKFILL}) {
+            assertThat(call("GET /v1/erasures/among", token(role)).field("last"))
+                    .isEqualTo("700");
+            assertThat(call("GET /v1/erasures/among?numbers=7", token(role)).status())
+                    .isEqualTo(403);
+        }
+        assertThat(get("/v1/erasures/among?numbers=7,8").text()).contains("\"erased\":{\"7\":700}");
+    }
+
+    @Test
     void passesNotAfterOnAndSaysThroughWhichStampADenialIsFinal() throws IOException {
         post("/v1/edges?producer=p&sequence=1&not_after=1000250", "text/csv", "1,2");
         post("/v1/edges?producer=p&sequence=2", "text/csv", "1,2");

@@ -114,6 +114,9 @@ class OpenApiTest extends Served {
         String path = route.template().replace("{site}", "oslo").replaceAll("\\{\\w+}", "7")
                 + Stream.of("text", "numbers", "producer", "sequence", "retention_s", "through", "since")
                         .filter(route.parameters()::contains)
+                        // Only operators may give numbers there, as IngestTest checks.
+                        .filter(name ->
+                                !(name.equals("numbers") && route.template().equals("/v1/erasures/among")))
                         .map(name -> name + (name.equals("since") ? "=0" : "=7"))
                         .collect(Collectors.joining("&", "?", moreQuery));
         try (Wiretap wire = connect()) {

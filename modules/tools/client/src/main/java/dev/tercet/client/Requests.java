@@ -259,7 +259,7 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
                 Privacy.OrderPage.class);
     }
 
-    /** A producer's token may ask this, for up to {@link Privacy#MAX_NUMBERS} numbers. */
+    /** An operator may give up to {@link Privacy#MAX_NUMBERS} numbers, and a producer none. */
     public Privacy.Matches erasuresAmong(List<Long> numbers, @Nullable String cursor) {
         return get(
                 "/v1/erasures/among?numbers=" + joined(numbers) + (cursor == null ? "" : "&cursor=" + encoded(cursor)),

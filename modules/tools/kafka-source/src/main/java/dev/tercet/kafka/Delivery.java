@@ -67,6 +67,8 @@ final class Delivery {
         Map<String, Long> reasons = new HashMap<>();
         List<Destination.Share> shares = new ArrayList<>();
         long records = 0;
+        // One such slice can make its whole bundle go under other names.
+        boolean mayBeRestamped = cuts.stream().anyMatch(Partition.Cut::mayBeRestamped);
         for (Partition.Cut cut : cuts) {
             boolean isNew = !cut.slice().wasAcknowledged();
             if (!isNew && cut.slice().isReadDifferently()) {
@@ -74,7 +76,7 @@ final class Delivery {
                 // them anew.
                 continue;
             }
-            Map<Long, Long> erased = cut.mayBeRestamped() ? erasedAmong(cut.messages()) : Map.of();
+            Map<Long, Long> erased = mayBeRestamped ? erasedAmong(cut.messages()) : Map.of();
             SortedMap<Long, Edges> byMinute = new TreeMap<>();
             for (Message message : cut.messages()) {
                 if (message instanceof Message.Good good) {

@@ -2,6 +2,8 @@ package dev.tercet.kafka;
 
 import dev.tercet.api.Privacy;
 import dev.tercet.client.TercetClient;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,10 +49,24 @@ final class ErasedNumbers {
         return page;
     }
 
+    private Privacy.Matches askAbout(List<Long> numbers, @Nullable String cursor) {
+        try {
+            return client.erasuresAmong(numbers, cursor);
+        } catch (TercetException e) {
+            throw e.code() != ErrorCode.FORBIDDEN
+                    ? e
+                    : new TercetException(
+                            ErrorCode.FORBIDDEN,
+                            "some messages must be sent again with a new stamp, and numbers have been erased since they"
+                                    + " were written. Run the source with an operator's token until it has caught up, so"
+                                    + " that it can leave those numbers out. Nothing is lost meanwhile");
+        }
+    }
+
     private List<Privacy.Matches> ask(List<Long> numbers, @Nullable String cursor) {
         return numbers.stream()
                 .gather(Gatherers.windowFixed(Privacy.MAX_NUMBERS))
-                .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, some -> client.erasuresAmong(some, cursor)))
+                .gather(Gatherers.mapConcurrent(REQUESTS_AT_ONCE, some -> askAbout(some, cursor)))
                 .toList();
     }
 }

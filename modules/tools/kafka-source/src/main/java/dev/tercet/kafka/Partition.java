@@ -240,8 +240,9 @@ final class Partition {
 
     private Cut cut(Slice slice, List<Message> messages) {
         waitingBytes -= messages.stream().mapToLong(Partition::bytesOf).sum();
-        boolean mayBeRestamped =
-                afterLastCut.offset() < repeatsBefore || slice.isReadDifferently() || slice.mayBeForgotten();
+        boolean mayBeRestamped = afterLastCut.offset() < repeatsBefore
+                || slice.isReadDifferently()
+                || (slice.mayBeForgotten() && !slice.wasAcknowledged());
         inFlight.add(slice);
         cutThrough = slice.end();
         if (slice.end() == read.offset()) {

@@ -1,6 +1,7 @@
 package dev.tercet.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -37,6 +38,7 @@ class ClusterDestinationTest {
     private volatile boolean losesNextReply;
     private volatile boolean isLinkNarrow;
     private volatile boolean hasForgotten;
+    private volatile boolean isOperator;
     private HttpServer node;
 
     @BeforeEach
@@ -101,7 +103,16 @@ class ClusterDestinationTest {
     }
 
     @Test
-    void oneThatWasAcknowledgedIsSkippedInstead() {
+    void anErasureSinceTheMessagesWereWrittenIsNamedToAnOperatorAndStopsAnyOtherSource() {
+        assertThat(newSource().erasedAmong(List.of(1L, 2L), 901)).isEmpty();
+        assertThatThrownBy(() -> newSource().erasedAmong(List.of(1L, 2L), 900))
+                .hasMessageContaining("operator's token");
+        isOperator = true;
+        assertThat(newSource().erasedAmong(List.of(1L, 2L), 900)).isEqualTo(Map.of(2L, 900L));
+    }
+
+    @Test
+    void aForgottenReplayThatWasAcknowledgedIsSkipped() {
         hasForgotten = true;
         Slice old = new Slice("kafka-1", 7, 3, 0).acknowledged(2);
         assertThat(newSource().save(old, batch(1, 2), _ -> {}).confirmed()).isCompleted();
@@ -222,7 +233,16 @@ class ClusterDestinationTest {
                 ByteBuffer.wrap(exchange.getRequestBody().readAllBytes()).order(ByteOrder.LITTLE_ENDIAN);
         String name = String.valueOf(exchange.getRequestURI().getQuery()).replaceFirst("&(called_at|not_after)=.*", "");
         String[] path = exchange.getRequestURI().getPath().split("/", -1);
-        if (path[2].equals("batches")) {
+        if (path[2].equals("erasures")) {
+            boolean hasNumbers = name.matches("numbers=\\d.*");
+            if (hasNumbers && !isOperator) {
+                reply(exchange, 403, "{'code': 'forbidden'}");
+            } else if (name.contains("cursor=1")) {
+                reply(exchange, 200, "{'last': 900, 'erased': {" + (hasNumbers ? "'2': 900" : "") + "}}");
+            } else {
+                reply(exchange, 200, "{'last': 100, 'erased': {}, 'next': '1'}");
+            }
+        } else if (path[2].equals("batches")) {
             Long stamp = stamps.get("producer=" + path[4] + "&sequence=" + path[5]);
             if (hasForgotten) {
                 reply(exchange, 410, "{'code': 'history_gone'}");

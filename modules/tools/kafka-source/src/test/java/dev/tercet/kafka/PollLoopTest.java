@@ -29,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -873,7 +874,9 @@ class PollLoopTest {
 
                     @Override
                     public Map<Long, Long> erasedAmong(List<Long> numbers, long sinceMillis) {
-                        return erased;
+                        return erased.entrySet().stream()
+                                .filter(one -> numbers.contains(one.getKey()) && one.getValue() >= sinceMillis)
+                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
                     }
 
                     @Override
