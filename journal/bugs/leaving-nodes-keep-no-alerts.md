@@ -1,8 +1,8 @@
 # Alerts cannot change while only one site has a node that is staying
 
-**This bug is open.** Most sites replace their machines in one change, and the new ones are not up yet. Edits of alerts and lists are refused with `no_second_site`, and by reading, new alerts wait too. Nothing is lost. Start the new machines, or call the change off.
+**This bug is open.** Most sites replace their machines in one change, and the new ones are not up yet. Edits of alerts and lists are refused with `no_second_site`, erasures end `in_doubt`, and new alerts wait. Status mentions none of this. Nothing is lost. Start the new machines, or call the change off.
 
-**Found by** reading, while [the same rule](leaving-node-takes-no-lane.md) was mended for lanes, and then shown on the simulated runtime.
+**Found by** reading, while [the same rule](leaving-node-takes-no-lane.md) was mended for lanes, and then shown on the simulated runtime. A tester found it too, on real processes.
 
 **Cause.** `PageFiles.keepers` leaves out every node that is leaving.
 

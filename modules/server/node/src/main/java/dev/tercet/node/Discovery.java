@@ -87,6 +87,10 @@ final class Discovery implements Bearings, AutoCloseable {
     private @Nullable Long cluster;
     private @Nullable Roster roster;
     private boolean hasJoined;
+
+    /** Its voter may have begun a registry, so the founding goes on even if the order ends. */
+    private boolean isTooLateToCallOff;
+
     private int rounds;
 
     /** @param cluster the one that the node's files belong to, if any */
@@ -136,7 +140,12 @@ final class Discovery implements Bearings, AutoCloseable {
         }
         boolean isFounding = sinceFoundingBegan.isRunning()
                 && (roster == null || roster.topology().nodeNames().equals(file.nodeNames()));
-        return new Card(null, roster == null, roster == null && hasOrder.getAsBoolean(), isFounding, null);
+        return new Card(
+                null,
+                roster == null,
+                roster == null && (isTooLateToCallOff || hasOrder.getAsBoolean()),
+                isFounding,
+                null);
     }
 
     /** Goes by this roster from now on, if it is newer and not another cluster's. */
@@ -175,6 +184,8 @@ final class Discovery implements Bearings, AutoCloseable {
         }
         if (!sinceFoundingBegan.isRunning() && areAllSetToFound()) {
             sinceFoundingBegan.start();
+        } else if (roster == null && !isOrdered()) {
+            sinceFoundingBegan.reset();
         }
         // With a roster, a node only looks out for a newer one.
         if (roster == null || rounds % 5 == 1) {
@@ -249,8 +260,9 @@ final class Discovery implements Bearings, AutoCloseable {
     /** A node with files can found only the cluster that a restore has made them for. */
     @Override
     public synchronized boolean mayFound() {
-        return cluster != null
-                || (areAllSetToFound() && sinceFoundingBegan.elapsed().compareTo(LISTENING) >= 0);
+        boolean isDue = areAllSetToFound() && sinceFoundingBegan.elapsed().compareTo(LISTENING) >= 0;
+        isTooLateToCallOff |= isDue;
+        return cluster != null || isDue;
     }
 
     private boolean areAllSetToFound() {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -93,6 +94,20 @@ class DiscoveryTest {
     }
 
     @Test
+    void anOrderThatEndsInTimeCallsTheFoundingOff() throws Exception {
+        AtomicBoolean hasOrder = new AtomicBoolean(true);
+        Discovery plain = node(0, null, false);
+        plain.start();
+        node(1, null, hasOrder::get).start();
+        await(() -> plain.card().isFounding());
+
+        hasOrder.set(false);
+
+        await(() -> !plain.card().isFounding());
+        assertItFoundsNothing(plain);
+    }
+
+    @Test
     void aNodeGoesByTheNewestRosterOfItsOwnCluster() throws Exception {
         Discovery starting = node(0, CLUSTER, false);
         Discovery member = node(1, CLUSTER, false);
@@ -125,10 +140,14 @@ class DiscoveryTest {
     }
 
     private Discovery node(int index, Long cluster, boolean hasOrder) throws Exception {
+        return node(index, cluster, () -> hasOrder);
+    }
+
+    private Discovery node(int index, Long cluster, BooleanSupplier hasOrder) throws Exception {
         String name = file.nodeNames().get(index);
         HostScheduler scheduler = new HostScheduler(() -> 0);
         HostNetwork network = HostNetwork.listen(scheduler, file, name, Optional.empty(), null);
-        Discovery discovery = new Discovery(network, file, name, cluster, () -> hasOrder);
+        Discovery discovery = new Discovery(network, file, name, cluster, hasOrder);
         opened.addAll(List.of(network, scheduler, discovery));
         return discovery;
     }
