@@ -8,6 +8,8 @@ In a backup by parts, one command died after it had stored its parts, and was ru
 
 **Fix.** That command looks at the notes once more before it publishes, and follows the others if they have moved. A command that still finds the backup published without it ends too. One that begins only afterwards knows from its drafts that it took part, and ends if no new backup has begun within a minute. Both [exit with 3](idle-machine-printed-an-earlier-backup.md) if the backup lacks something from before their own start.
 
+**Still open.** A late rerun without drafts looks like the first command of a new backup, and waits for the hour. A tester showed that on real processes, for a machine without parts and for an emptied scratch folder. No test shows it yet.
+
 **Test.** `RestoreTest.nobodyWaitsForEverIfAWorkerThatHasStoredItsPartsIsRunAgainAt`.
 
 **Cost.** A rerun during the read-back makes every machine read its subscribers and store its parts again.
