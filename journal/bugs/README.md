@@ -56,6 +56,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Two nodes that swapped addresses got each other's copies](swapped-addresses.md)
 - [A removal left a node that could not start again](removal-leaves-too-small-a-heap.md)
 - [T freezes while a site's only live node is one that is leaving](leaving-node-takes-no-lane.md)
+- [Alerts cannot change while only one site has a node that is staying](leaving-nodes-keep-no-alerts.md) (**open**)
 
 ## Voters and the registry
 
@@ -109,6 +110,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [New machines founded an empty cluster of their own](new-machines-found-their-own-cluster.md) (**open**)
 - [Replacing all machines still has three faults](new-machines-before-their-replan.md)
 - [A replaced machine that booted shut its successor out](replaced-machine-returns.md)
+- [An interrupted `tercet found` made every replan fail](interrupted-founding-blocked-a-replan.md)
 
 ## The graph, the tallies and their files
 
@@ -195,7 +197,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Expiry was paced too late if the edges fell due after the first slack](expiry-paced-too-late.md)
 - [The overload test failed on a machine that was too fast to be overloaded](flood-that-was-absorbed.md)
 - [After a loss of power everywhere, T is fresh and then stale again](fresh-and-stale-again-after-a-stop.md) (**open**)
-- [One retention command could stop T, and run nodes out of heap](hub-expires-in-one-epoch.md)
+- [One retention command could stop T, and run nodes out of heap](hub-expires-in-one-epoch.md) (**open**)
 - [An idle cluster that is flooded as it loses a site stays stale after a prompt retirement](idle-cluster-flooded-as-an-outage-begins.md) (**open**)
 - [On small machines, `tercet ingest` stopped at a batch that it had cut itself](ingest-stopped-at-its-own-batch.md)
 - [Ingest stopped while T was catching up](ingest-stopped-while-catching-up.md)
@@ -349,6 +351,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node that starts while its site is cut off gives no local answers](no-local-answers-after-a-start.md) (**open**)
 - [One open watch ended everybody's local answers when links flapped](one-watch-ended-local-answers.md)
 - [A provider's change of keys made renewals fail without a reason](withdrawn-key-gave-503.md)
+- [An interrupted resend leaves an alert out of Kafka](interrupted-resend-leaves-an-alert-out.md) (**open**)
+- [One slow disk freezes T while a machine is being replaced](slow-disk-during-a-replacement.md) (**open**)
+- [A status just after a cut ends that client's local answers](status-ends-local-answers.md) (**open**)
 
 ## Clients, files and Kafka
 
@@ -414,8 +419,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Text from a file reached a spreadsheet as a formula](text-reached-a-spreadsheet-as-a-formula.md)
 - [Calls were saved hours or months off](times-were-guessed.md)
 - [A watermark in Kafka vouched for rows that were not there](topic-of-changes-differed-from-the-export.md) (**open**)
-- [A running client never learned of a new authority](clients-kept-the-old-authority.md)
-- [The feed of changes ended after a long outage](feed-ended-after-a-long-outage.md)
+- [A running client never learned of a new authority](clients-kept-the-old-authority.md) (**open**)
+- [The feed of changes ended after a long outage](feed-ended-after-a-long-outage.md) (**open**)
 - [Ordinary times were refused, and a date passed for a number](ordinary-times-were-refused.md)
 
 ## Backups, restores and upgrades
@@ -464,8 +469,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Rings that formed just before a backup were never reported after a restore](ring-before-a-backup-had-no-alert.md)
 - [After an upgrade or a restore, a verdict hid the new members of its ring](verdict-hid-a-ring-after-a-restore.md) (**open**)
 - [A machine without parts reported a backup from before its command](idle-machine-printed-an-earlier-backup.md)
-- [A command that was run again left a backup's other commands waiting](rerun-hung-a-backup.md)
+- [A command that was run again left a backup's other commands waiting](rerun-hung-a-backup.md) (**open**)
 - [`upgrade check` passed heaps that the new release then refused](upgrade-check-took-parts-from-the-file.md)
+- [At a frozen T, each scheduled backup added a set of files to one folder](frozen-backup-kept-growing.md)
 
 ## Security and the audit log
 
@@ -547,3 +553,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Added seeds hid that salvages had become rare](seeds-hid-that-salvages-had-become-rare.md)
 - [A slow node kept its work, because it did less of it](slow-node-did-less-work.md)
 - [T waits for storing replicas to wake if both sites of a duty lose a machine](slow-waking-at-both-sites.md) (**open**)
+- [`accept-loss` failed with "has another writer"](accept-loss-was-fenced.md)
+- [A Kafka producer's fast clock lets a replay undo an erasure](fast-clock-undoes-an-erasure.md) (**open**)
+- [Python could send a batch again that its site had forgotten](python-resent-a-forgotten-batch.md)
+- [Retention cannot be turned on again once all seven slots are taken](retention-off-for-good.md) (**open**)

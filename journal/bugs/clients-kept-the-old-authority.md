@@ -11,3 +11,5 @@ The authority was replaced as the manual says, while `tercet changes` ran. Its `
 **Test.** `TransportTest`.
 
 **Cost.** Each request looks at the file's time and length.
+
+**Still open.** A tester, on real processes, made the new file readable only after a Python client had tried it. It was never read again, since both libraries note its time and length even if reading fails. Noting them only after a success has not been tried. `TransportTest.alsoIfTheFileCouldNotBeReadAtFirst` is marked `@KnownBug`.

@@ -13,3 +13,5 @@ It printed a wrong count for a Matrix Market file that was cut off, names with s
 **Test.** `SavedFilesTest`.
 
 **Cost.** At first two kinds of true edge list were refused too: one that begins with a lone edge `0 1`, and one of names with a label after each edge. The first is now judged by its second row. The second is counted if its first two columns share names and the labels are among neither's, and otherwise needs `--no-header --columns 1,2`.
+
+A tester later saw, once each, that the true edge list `0 1`, `3 4`, `0 2`, `1 2` is refused, and that pandas' header is counted as an edge above a row with a negative id. Neither is fixed.

@@ -27,3 +27,5 @@ A lane could refuse a large batch until smaller ones have shown the speed, but a
 
 **Cost.** A sudden load of large batches begins with one, and grows with each round. Each waits for a round trip to the node that keeps the tickets. If that node has just been cut off, they wait for seconds, and may be refused.
 In such a flood, a lane that holds nothing reads each batch before it is refused. `AdmissionTest.inAFloodOfLargeBatchesEveryLaneRefusesThemUnread` shows that, and is expected to fail.
+
+A tester, on real processes, saw a nearly idle cluster refuse 2 to 8 of 12 batches of 10,001 records at each flush, often with `not_ready` in place of `falling_behind`. The site that keeps the tickets was favoured. That run came before the speed was remembered for five minutes, and has not been repeated.

@@ -15,5 +15,10 @@
       <groupId>dev.tercet</groupId>
       <artifactId>tercet-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

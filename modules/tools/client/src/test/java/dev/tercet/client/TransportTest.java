@@ -1,12 +1,14 @@
 package dev.tercet.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.TercetException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -26,6 +28,16 @@ class TransportTest {
 
     @Test
     void aNewAuthorityIsTrustedOnceItIsInTheFile(@TempDir Path folder) throws Exception {
+        replaceTheAuthority(folder, false);
+    }
+
+    @Test
+    @KnownBug(page = "clients-kept-the-old-authority", failsWith = "a request under the new authority")
+    void alsoIfTheFileCouldNotBeReadAtFirst(@TempDir Path folder) throws Exception {
+        replaceTheAuthority(folder, true);
+    }
+
+    private static void replaceTheAuthority(Path folder, boolean failsOnce) throws Exception {
         KeyStore old = selfSigned(folder.resolve("old"));
         KeyStore next = selfSigned(folder.resolve("next"));
         KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
@@ -46,6 +58,17 @@ class TransportTest {
             TercetClient client = TercetClient.of(List.of(url), null, ca);
             assertThatThrownBy(client.nodes().getFirst()::identity).isInstanceOf(TercetException.class);
             Files.write(ca, next.getCertificate("node").getEncoded(), StandardOpenOption.APPEND);
+            if (failsOnce) {
+                // No permission keeps root out, so other bytes stand in for that, at the same length and time.
+                byte[] whole = Files.readAllBytes(ca);
+                var written = Files.getLastModifiedTime(ca);
+                Files.setLastModifiedTime(Files.write(ca, new byte[whole.length]), written);
+                assertThatThrownBy(client.nodes().getFirst()::identity).isInstanceOf(TercetException.class);
+                Files.setLastModifiedTime(Files.write(ca, whole), written);
+            }
+            assertThatCode(client.nodes().getFirst()::identity)
+                    .as("a request under the new authority")
+                    .doesNotThrowAnyException();
             assertThat(client.identity().name()).isEqualTo("live");
         } finally {
             server.stop(0);

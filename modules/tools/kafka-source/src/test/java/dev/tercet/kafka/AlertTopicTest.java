@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.AlertArchive.Mark;
 import dev.tercet.api.Alerts.Happening;
 import dev.tercet.api.Operations.Identity;
+import dev.tercet.fakes.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -74,6 +75,27 @@ class AlertTopicTest {
 
     private static Map<Long, List<Mark>> raised(Long... ids) {
         return Stream.of(ids).map(id -> new Mark(id, id, Happening.RAISED)).collect(Collectors.groupingBy(Mark::id));
+    }
+
+    /** One partition has lost the event 2, and has then got the event 1 again. */
+    @Test
+    @KnownBug(page = "interrupted-resend-leaves-an-alert-out", failsWith = "where the command resumes")
+    void aResendThatWasInterruptedGoesOn() {
+        List<TopicPartition> partitions = List.of(new TopicPartition("alerts", 0), new TopicPartition("alerts", 1));
+        var consumer = new MockConsumer<byte[], byte[]>("earliest");
+        consumer.updateBeginningOffsets(Map.of(partitions.getFirst(), 0L, partitions.getLast(), 0L));
+        consumer.updateEndOffsets(Map.of(partitions.getFirst(), 2L, partitions.getLast(), 1L));
+        consumer.schedulePollTask(() -> {
+            for (var last : List.of(
+                    new ConsumerRecord<>("alerts", 0, 1, "1".getBytes(UTF_8), new byte[0]),
+                    new ConsumerRecord<>("alerts", 1, 0, "3".getBytes(UTF_8), new byte[0]))) {
+                last.headers().add("tercet.ends", "3".getBytes(UTF_8));
+                consumer.addRecord(last);
+            }
+        });
+        assertThat(AlertTopic.lastId(consumer, partitions, new Identity("live", 0), Map.of()))
+                .as("where the command resumes")
+                .isLessThan(2);
     }
 
     /** Each message is its author, its id and perhaps the sum of the ends. The restored cluster has inherited the alerts 1 to 3. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.CsvRecords;
 import dev.tercet.client.TercetClient;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -533,6 +534,33 @@ class PollLoopTest {
         poll("1,2\n5,6");
         stepUntil(_ -> committed() == 1);
         assertThat(saved).containsExactly("1,2");
+    }
+
+    @Test
+    @KnownBug(page = "fast-clock-undoes-an-erasure", failsWith = "what the replay saved")
+    void norDoesOneWhoseProducersClockIsAhead() throws InterruptedException {
+        crashAfterSending("1,2\n5,6");
+        site = "lima";
+        erased.put(6L, STAMP + 1_000);
+        receipts.clear();
+        saved.clear();
+
+        loop = loop("production");
+        byte[] value = "1,2\n5,6".getBytes(StandardCharsets.UTF_8);
+        consumer.addRecord(new ConsumerRecord<>(
+                "calls",
+                0,
+                0,
+                STAMP + 120_000,
+                TimestampType.CREATE_TIME,
+                0,
+                value.length,
+                null,
+                value,
+                new RecordHeaders(),
+                Optional.empty()));
+        stepUntil(_ -> committed() == 1);
+        assertThat(saved).as("what the replay saved").noneMatch(batch -> batch.contains("5,6"));
     }
 
     @Test
