@@ -186,3 +186,13 @@ We repeated that with `454a9365`, in which a lane [takes only what it has seen c
 | Oldest T in seconds | 9.2, **8.0**, 7.5 | **6.3**, 6.5, 5.3 |
 
 The median rate is 5% lower, which is within the noise of runs that last 35 s and include the slower start. T was fresher in every run.
+
+A third comparison was with `7e9d6616`, which has further fixes and caps the room that a lane is granted at once. The host was busy in all six runs, and each equalled the recount.
+
+| | Before | After |
+|---|---|---|
+| Million records a second | **2.63**, 2.44, 3.19 | 2.21, **2.41**, 2.90 |
+| Thousand records for each second of the nodes' processor time | 124, **131**, 152 | 130, **139**, 152 |
+| Oldest T in seconds | 7.4, 7.1, **7.2** | **5.6**, 5.6, 5.1 |
+
+The rate was lower in each round, and by 8% at the median, while a record took no more processor time. The start probably explains that: in the last round, the first five seconds let in 1.75 million records, against 24 million before.
