@@ -24,6 +24,7 @@ class IndexScrubTest {
             // A restart puts the index into a table file.
             cluster.stop(1);
             cluster.start(1);
+            Outcomes.await("the voter has caught up", () -> cluster.hasCopy(1));
             assertThat(answer(() -> ledgers.countIntact("host-1", writer.id(), 0)))
                     .isOne();
             Path index = cluster.data(1).resolve("bookie/1/ledgers/current/locations");
