@@ -377,11 +377,9 @@ class Client:
 
     def status(self) -> Json:
         status = self.call("GET", "/v1/status")
-        # A site that is cut off may have heard of a T that it has not counted. As a floor, that would end its answers.
-        is_cut_off = any(cause["kind"] == "quorum" for cause in status.get("held_back_by", ()))
-        is_cut_off |= not all(site["reachable"] or site["retired"] for site in status.get("sites", ()))
+        # A site may have heard of a T that it has not counted. As a floor, that would end its answers in a cut.
         try:
-            answer = self._retry(lambda url: self._request(url + "/v1/count", {"consistency": "local"}), 0) if is_cut_off else status
+            answer = self._retry(lambda url: self._request(url + "/v1/count", {"consistency": "local"}), 0)
         except TercetError:
             return {**status, "watermark": max(self._latest_t, status["watermark"])}
         self._see(min(answer["watermark"], status["watermark"]))

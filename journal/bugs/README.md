@@ -353,7 +353,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A provider's change of keys made renewals fail without a reason](withdrawn-key-gave-503.md)
 - [An interrupted resend leaves an alert out of Kafka](interrupted-resend-leaves-an-alert-out.md) (**open**)
 - [One slow disk freezes T while a machine is being replaced](slow-disk-during-a-replacement.md) (**open**)
-- [A status just after a cut ends that client's local answers](status-ends-local-answers.md) (**open**)
+- [A status just after a cut ended that client's local answers](status-ends-local-answers.md)
 
 ## Clients, files and Kafka
 

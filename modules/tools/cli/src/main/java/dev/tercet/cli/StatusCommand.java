@@ -94,12 +94,8 @@ final class StatusCommand implements Callable<Integer> {
         return Json.MAPPER.convertValue(fields.put("watermark", shown), Status.class);
     }
 
-    /** A site that is cut off may have heard of a T that it has not counted. As a floor, that would end its answers. */
+    /** A site may have heard of a T that it has not counted. As a floor, that would end its answers in a cut. */
     private static OptionalLong answeredAt(TercetClient client, Status status) {
-        if (status.sites().stream().allMatch(site -> site.reachable() || site.retired())
-                && status.heldBackBy().stream().noneMatch(cause -> cause.kind().equals("quorum"))) {
-            return OptionalLong.of(status.watermark());
-        }
         try {
             long local = client.withPatience(Duration.ZERO)
                     .count(new Moment(true, 0, null, 0))

@@ -2,7 +2,6 @@ package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +23,6 @@ class StatusWatermarkTest {
     }
 
     @Test
-    @KnownBug(page = "status-ends-local-answers", failsWith = "the floor of later questions")
     void aSiteThatIsCatchingUpCanStillAnswerLocallyAfterAStatus(@TempDir Path folder) throws IOException {
         try (StandIn node = new StandIn(
                 request -> "{'state': 'fresh', 'sites': [{'reachable': true}], 'held_back_by': [], 'watermark': "
