@@ -73,9 +73,11 @@ record SignInClaims(SignInSettings settings) {
                 firstIssued.plus(LONGEST_SESSION)));
         String name = nameOf(first);
         long began = earliestBeginning(first).toEpochMilli();
-        UUID session = UUID.nameUUIDFromBytes((first.getSubject().getValue() + " " + began).getBytes(UTF_8));
+        // Some providers let people change their names, so the id tells the audit log who this really is.
+        UUID person = UUID.nameUUIDFromBytes(first.getSubject().getValue().getBytes(UTF_8));
         return new Token(
-                Token.SIGN_IN_PREFIX + HexFormat.of().toHexDigits(session.getLeastSignificantBits()),
+                Token.SIGN_IN_PREFIX + HexFormat.of().toHexDigits(person.getMostSignificantBits() >>> 16, 12) + "-"
+                        + began,
                 name,
                 roleOf(name, latest),
                 began,

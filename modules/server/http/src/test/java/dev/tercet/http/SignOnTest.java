@@ -56,6 +56,13 @@ class SignOnTest extends Served {
     }
 
     @Test
+    void theIdOfASignInTellsApartTwoPeopleWhoGiveTheSameName() throws IOException {
+        Tokens tokens = Tokens.load(folder);
+        assertThat(tokens.verify(provider.sign(nils(Map.of("sub", "a")))).id()).startsWith("sso-0cc175b9c0f1-");
+        assertThat(tokens.verify(provider.sign(nils(Map.of("sub", "b")))).id()).startsWith("sso-92eb5ffee6ae-");
+    }
+
+    @Test
     void aSignInIsNotDatedAheadByItsProvidersClock() throws IOException {
         provider.clockAheadS = 45;
         long before = System.currentTimeMillis();
