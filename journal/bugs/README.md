@@ -472,9 +472,11 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A command that was run again left a backup's other commands waiting](rerun-hung-a-backup.md) (**open**)
 - [`upgrade check` passed heaps that the new release then refused](upgrade-check-took-parts-from-the-file.md)
 - [At a frozen T, each scheduled backup added a set of files to one folder](frozen-backup-kept-growing.md)
+- [A whole backup failed just after a site was lost](whole-backup-called-lacking.md)
 
 ## Security and the audit log
 
+- [The audit log could not tell two people of one name apart](audit-could-not-tell-namesakes-apart.md)
 - [A node with a full disk told analysts that they were asking too much](audit-log-on-a-full-disk.md)
 - [A disk that hung held replies up for as long as it did](audit-log-on-a-hung-disk.md)
 - [An analyst could erase the audit log in seconds](audit-log-pushed-out.md)

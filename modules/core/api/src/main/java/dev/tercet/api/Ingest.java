@@ -97,7 +97,10 @@ public interface Ingest {
      */
     Fate lookUp(String site, String producer, long sequence, long spentMillis);
 
-    /** False only if every lane has confirmed that no batch or erasure so far has a later stamp. */
+    /**
+     * False only if every lane has confirmed that no batch or erasure so far has a later stamp. Fails with NOT_READY if
+     * that depends on a lane which cannot tell yet.
+     */
     default boolean mayHaveSavedAfter(long stamp) {
         return true;
     }

@@ -1,8 +1,11 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.fakes.Topologies;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -22,7 +25,9 @@ class LaterBatchesTest {
     void thereIsNoneUntilASiteThatIsLeftSavesOne() {
         cluster.fill(2);
         killTheFirstSite();
-        assertThat(mayHaveSavedAfterT()).as("some lanes have no leader yet").isTrue();
+        assertThatThrownBy(this::mayHaveSavedAfterT)
+                .isInstanceOfSatisfying(
+                        TercetException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NOT_READY));
         cluster.world.runFor(20_000);
         assertThat(mayHaveSavedAfterT()).isFalse();
 

@@ -12,7 +12,9 @@ import dev.tercet.feed.Feeds;
 import dev.tercet.log.Loss;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.Erasure;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Regions;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
@@ -180,12 +182,24 @@ public final class Lanes implements Ingest {
         long epoch = state.record().settings().epochAt(stamp);
         List<CompletableFuture<Boolean>> replies = LaneId.all(state.record()).stream()
                 .map(id -> id.leader(peers)
-                        .map(node -> crossSite
-                                .call(node, BATCH_AFTER, new After(id, epoch), timeoutMillis)
-                                .exceptionally(_ -> true))
-                        .orElseGet(() -> CompletableFuture.completedFuture(true)))
+                        .map(node -> crossSite.call(node, BATCH_AFTER, new After(id, epoch), timeoutMillis))
+                        .orElseGet(() -> CompletableFuture.failedFuture(new TercetException(
+                                ErrorCode.NOT_READY, id.name(state.record().topology()) + " has no leader"))))
                 .toList();
-        return replies.stream().anyMatch(reply -> platform.scheduler().await(reply));
+        String trouble = null;
+        for (CompletableFuture<Boolean> reply : replies) {
+            try {
+                if (platform.scheduler().await(reply)) {
+                    return true;
+                }
+            } catch (TercetException silent) {
+                trouble = silent.getMessage();
+            }
+        }
+        if (trouble != null) {
+            throw new TercetException(ErrorCode.NOT_READY, "a lane cannot tell yet: " + trouble);
+        }
+        return false;
     }
 
     /** Saves the erasures as a batch that has no records. */

@@ -25,6 +25,9 @@ record BackupStart(Moment moment, long dueStamp) {
     /** A T that is hours behind must not keep a cluster from having any backup. */
     private static final long PATIENCE_MILLIS = 600_000;
 
+    /** An absent site's lanes can answer only once another site has taken them over. */
+    private static final Duration TAKEOVER = Duration.ofSeconds(30);
+
     /** Waits for T to reach the stamp that is due, for as long as T moves. */
     static BackupStart await(TercetClient cluster, Consumer<String> note) {
         return choose(
@@ -88,7 +91,7 @@ record BackupStart(Moment moment, long dueStamp) {
     /** A cluster that is in too bad a state to say is in the most need of its backup. */
     private static boolean mayHaveSavedAfter(TercetClient cluster, long stamp) {
         try {
-            return cluster.mayHaveSavedAfter(stamp);
+            return cluster.withPatience(TAKEOVER).mayHaveSavedAfter(stamp);
         } catch (TercetException unknown) {
             return true;
         }
