@@ -54,6 +54,8 @@ _HOLD_S = 10
 _MOST_HELD_BYTES = 64 << 20
 # A site recognises a resend for at least this long.
 _REMEMBERED_S = 3600
+# A batch that has been tried for this long is looked up first. It may have been saved an hour before its first attempt.
+_LOOK_UP_AFTER_S = 1800
 # After these, a change may have been made all the same.
 _MAY_HAVE_LANDED = {"in_doubt", "no_reply", "no_quorum", "internal", "corrupt", "fenced"}
 # As in files, an earlier time is a placeholder, and a later one is a mistake.
@@ -539,9 +541,17 @@ class Client:
 
     def _save(self, batch: _Outgoing, patience_s: float) -> int:
         body = batch.pairs.tobytes()
+        began, first_not_after = time.monotonic(), self._not_after()
+        began_by_own_clock = self._offset_ms is None
 
         def send(url):
+            nonlocal first_not_after
             not_after = self._not_after()
+            if began_by_own_clock and not batch.doubtful_through:
+                first_not_after = not_after
+            # The monotonic clock stands still while the machine sleeps, and the cluster's does not.
+            if max(time.monotonic() - began, (not_after - first_not_after) / 1000) > _LOOK_UP_AFTER_S:
+                self._require_remembered(batch.sequence)
             earlier_doubt = batch.doubtful_through
             batch.doubtful_through = max(earlier_doubt, not_after)
             try:
@@ -567,6 +577,14 @@ class Client:
                 raise TercetError("in_doubt", f"the batch may have been saved: {error.detail}", may_be_saved=True) from error
             raise
         return self._hold(batch, stamp)
+
+    def _require_remembered(self, sequence: int) -> None:
+        """Fails unless the site can tell whether it has the batch. If not, a resend could get a new stamp, and undo an erasure."""
+        try:
+            self._reader()._stamp_of(sequence, 0)
+        except TercetError as error:
+            if error.through is None:
+                raise
 
     def _hold(self, batch: _Outgoing, stamp: int) -> int:
         """The batch is saved, so later questions wait for it, and it is looked up once more. Returns the stamp."""
@@ -653,12 +671,12 @@ class Client:
         return outcome.result()
 
     def _tls(self) -> ssl.SSLContext:
-        """The authority may be replaced while a program runs. A file that is half written is read again at its next change."""
+        """The authority may be replaced while a program runs. A file that cannot be read is tried again for the next request."""
         version = _version_of(self._ca)
         if version != self._ca_version:
             with contextlib.suppress(OSError):
                 self._trust = ssl.create_default_context(cafile=self._ca)
-            self._ca_version = version
+                self._ca_version = version
         return self._trust
 
     def _is_paused(self, url):

@@ -7,10 +7,12 @@ import json
 import os
 import pathlib
 import socket
+import tempfile
 import threading
 import time
 import unittest
 import unittest.mock
+import urllib.error
 import urllib.parse
 import urllib.request
 
@@ -243,6 +245,42 @@ class StandInTest(unittest.TestCase):
         with unittest.mock.patch("time.monotonic", lambda: clock() + 7200):
             client.confirm()
         self.assertEqual(len(sent), 1)
+
+    def test_nor_is_one_that_has_been_in_doubt_for_hours_unless_its_site_denies_it(self) -> None:
+        def reply(path: str) -> tuple[int, object]:
+            sent.append(path)
+            return NO_GATEWAY if len(sent) == 1 else SAVED
+
+        sent: list[str] = []
+        clock = time.monotonic
+        with unittest.mock.patch("time.monotonic", lambda: clock() + (3 * 3600 if sent else 0)):
+            with self.assertRaisesRegex(tercet.TercetError, "in_doubt"):
+                tercet.Client(self.serve(reply), patience_s=86_400).ingest([(1, 2)])
+            self.assertEqual(len(sent), 1)
+            sent.clear()
+            self.assertEqual(tercet.Client(self.serve(reply, lambda _: DENIED), patience_s=86_400).ingest([(1, 2)]), 700)
+
+    def test_a_new_authority_is_trusted_even_if_its_file_could_not_be_read_at_first(self) -> None:
+        def read(cafile: str) -> str:
+            if not is_readable:
+                raise PermissionError(cafile)
+            return pathlib.Path(cafile).read_text()
+
+        def open_if_trusted(request: object, timeout: float, context: str) -> io.BytesIO:
+            if "new" not in context:
+                raise urllib.error.URLError("the certificate is not trusted")
+            return io.BytesIO(b'{"watermark": 500}')
+
+        with tempfile.TemporaryDirectory() as folder, unittest.mock.patch("ssl.create_default_context", read):
+            ca, is_readable = pathlib.Path(folder, "ca.pem"), True
+            ca.write_text("old")
+            client = tercet.Client(NOBODY, ca=str(ca), patience_s=0)
+            ca.write_text("old and new")
+            with unittest.mock.patch("urllib.request.urlopen", open_if_trusted):
+                is_readable = False
+                self.assertRaisesRegex(tercet.TercetError, "not trusted", client.count)
+                is_readable = True
+                self.assertEqual(client.count()["watermark"], 500)
 
     def test_a_ranking_that_was_cut_short_says_so(self):
         client = tercet.Client(self.serve(lambda _: (200, {"watermark": 500, "subscribers": [], "cut_short": True})))

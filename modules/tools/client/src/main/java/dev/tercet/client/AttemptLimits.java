@@ -34,7 +34,7 @@ final class AttemptLimits {
     }
 
     private synchronized long begin() {
-        underWay.add(monotonicMillis() + offsetMillis + LIFE.toMillis());
+        underWay.add(now() + LIFE.toMillis());
         return underWay.getLast();
     }
 
@@ -43,6 +43,15 @@ final class AttemptLimits {
         if (!isAnswered) {
             doubtfulThrough = Math.max(doubtfulThrough, notAfter);
         }
+    }
+
+    /** The cluster's time. */
+    synchronized long now() {
+        return monotonicMillis() + offsetMillis;
+    }
+
+    synchronized boolean hasHeard() {
+        return hasHeard;
     }
 
     /** The cluster's time has reached this stamp. */

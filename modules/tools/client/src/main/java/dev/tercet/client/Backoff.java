@@ -21,8 +21,12 @@ final class Backoff {
         this.timeout = timeout;
     }
 
+    Duration elapsed() {
+        return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
     boolean hasTimeFor(Duration pause) {
-        return pause.plusNanos(System.nanoTime() - startNanos).compareTo(timeout) < 0;
+        return pause.plus(elapsed()).compareTo(timeout) < 0;
     }
 
     /** Waits at least {@code least}. Returns false, at once, if that would pass the deadline. */

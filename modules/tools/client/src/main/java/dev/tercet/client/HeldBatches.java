@@ -61,6 +61,7 @@ public final class HeldBatches {
     }
 
     private final Site site;
+    private final LongSupplier clusterMillis;
     private final Duration patience;
     private final Duration hold;
     private final long mostBytes;
@@ -74,11 +75,18 @@ public final class HeldBatches {
 
     /** @param report is told, on any thread, of each batch that was lost, and of those that could not be looked up */
     public HeldBatches(TercetClient client, Consumer<String> report) {
-        this(client.homeLookUps(), client.patience(), HOLD, MOST_BYTES, report);
+        this(client.homeLookUps(), client::now, client.patience(), HOLD, MOST_BYTES, report);
     }
 
-    HeldBatches(Site site, Duration patience, Duration hold, long mostBytes, Consumer<String> report) {
+    HeldBatches(
+            Site site,
+            LongSupplier clusterMillis,
+            Duration patience,
+            Duration hold,
+            long mostBytes,
+            Consumer<String> report) {
         this.site = site;
+        this.clusterMillis = clusterMillis;
         this.patience = patience;
         this.hold = hold;
         this.mostBytes = mostBytes;
@@ -207,8 +215,9 @@ public final class HeldBatches {
                 return;
             }
         } catch (TercetException e) {
-            // A lane that has lost receipts cannot deny a batch, but it still knows a resend.
-            if (e.code() != ErrorCode.NOT_READY) {
+            // A lane that has lost receipts cannot deny a batch, but it still knows the resend of a recent one.
+            boolean isRecent = clusterMillis.getAsLong() - batch.receipt.stamp() <= TercetClient.REMEMBERED.toMillis();
+            if (e.code() != ErrorCode.NOT_READY || !isRecent) {
                 throw e;
             }
         }

@@ -3,6 +3,7 @@ package dev.tercet.client;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Ingest.Receipt;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -41,6 +42,12 @@ public final class TercetClient extends Requests {
     private static final Pattern LATER_PAGE = Pattern.compile("&cursor=(?!\\d+%2F)");
 
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+    /** A site recognises a resend for at least this long. It keeps each receipt for twice as long. */
+    public static final Duration REMEMBERED = Duration.ofHours(1);
+
+    /** A batch that has been tried for this long is looked up first. It may have been saved an hour before its first attempt. */
+    private static final Duration LOOK_UP_AFTER = REMEMBERED.dividedBy(2);
 
     private final Rotation nodes;
     private final Rotation homeNodes;
@@ -100,9 +107,14 @@ public final class TercetClient extends Requests {
 
     /** The site that takes this client's batches. */
     public String homeSite() {
-        return new TercetClient(homeNodes.all(), timeout, highest, limits)
-                .status()
-                .site();
+        Status status = new TercetClient(homeNodes.all(), timeout, highest, limits).status();
+        limits.heard(status.now());
+        return status.site();
+    }
+
+    /** The cluster's time. This machine's stands in for it until a batch is saved, or the {@link #homeSite} is asked. */
+    public long now() {
+        return limits.now();
     }
 
     Duration patience() {
@@ -139,7 +151,8 @@ public final class TercetClient extends Requests {
     /**
      * Sends a batch until it is acknowledged. Fails with IN_DOUBT if any attempt may have saved it, and otherwise with the
      * last refusal. Each attempt has a {@code not_after}, so that {@link #settle} can end the doubt. An interrupt
-     * also ends it as IN_DOUBT, unless every attempt was refused, and the thread stays interrupted.
+     * also ends it as IN_DOUBT, unless every attempt was refused, and the thread stays interrupted. However great the
+     * patience, it ends so too once the site may have saved the batch and forgotten it.
      *
      * @param onRetry is told why, whenever an attempt is not acknowledged
      */
@@ -193,10 +206,20 @@ public final class TercetClient extends Requests {
         byte[] packed = NodeClient.pack(records);
         Backoff backoff = new Backoff(timeout);
         boolean inDoubt = false;
+        boolean beganByOwnClock = !limits.hasHeard();
+        long began = limits.now();
+        HeldBatches.Site home = homeLookUps();
         while (true) {
             NodeClient node = homeNodes.fromCurrent().getFirst();
             mayBeSaved.set(true);
-            Attempt attempt = limits.attempt(notAfter -> node.send(producer, sequence, packed, notAfter, calledAt));
+            long lookUpFrom = began + LOOK_UP_AFTER.toMillis();
+            Attempt attempt = limits.attempt(notAfter -> {
+                // This machine's time stands still while it sleeps, and the cluster's does not.
+                boolean isOld = notAfter > lookUpFrom || backoff.elapsed().compareTo(LOOK_UP_AFTER) > 0;
+                Optional<Attempt> refusal =
+                        producer != null && isOld ? unlessRemembered(home, producer, sequence) : Optional.empty();
+                return refusal.orElseGet(() -> node.send(producer, sequence, packed, notAfter, calledAt));
+            });
             inDoubt |= attempt instanceof Attempt.Unknown;
             mayBeSaved.set(inDoubt);
             if (attempt instanceof Attempt.Acknowledged(long stamp, int saved)) {
@@ -210,6 +233,9 @@ public final class TercetClient extends Requests {
             homeNodes.moveOnFrom(node);
             if (attempt instanceof Attempt.Refused refused && refused.code() == ErrorCode.TOO_LATE) {
                 learnTimeFrom(node);
+                if (beganByOwnClock && !inDoubt) {
+                    began = limits.now();
+                }
             }
             if (attempt instanceof Attempt.Unknown(String detail)) {
                 if (!backoff.pauseAfter(node, homeNodes, Duration.ZERO)) {
@@ -227,6 +253,25 @@ public final class TercetClient extends Requests {
                         ? inDoubt(producer, sequence, refused.detail())
                         : new TercetException(refused.code(), refused.detail());
             }
+        }
+    }
+
+    /**
+     * A refusal for as long as the site cannot be asked whether it has the batch. Fails with IN_DOUBT if the site may have
+     * forgotten it, since a resend would then get a new stamp, and could undo an erasure.
+     */
+    private Optional<Attempt> unlessRemembered(HeldBatches.Site site, String producer, long sequence) {
+        try {
+            var _ = site.lookUp(producer, sequence);
+            return Optional.empty();
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.HISTORY_GONE) {
+                throw inDoubt(
+                        producer,
+                        sequence,
+                        "its site no longer remembers that, and to send it again could undo an erasure");
+            }
+            return Optional.of(new Attempt.Refused(e.code().httpStatus(), e.code(), e.getMessage(), Duration.ZERO));
         }
     }
 

@@ -92,8 +92,8 @@ public final class Transport {
                         if (known == null) {
                             throw unreadable;
                         }
-                        // The file may be half written, and is read again at its next change.
-                        return new Connections(known.http, version);
+                        // The file may be half written or not yet readable, and is read again for the next request.
+                        return known;
                     }
                 })
                 .http;

@@ -73,6 +73,18 @@ class HeldBatchesTest {
         assertThat(reports).hasSize(1);
     }
 
+    @Test
+    void butNotOfABatchThatItMayHaveForgotten() {
+        Producer producer = flushed(LONG, LONG, 1);
+        saved.clear();
+        clock.addAndGet(Duration.ofHours(3).toMillis());
+        onLookUp = () -> failing(lookUps.get() == 1 ? ErrorCode.NOT_READY : ErrorCode.HISTORY_GONE)
+                .run();
+        producer.close();
+
+        assertThat(saved).isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"HISTORY_GONE", "FORBIDDEN"})
     void aBatchThatIsNotDeniedIsNotSentAgain(ErrorCode reply) {
@@ -133,7 +145,7 @@ class HeldBatchesTest {
                     return saved.computeIfAbsent(
                             name + sequence, _ -> new Ingest.Receipt(clock.incrementAndGet(), records.size()));
                 },
-                new HeldBatches(this::lookUp, patience, hold, 10_000, reports::add),
+                new HeldBatches(this::lookUp, clock::get, patience, hold, 10_000, reports::add),
                 new Producer.Options(2, 1, LONG));
         LongStream.rangeClosed(1, 2L * batches).forEach(number -> producer.add(number, 1_000));
         producer.flush();

@@ -85,7 +85,8 @@ class ProducerTest {
     }
 
     private static HeldBatches nothingLost() {
-        return new HeldBatches((_, _) -> new Ingest.Saved(700), Duration.ofDays(1), Duration.ZERO, 0, _ -> {});
+        return new HeldBatches(
+                (_, _) -> new Ingest.Saved(700), () -> 700, Duration.ofDays(1), Duration.ZERO, 0, _ -> {});
     }
 
     private static ErrorCode failureOf(Runnable call) {

@@ -49,6 +49,22 @@ class SettlingTest {
         assertThat(limits.doubtfulThrough()).isZero();
     }
 
+    /** The status shows that hours have passed since the first attempt. */
+    @Test
+    void aBatchIsNotSentAgainOnceItsSiteMayHaveForgottenIt() throws IOException {
+        try (ScriptedNode node = new ScriptedNode(
+                problem(ErrorCode.IN_DOUBT, "unknown"),
+                problem(ErrorCode.TOO_LATE, "refused"),
+                OSLO,
+                problem(ErrorCode.NOT_READY, "refused"),
+                problem(ErrorCode.HISTORY_GONE, "refused"))) {
+            TercetClient client = new TercetClient(List.of(node.at("oslo")));
+            assertThatThrownBy(() -> client.save("p", 1, BATCH))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.IN_DOUBT);
+            assertThat(node.targets()).endsWith("/v1/status", "/v1/batches/oslo/p/1", "/v1/batches/oslo/p/1");
+        }
+    }
+
     @Test
     void anInterruptedChangeIsInDoubtToo() throws IOException {
         try (ScriptedNode node = new ScriptedNode(SAVED)) {

@@ -8,7 +8,6 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.TercetException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -32,7 +31,6 @@ class TransportTest {
     }
 
     @Test
-    @KnownBug(page = "clients-kept-the-old-authority", failsWith = "a request under the new authority")
     void alsoIfTheFileCouldNotBeReadAtFirst(@TempDir Path folder) throws Exception {
         replaceTheAuthority(folder, true);
     }
