@@ -110,7 +110,9 @@ final class AlertsCommand implements Callable<Void> {
             for (Alerts.Event event :
                     client.alertEvents(position, Answers.MAX_LIMIT).events()) {
                 if (Long.parseLong(event.alert().id()) > after) {
-                    sink.send(event);
+                    if (!sink.send(event)) {
+                        break;
+                    }
                     output.print(
                             event,
                             () -> event.event() == Alerts.Happening.RAISED

@@ -9,9 +9,13 @@ import dev.tercet.model.TercetException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -31,8 +35,9 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 /**
  * A Kafka topic of what happens to alerts. Each event is JSON, with its alert's id as the key.
  *
- * <p>An event is sent only once the one before it is acknowledged. So the highest position in the topic is where to resume
- * after a crash, and no other state is needed. A header names the cluster, since a new one's ids begin again at 1.
+ * <p>An event is sent only once the one before it is acknowledged. If the topic loses events, all are sent again, in a new
+ * pass. So the highest position of the latest pass is where to resume after a crash, and no other state is needed. A
+ * header names the cluster, since a new one's ids begin again at 1.
  */
 public final class AlertTopic implements AutoCloseable {
     static final long UNKNOWN = -1;
@@ -44,8 +49,14 @@ public final class AlertTopic implements AutoCloseable {
     /** The sum of all partitions' ends once the message is written. If they add up to less, one has lost its end. */
     private static final String ENDS = "tercet.ends";
 
+    /** How often the sending has begun again before this message. */
+    private static final String PASS = "tercet.pass";
+
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** The topic has every event up to this position, from this pass. */
+    record Progress(long pass, long position) {}
 
     private final Map<String, Object> settings;
     private final String topic;
@@ -57,6 +68,7 @@ public final class AlertTopic implements AutoCloseable {
     private final Map<Integer, Long> reached = new HashMap<>();
 
     private boolean hasShrunk;
+    private long pass;
 
     /** @param kafka client settings, which must name {@code bootstrap.servers} */
     public AlertTopic(Map<String, String> kafka, String topic, Operations.Identity cluster) {
@@ -84,24 +96,29 @@ public final class AlertTopic implements AutoCloseable {
             List<TopicPartition> partitions = producer.partitionsFor(topic).stream()
                     .map(partition -> new TopicPartition(topic, partition.partition()))
                     .toList();
-            return lastId(consumer, partitions, cluster, inherited);
+            consumer.endOffsets(partitions).forEach((partition, end) -> noteEnd(partition.partition(), end));
+            Progress progress = progressIn(consumer, partitions, cluster, inherited);
+            pass = progress.pass;
+            return progress.position;
         } catch (KafkaException e) {
             throw failure(e);
         }
     }
 
-    static long lastId(
+    static Progress progressIn(
             Consumer<byte[], byte[]> consumer,
             List<TopicPartition> partitions,
             Operations.Identity cluster,
             Map<Long, List<AlertArchive.Mark>> inherited) {
         consumer.assign(partitions);
-        long last = highestId(consumer, partitions, 1, cluster, inherited);
-        return last == UNKNOWN ? highestId(consumer, partitions, Long.MAX_VALUE, cluster, inherited) : last;
+        Progress last = progressAmong(consumer, partitions, 1, cluster, inherited);
+        return last.position == UNKNOWN
+                ? progressAmong(consumer, partitions, Long.MAX_VALUE, cluster, inherited)
+                : last;
     }
 
-    /** Among each partition's last messages. It is UNKNOWN if one of them is, and earlier ones were not read. */
-    private static long highestId(
+    /** Among each partition's last messages. Its position is UNKNOWN if one of them is, and earlier ones were not read. */
+    private static Progress progressAmong(
             Consumer<byte[], byte[]> consumer,
             List<TopicPartition> partitions,
             long messages,
@@ -112,23 +129,33 @@ public final class AlertTopic implements AutoCloseable {
                 .forEach((partition, first) ->
                         consumer.seek(partition, Math.max(first, ends.getOrDefault(partition, 0L) - messages)));
         long allEnds = ends.values().stream().mapToLong(Long::longValue).sum();
-        boolean hasLost = false;
-        long highest = 0;
+        Set<Long> passesWithLosses = new HashSet<>();
+        NavigableMap<Long, Long> highestByPass = new TreeMap<>(Map.of(0L, 0L));
         while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
             for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
                 long id = idOf(message, cluster, inherited);
                 if (id == UNKNOWN && messages < Long.MAX_VALUE) {
-                    return UNKNOWN;
+                    return new Progress(0, UNKNOWN);
                 }
-                highest = Math.max(highest, id);
-                hasLost |= header(message, ENDS).map(Long::valueOf).orElse(0L) > allEnds;
+                long pass = header(message, PASS).map(Long::valueOf).orElse(0L);
+                highestByPass.merge(pass, Math.max(id, 0), Math::max);
+                if (header(message, ENDS).map(Long::valueOf).orElse(0L) > allEnds) {
+                    passesWithLosses.add(pass);
+                }
             }
         }
-        return hasLost ? 0 : highest;
+        var latest = highestByPass.lastEntry();
+        return passesWithLosses.contains(latest.getKey())
+                ? new Progress(latest.getKey() + 1, 0)
+                : new Progress(latest.getKey(), latest.getValue());
     }
 
-    /** Returns once all replicas have it. */
-    public void send(Alerts.Event event) throws InterruptedException {
+    /**
+     * Returns once all replicas have it.
+     *
+     * @return false if the topic {@link #hasLostEvents}. A further event of this pass would hide that from the next start.
+     */
+    public boolean send(Alerts.Event event) throws InterruptedException {
         try {
             var message =
                     new ProducerRecord<>(topic, event.alert().id().getBytes(StandardCharsets.UTF_8), Json.write(event));
@@ -137,17 +164,22 @@ public final class AlertTopic implements AutoCloseable {
             message.headers().add(CLUSTER, cluster.name().getBytes(StandardCharsets.UTF_8));
             long ends = 1 + reached.values().stream().mapToLong(Long::longValue).sum();
             message.headers().add(ENDS, Long.toString(ends).getBytes(StandardCharsets.UTF_8));
+            message.headers().add(PASS, Long.toString(pass).getBytes(StandardCharsets.UTF_8));
             RecordMetadata place = producer.send(message).get();
             if (place.hasOffset()) {
                 noteEnd(place.partition(), place.offset());
                 noteEnd(place.partition(), place.offset() + 1);
             }
+            return !hasShrunk;
         } catch (KafkaException | ExecutionException e) {
             throw failure(e);
         }
     }
 
-    /** Whether the topic has lost events since this was last asked, as it has if it was deleted and created again. */
+    /**
+     * Whether the topic has lost events since this was last asked, as it has if it was deleted and created again. The
+     * next event must then be the first of all.
+     */
     public boolean hasLostEvents() {
         List<TopicAdmin.Extent> extents = ChangeTopic.inKafka(brokers::extents);
         for (int partition = 0; partition < Math.max(extents.size(), reached.size()); partition++) {
@@ -157,6 +189,9 @@ public final class AlertTopic implements AutoCloseable {
         }
         boolean hasLost = hasShrunk;
         hasShrunk = false;
+        if (hasLost) {
+            pass++;
+        }
         return hasLost;
     }
 

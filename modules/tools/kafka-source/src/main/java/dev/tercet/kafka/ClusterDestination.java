@@ -133,6 +133,11 @@ final class ClusterDestination implements Destination {
     }
 
     @Override
+    public long now() {
+        return client.now();
+    }
+
+    @Override
     public void confirmNow() {
         // Each batch's own future tells of a failure.
         Thread.startVirtualThread(new FutureTask<>(
@@ -262,7 +267,8 @@ final class ClusterDestination implements Destination {
 
     /** Whether the site no longer knows a batch that it has acknowledged. */
     private boolean isForgotten(Name name, List<Slice> slices) {
-        if (slices.stream().noneMatch(Slice::mayBeForgotten) || !slices.stream().allMatch(Slice::wasAcknowledged)) {
+        if (slices.stream().noneMatch(slice -> slice.mayBeForgottenAt(now()))
+                || !slices.stream().allMatch(Slice::wasAcknowledged)) {
             return false;
         }
         try {

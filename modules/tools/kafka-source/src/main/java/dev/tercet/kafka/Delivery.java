@@ -68,7 +68,7 @@ final class Delivery {
         List<Destination.Share> shares = new ArrayList<>();
         long records = 0;
         // One such slice can make its whole bundle go under other names.
-        boolean mayBeRestamped = cuts.stream().anyMatch(Partition.Cut::mayBeRestamped);
+        boolean mayBeRestamped = cuts.stream().anyMatch(cut -> cut.mayBeRestampedAt(destination.now()));
         for (Partition.Cut cut : cuts) {
             boolean isNew = !cut.slice().wasAcknowledged();
             if (!isNew && cut.slice().isReadDifferently()) {
@@ -76,11 +76,11 @@ final class Delivery {
                 // them anew.
                 continue;
             }
-            Map<Long, Long> erased = mayBeRestamped ? erasedAmong(cut.messages()) : Map.of();
+            Map<Long, Long> erased = mayBeRestamped ? erasedAmong(cut) : Map.of();
             SortedMap<Long, Edges> byMinute = new TreeMap<>();
             for (Message message : cut.messages()) {
                 if (message instanceof Message.Good good) {
-                    Edges parsed = good.recordsLeftBy(erased);
+                    Edges parsed = good.recordsLeftBy(erased, cut.lead());
                     byMinute.computeIfAbsent(good.batchTimeIn(cut.slice()), _ -> new Edges(0))
                             .addAll(parsed);
                     records += isNew ? parsed.size() : 0;
@@ -109,16 +109,14 @@ final class Delivery {
         return new Totals(records, reasons, saved);
     }
 
-    private Map<Long, Long> erasedAmong(List<Message> messages) {
-        List<Long> numbers = messages.stream()
+    private Map<Long, Long> erasedAmong(Partition.Cut cut) {
+        List<Long> numbers = cut.messages().stream()
                 .flatMapToLong(message -> message instanceof Message.Good good ? good.numbers() : LongStream.empty())
                 .distinct()
                 .boxed()
                 .toList();
-        long since = messages.stream()
-                .mapToLong(message -> message.original().timestamp())
-                .min()
-                .orElse(0);
+        long since =
+                cut.messages().stream().mapToLong(cut.lead()::writtenAt).min().orElse(0);
         return numbers.isEmpty() ? Map.of() : destination.erasedAmong(numbers, since);
     }
 

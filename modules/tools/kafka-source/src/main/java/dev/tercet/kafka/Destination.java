@@ -58,6 +58,9 @@ interface Destination {
     /** When each of these numbers was last erased. Those that have not been since the given time may be left out. */
     Map<Long, Long> erasedAmong(List<Long> numbers, long sinceMillis);
 
+    /** The cluster's time, in which erasures are dated and receipts expire. */
+    long now();
+
     /** Has all that is saved confirmed without the usual wait. It returns at once. */
     void confirmNow();
 }

@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -31,14 +32,14 @@ import org.slf4j.LoggerFactory;
  * cluster's name. A group that two clusters share would give each of them only a part of the topic.
  *
  * <p>An offset's metadata also lists the {@link Slice}s after it that may have been sent:
- * {@code [sending SLICES; to SITE; ][repeats before OFFSET; ]MARK}.
+ * {@code [sending SLICES; to SITE; ][repeats before OFFSET; ][ahead MILLIS since STAMP; ]MARK}.
  */
 final class GroupOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
     private static final String MARK = "tercet cluster ";
     private static final Pattern METADATA = Pattern.compile(
-            "(?:sending (?<slices>[^;]+); )?(?:to (?<site>[^;]+); )?(?:repeats before (?<repeats>\\d+); )?(?<mark>"
-                    + MARK + ".*)");
+            "(?:sending (?<slices>[^;]+); )?(?:to (?<site>[^;]+); )?(?:repeats before (?<repeats>\\d+); )?"
+                    + "(?:ahead (?<lead>\\d+) since (?<since>\\d+); )?(?<mark>" + MARK + ".*)");
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
     private static final Duration CHECK_EVERY = Duration.ofSeconds(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -47,8 +48,9 @@ final class GroupOffsets {
      * Everything before the offset is confirmed, and the slices follow it.
      *
      * @param repeatsBefore messages before this offset may have been saved under names that the site will not recognise
+     * @param lead that of the timestamps of all messages after the offset that may have been saved
      */
-    record Position(OffsetAndMetadata next, List<Slice> slices, long repeatsBefore) {}
+    record Position(OffsetAndMetadata next, List<Slice> slices, long repeatsBefore, ClockLead lead) {}
 
     private final Consumer<?, ?> consumer;
     private final TopicIds topics;
@@ -56,6 +58,8 @@ final class GroupOffsets {
     private final String site;
     private final boolean mayBeginLate;
     private final LongSupplier nanos;
+    private final long startNanos;
+    private boolean needsClaim;
     private boolean isCommitting;
     private long nextCommitNanos;
     private long nextCheckNanos;
@@ -74,7 +78,8 @@ final class GroupOffsets {
         this.mark = MARK + cluster;
         this.site = site;
         this.nanos = nanos;
-        nextCheckNanos = nanos.getAsLong();
+        startNanos = nanos.getAsLong();
+        nextCheckNanos = startNanos;
         nextCommitNanos = nextCheckNanos;
     }
 
@@ -95,13 +100,37 @@ final class GroupOffsets {
             return false;
         }
         try {
-            consumer.committed(allPartitions(), TIMEOUT).forEach(this::requireOurs);
+            Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(allPartitions(), TIMEOUT);
+            offsets.forEach(this::requireOurs);
+            boolean isClaimed = offsets.values().stream()
+                    .anyMatch(offset -> offset != null && offset.metadata().endsWith(mark));
+            needsClaim = !isClaimed && nanos.getAsLong() - startNanos >= CHECK_EVERY.toNanos();
         } catch (KafkaException e) {
             throwUnlessPassing(e);
             return false;
         }
         nextCheckNanos = nanos.getAsLong() + CHECK_EVERY.toNanos();
         return true;
+    }
+
+    /**
+     * Gives one offset the cluster's name if none has it, so that another cluster's source is refused before it takes a
+     * share of the first messages. Only while no message has been read.
+     */
+    void claimWhileIdle() {
+        if (!needsClaim || !canCommit() || consumer.assignment().isEmpty()) {
+            return;
+        }
+        needsClaim = false;
+        TopicPartition any = consumer.assignment().iterator().next();
+        try {
+            var unmoved = new OffsetAndMetadata(consumer.position(any, TIMEOUT));
+            commit(Map.of(any, new Position(unmoved, List.of(), 0, ClockLead.NONE)), () -> {});
+        } catch (InvalidOffsetException e) {
+            // The next poll deals with it.
+        } catch (KafkaException e) {
+            throwUnlessPassing(e);
+        }
     }
 
     /** What each partition's last consumer may have sent. It is empty while the brokers cannot say. */
@@ -125,7 +154,7 @@ final class GroupOffsets {
     private Position positionAt(OffsetAndMetadata offset) {
         Matcher metadata = METADATA.matcher(offset.metadata());
         if (!metadata.matches()) {
-            return new Position(offset, List.of(), 0);
+            return new Position(offset, List.of(), 0, ClockLead.NONE);
         }
         List<Slice> slices = metadata.group("slices") == null ? List.of() : Slice.decode(metadata.group("slices"));
         long repeatsBefore = metadata.group("repeats") == null ? 0 : Long.parseLong(metadata.group("repeats"));
@@ -133,7 +162,10 @@ final class GroupOffsets {
             // Only the site that saved a batch knows its name.
             repeatsBefore = Math.max(repeatsBefore, slices.getLast().end());
         }
-        return new Position(offset, slices, repeatsBefore);
+        ClockLead lead = metadata.group("lead") == null
+                ? ClockLead.NONE
+                : new ClockLead(Long.parseLong(metadata.group("lead")), Long.parseLong(metadata.group("since")));
+        return new Position(offset, slices, repeatsBefore, lead);
     }
 
     long nowNanos() {
@@ -218,10 +250,13 @@ final class GroupOffsets {
             String repeats = position.repeatsBefore > position.next.offset()
                     ? "repeats before " + position.repeatsBefore + "; "
                     : "";
+            String ahead = position.lead.equals(ClockLead.NONE)
+                    ? ""
+                    : "ahead " + position.lead.millis() + " since " + position.lead.since() + "; ";
             marked.put(
                     partition,
                     new OffsetAndMetadata(
-                            position.next.offset(), position.next.leaderEpoch(), sending + repeats + mark));
+                            position.next.offset(), position.next.leaderEpoch(), sending + repeats + ahead + mark));
         });
         isCommitting = true;
         consumer.commitAsync(marked, (_, failure) -> {

@@ -34,11 +34,11 @@ sealed interface Message {
          *
          * @param erased when each number was last erased
          */
-        Edges recordsLeftBy(Map<Long, Long> erased) {
+        Edges recordsLeftBy(Map<Long, Long> erased, ClockLead lead) {
             if (erased.isEmpty()) {
                 return records;
             }
-            LongPredicate stays = number -> erased.getOrDefault(number, Long.MIN_VALUE) < original.timestamp();
+            LongPredicate stays = number -> erased.getOrDefault(number, Long.MIN_VALUE) < lead.writtenAt(this);
             Edges left = new Edges(records.size());
             for (int i = 0; i < records.size(); i++) {
                 if (stays.test(records.first(i)) && stays.test(records.second(i))) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * letters are for. If most are bad, the options or the format are more likely at fault than the messages.
  *
  * <p>A topic is in doubt while it has given only bad messages, or its bad ones lead its good ones. Nothing of it is sent
- * or committed meanwhile. See journal/kafka-topics-as-they-come.md.
+ * or committed meanwhile. A change of format begins as a run of bad messages, so such a run waits for the next good
+ * one. See journal/kafka-topics-as-they-come.md.
  */
 final class MessageReader {
     private static final Logger LOG = LoggerFactory.getLogger(MessageReader.class);
@@ -66,6 +68,21 @@ final class MessageReader {
         return tally == null || !tally.isInDoubt();
     }
 
+    /** Whether the partition's messages after its last good one may be the first of a new format. */
+    boolean doubtsTheEndOf(TopicPartition partition) {
+        Tally tally = byTopic.get(partition.topic());
+        return tally != null
+                && Math.max(tally.badRun, tally.badRuns.getOrDefault(partition.partition(), 0L)) >= TELLING_LEAD;
+    }
+
+    /** Its messages will be read again, here or elsewhere. */
+    void forget(TopicPartition partition) {
+        Tally tally = byTopic.get(partition.topic());
+        if (tally != null) {
+            tally.badRuns.remove(partition.partition());
+        }
+    }
+
     /** Fails with BAD_RECORD if a doubt has lasted too long. */
     void requireMostlyGood() {
         byTopic.values().forEach(Tally::requirePatience);
@@ -76,6 +93,12 @@ final class MessageReader {
 
         /** Of the bad messages since the good ones last had their full lead. */
         private final Map<String, Long> reasons = new HashMap<>();
+
+        /** How many bad messages have come since the last good one of each partition. */
+        private final Map<Integer, Long> badRuns = new HashMap<>();
+
+        /** The same, for the whole topic. */
+        private long badRun;
 
         private long goodLead;
         private boolean hasGood;
@@ -95,9 +118,17 @@ final class MessageReader {
                     }
                     goodLead--;
                     reasons.merge(problem.reason(), 1L, Long::sum);
+                    badRun++;
+                    if (badRuns.merge(original.partition(), 1L, Long::sum) > 2 * RECENT_MESSAGES) {
+                        throw mostlyBad();
+                    }
                 }
             } else {
                 hasGood = true;
+                badRun = 0;
+                if (!badRuns.isEmpty()) {
+                    badRuns.remove(message.original().partition());
+                }
                 goodLead = Math.min(goodLead + 1, RECENT_MESSAGES);
                 if (goodLead == RECENT_MESSAGES && !reasons.isEmpty()) {
                     reasons.clear();

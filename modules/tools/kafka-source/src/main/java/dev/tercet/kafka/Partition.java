@@ -6,11 +6,14 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -37,10 +40,21 @@ final class Partition {
 
     /**
      * @param next the offset to commit once it is confirmed
-     * @param mayBeRestamped whether the site may have saved these messages, and yet take them for new
+     * @param mayBeRenamed whether these messages may have been saved under a name that the site will not recognise
+     * @param lead that of the messages' timestamps, here or when an earlier consumer read them
      */
     record Cut(
-            Partition partition, Slice slice, List<Message> messages, OffsetAndMetadata next, boolean mayBeRestamped) {}
+            Partition partition,
+            Slice slice,
+            List<Message> messages,
+            OffsetAndMetadata next,
+            boolean mayBeRenamed,
+            ClockLead lead) {
+        /** Whether the site may have saved these messages, and yet take them for new. */
+        boolean mayBeRestampedAt(long now) {
+            return mayBeRenamed || (slice.mayBeForgottenAt(now) && !slice.wasAcknowledged());
+        }
+    }
 
     private record Unconfirmed(Slice slice, OffsetAndMetadata next, Future<?> confirmed) {}
 
@@ -58,7 +72,13 @@ final class Partition {
     /** See {@link GroupOffsets.Position}. */
     private long repeatsBefore;
 
+    private ClockLead inheritedLead = ClockLead.NONE;
+
+    /** By the offset before which their messages lie. Each is kept until that offset is confirmed. */
+    private final NavigableMap<Long, ClockLead> leads = new TreeMap<>();
+
     private final Supplier<OptionalLong> lag;
+    private final LongSupplier clusterMillis;
 
     /** Since when the log has been seen to end among the next inherited slices. */
     private @Nullable Long shortSinceNanos;
@@ -71,9 +91,11 @@ final class Partition {
     private long cutThrough;
     private List<Slice> named = List.of();
     private long waitingBytes;
+    private boolean holdsBadEnd;
 
     /** @param lag how far its log goes beyond what has been read, if that is known */
-    Partition(TopicPartition name, long firstOffset, Supplier<OptionalLong> lag) {
+    Partition(TopicPartition name, long firstOffset, Supplier<OptionalLong> lag, LongSupplier clusterMillis) {
+        this.clusterMillis = clusterMillis;
         this.lag = lag;
         this.name = name;
         confirmed = new OffsetAndMetadata(firstOffset);
@@ -107,6 +129,7 @@ final class Partition {
         inherited =
                 new ArrayDeque<>(committed.map(GroupOffsets.Position::slices).orElse(List.of()));
         repeatsBefore = committed.map(GroupOffsets.Position::repeatsBefore).orElse(0L);
+        inheritedLead = committed.map(GroupOffsets.Position::lead).orElse(ClockLead.NONE);
         inherited.removeIf(slice -> slice.end() <= confirmed.offset());
         confirmed = committed
                 .map(GroupOffsets.Position::next)
@@ -188,8 +211,23 @@ final class Partition {
         slices.clear();
     }
 
+    /** Whether new slices leave out the messages after the last good one. */
+    void holdBadEnd(boolean isHeld) {
+        holdsBadEnd = isHeld;
+    }
+
     boolean hasNewSlice() {
-        return hasReplayedAll() && read.offset() > cutThrough && !isFull();
+        return hasReplayedAll() && endOfNewSlice() > cutThrough && !isFull();
+    }
+
+    private long endOfNewSlice() {
+        return !holdsBadEnd
+                ? read.offset()
+                : waiting.reversed().stream()
+                        .filter(Message.Good.class::isInstance)
+                        .mapToLong(good -> good.original().offset() + 1)
+                        .findFirst()
+                        .orElse(cutThrough);
     }
 
     private boolean hasReplayedAll() {
@@ -221,13 +259,18 @@ final class Partition {
     /** Only if it has a {@link #nextReplay}. */
     Cut cutReplay() {
         Slice slice = replays.removeFirst();
-        return cut(slice, takeBefore(slice.end(), waiting));
+        return cut(slice, takeBefore(slice.end(), waiting), inheritedLead);
     }
 
     /** @param newSlice makes a slice with the given end */
     Cut cutNew(LongFunction<Slice> newSlice) {
-        List<Message> messages = takeBefore(read.offset(), waiting);
-        return cut(newSlice.apply(read.offset()).holding(Content.of(messages)), messages);
+        long end = endOfNewSlice();
+        List<Message> messages = takeBefore(end, waiting);
+        return cut(newSlice.apply(end).holding(Content.of(messages)), messages, leadOfUncutRepeats());
+    }
+
+    private ClockLead leadOfUncutRepeats() {
+        return hasReplayedAll() && afterLastCut.offset() >= repeatsBefore ? ClockLead.NONE : inheritedLead;
     }
 
     private static List<Message> takeBefore(long end, Deque<Message> messages) {
@@ -238,11 +281,11 @@ final class Partition {
         return taken;
     }
 
-    private Cut cut(Slice slice, List<Message> messages) {
+    private Cut cut(Slice slice, List<Message> messages, ClockLead earlierLead) {
         waitingBytes -= messages.stream().mapToLong(Partition::bytesOf).sum();
-        boolean mayBeRestamped = afterLastCut.offset() < repeatsBefore
-                || slice.isReadDifferently()
-                || (slice.mayBeForgotten() && !slice.wasAcknowledged());
+        boolean mayBeRenamed = afterLastCut.offset() < repeatsBefore || slice.isReadDifferently();
+        ClockLead lead = earlierLead.and(ClockLead.of(messages, clusterMillis.getAsLong()));
+        leads.merge(slice.end(), lead, ClockLead::and);
         inFlight.add(slice);
         cutThrough = slice.end();
         if (slice.end() == read.offset()) {
@@ -250,7 +293,7 @@ final class Partition {
         } else if (!messages.isEmpty()) {
             afterLastCut = after(messages.getLast().original());
         }
-        return new Cut(this, slice, messages, afterLastCut, mayBeRestamped);
+        return new Cut(this, slice, messages, afterLastCut, mayBeRenamed, lead);
     }
 
     static OffsetAndMetadata after(ConsumerRecord<?, ?> message) {
@@ -270,6 +313,7 @@ final class Partition {
         while (!unconfirmed.isEmpty() && Delivery.hasSucceeded(unconfirmed.getFirst().confirmed)) {
             confirmed = unconfirmed.removeFirst().next;
         }
+        leads.headMap(confirmed.offset(), true).clear();
         return unconfirmed.size() < before;
     }
 
@@ -283,7 +327,8 @@ final class Partition {
         slices.addAll(inFlight);
         slices.addAll(replays);
         slices.addAll(Objects.requireNonNull(inherited));
-        return new GroupOffsets.Position(confirmed, slices, repeatsBefore);
+        ClockLead lead = leads.values().stream().reduce(leadOfUncutRepeats(), ClockLead::and);
+        return new GroupOffsets.Position(confirmed, slices, repeatsBefore, lead);
     }
 
     private static long bytesOf(Message message) {

@@ -118,6 +118,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
                 cutSlices();
             }
             commit();
+            if (partitions.isEmpty() && !isFinishing) {
+                group.claimWhileIdle();
+            }
         }
         applyBackpressure();
         long rejected = reasons.values().stream().mapToLong(Long::longValue).sum();
@@ -154,6 +157,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
         partitions.keySet().removeAll(revoked);
+        revoked.forEach(reader::forget);
         uncommitted.keySet().removeIf(partition -> !isOurs(partition));
         deliveries.forEach(delivery -> delivery.keepOnly(this::isOurs));
         deliveries.removeIf(delivery -> delivery.cuts().isEmpty());
@@ -196,7 +200,8 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             long first =
                     messages.isEmpty() ? next.offset() : messages.getFirst().offset();
             partitions
-                    .computeIfAbsent(name, _ -> new Partition(name, first, () -> consumer.currentLag(name)))
+                    .computeIfAbsent(
+                            name, _ -> new Partition(name, first, () -> consumer.currentLag(name), destination::now))
                     .add(reader.read(messages), next);
         });
     }
@@ -233,6 +238,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         past.forEach(
                 (name, position) -> Objects.requireNonNull(partitions.get(name)).inherit(position));
         for (Partition partition : partitions.values()) {
+            partition.holdBadEnd(reader.doubtsTheEndOf(partition.name));
             if (partition.lacksInheritedMessages()
                     && consumer.currentLag(partition.name).orElse(1) <= 0) {
                 partition.logHasEnded(group.nowNanos());
@@ -307,7 +313,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     }
 
     private void cutTogether(List<Partition> together) {
-        long now = System.currentTimeMillis();
+        long now = destination.now();
         List<Partition.Cut> cuts = new ArrayList<>();
         for (Partition partition : together) {
             int place = together.size() == 1 && !partition.hasSeveralMinutes() ? 0 : cuts.size() + 1;

@@ -1,6 +1,7 @@
 package dev.tercet.kafka;
 
 import dev.tercet.client.CallTimeLimits;
+import dev.tercet.client.TercetClient;
 import dev.tercet.model.Dates;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param end the offset after its last message
- * @param cutMillis when it was cut, or a little earlier, by the source's clock
+ * @param cutMillis when it was cut, or a little earlier, in the cluster's time
  * @param place from 1 in its bundle, whose sequence is this much lower; 0 if it is in none
  * @param savedBy 0 until it is acknowledged, and then a stamp that none of its records exceeds
  * @param content that of its messages, and of the slices just before it that have none; null if a later slice has it
@@ -39,9 +40,6 @@ record Slice(
         long savedBy,
         @Nullable Content content) {
     private static final long SAME_TIME_MILLIS = 60_000;
-
-    /** A site recognises a resend for at least this long. */
-    private static final long REMEMBERED_MILLIS = 3_600_000;
 
     /** Hundreds of slices must fit beside an offset, so in a long list several share one content. */
     private static final int MOST_CONTENTS = 16;
@@ -76,8 +74,8 @@ record Slice(
         return CallTimeLimits.keptAt(cutMillis);
     }
 
-    boolean mayBeForgotten() {
-        return System.currentTimeMillis() - cutMillis > REMEMBERED_MILLIS;
+    boolean mayBeForgottenAt(long now) {
+        return now - cutMillis > TercetClient.REMEMBERED.toMillis();
     }
 
     boolean wasAcknowledged() {

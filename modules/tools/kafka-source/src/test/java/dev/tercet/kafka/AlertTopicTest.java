@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.AlertArchive.Mark;
 import dev.tercet.api.Alerts.Happening;
 import dev.tercet.api.Operations.Identity;
-import dev.tercet.fakes.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -79,7 +78,6 @@ class AlertTopicTest {
 
     /** One partition has lost the event 2, and has then got the event 1 again. */
     @Test
-    @KnownBug(page = "interrupted-resend-leaves-an-alert-out", failsWith = "where the command resumes")
     void aResendThatWasInterruptedGoesOn() {
         List<TopicPartition> partitions = List.of(new TopicPartition("alerts", 0), new TopicPartition("alerts", 1));
         var consumer = new MockConsumer<byte[], byte[]>("earliest");
@@ -90,12 +88,13 @@ class AlertTopicTest {
                     new ConsumerRecord<>("alerts", 0, 1, "1".getBytes(UTF_8), new byte[0]),
                     new ConsumerRecord<>("alerts", 1, 0, "3".getBytes(UTF_8), new byte[0]))) {
                 last.headers().add("tercet.ends", "3".getBytes(UTF_8));
+                last.headers().add("tercet.pass", (last.partition() == 0 ? "1" : "0").getBytes(UTF_8));
                 consumer.addRecord(last);
             }
         });
-        assertThat(AlertTopic.lastId(consumer, partitions, new Identity("live", 0), Map.of()))
+        assertThat(AlertTopic.progressIn(consumer, partitions, new Identity("live", 0), Map.of()))
                 .as("where the command resumes")
-                .isLessThan(2);
+                .isEqualTo(new AlertTopic.Progress(1, 1));
     }
 
     /** Each message is its author, its id and perhaps the sum of the ends. The restored cluster has inherited the alerts 1 to 3. */
@@ -119,6 +118,7 @@ class AlertTopicTest {
         };
         consumer.updateBeginningOffsets(Map.of(partition, 0L));
         consumer.updateEndOffsets(Map.of(partition, (long) messages.length));
-        return AlertTopic.lastId(consumer, List.of(partition), new Identity("restored", 1_000), raised(1L, 2L, 3L));
+        return AlertTopic.progressIn(consumer, List.of(partition), new Identity("restored", 1_000), raised(1L, 2L, 3L))
+                .position();
     }
 }

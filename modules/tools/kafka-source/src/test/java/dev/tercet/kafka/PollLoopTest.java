@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.CsvRecords;
 import dev.tercet.client.TercetClient;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -91,6 +90,8 @@ class PollLoopTest {
                 }
             };
     private LongSupplier nanos = System::nanoTime;
+    private volatile LongSupplier clusterMillis = System::currentTimeMillis;
+    private long timestamp = ConsumerRecord.NO_TIMESTAMP;
     private boolean commitsFail;
     private KafkaException fetchFailure;
     private Optional<Uuid> topicId = Optional.of(new Uuid(1, 1));
@@ -238,6 +239,15 @@ class PollLoopTest {
         consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(0)));
         poll("3,4");
         stepUntil(progress -> progress.records() == 1);
+    }
+
+    @Test
+    void aStraySourceIsRefusedEvenIfTheGroupHasHadNoMessageYet() throws InterruptedException {
+        nanos = () -> System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        loop.step();
+        assertThatThrownBy(loop("staging")::step).hasMessageContaining("to another cluster");
+        poll("1,2");
+        stepUntil(_ -> committed() == 1);
     }
 
     @Test
@@ -485,6 +495,7 @@ class PollLoopTest {
 
     @Test
     void whatACompactionHasLeftBringsNoErasedNumberBackEvenAfterASecondCrash() throws InterruptedException {
+        clusterMillis = () -> STAMP + 1;
         crashAfterSending("1,2", "8,9", "3,4", "5,6");
         erased.put(5L, STAMP);
         consumer.updateEndOffsets(Map.of(CALLS, 5L));
@@ -536,31 +547,35 @@ class PollLoopTest {
         assertThat(saved).containsExactly("1,2");
     }
 
-    @Test
-    @KnownBug(page = "fast-clock-undoes-an-erasure", failsWith = "what the replay saved")
-    void norDoesOneWhoseProducersClockIsAhead() throws InterruptedException {
-        crashAfterSending("1,2\n5,6");
-        site = "lima";
+    @ParameterizedTest
+    @ValueSource(strings = {"at another site", "compacted"})
+    void norDoesOneWhoseProducersClockIsAhead(String fate) throws InterruptedException {
+        long lead = 120_000;
+        clusterMillis = () -> STAMP;
+        timestamp = STAMP + lead;
+        confirmed = new CompletableFuture<>();
+        poll("3,4", "1,2\n5,6");
+        stepUntil(progress -> progress.records() == 3);
+        crashAfterSending();
         erased.put(6L, STAMP + 1_000);
         receipts.clear();
         saved.clear();
 
-        loop = loop("production");
-        byte[] value = "1,2\n5,6".getBytes(StandardCharsets.UTF_8);
-        consumer.addRecord(new ConsumerRecord<>(
-                "calls",
-                0,
-                0,
-                STAMP + 120_000,
-                TimestampType.CREATE_TIME,
-                0,
-                value.length,
-                null,
-                value,
-                new RecordHeaders(),
-                Optional.empty()));
-        stepUntil(_ -> committed() == 1);
-        assertThat(saved).as("what the replay saved").noneMatch(batch -> batch.contains("5,6"));
+        clusterMillis = () -> STAMP + 3_000;
+        if (fate.equals("compacted")) {
+            consumer.updateEndOffsets(Map.of(CALLS, 3L));
+            nextOffset = 1;
+            poll("1,2\n5,6");
+        } else {
+            site = "lima";
+            loop = loop("production");
+            poll("3,4", "1,2\n5,6");
+        }
+        timestamp = STAMP + 2_000 + lead;
+        poll("6,7");
+        stepUntil(_ -> committed() == 3);
+        assertThat(saved).as("what the replay saved").contains("1,2", "6,7").doesNotContain("5,6");
+        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS).metadata()).isEqualTo("tercet cluster production");
     }
 
     @Test
@@ -648,13 +663,26 @@ class PollLoopTest {
     }
 
     @Test
-    void aSourceThatStopsAfterAChangeOfFormatPointsToTheDeadLetters() throws InterruptedException {
-        deadTopic = _ -> CompletableFuture.completedFuture(null);
-        poll(copies(1_000, "1,2"));
-        poll(copies(600, "{}"));
-        stepUntil(_ -> committed() == 1_600);
+    void theFirstMessagesOfANewFormatAreNeitherDeadLettersNorCommitted() throws InterruptedException {
+        readGoodMessagesAndThenARunOfBadOnes();
         assertThatThrownBy(() -> poll(copies(2_000, "{}")))
                 .hasMessageContaining("Earlier ones may already be among the dead letters");
+        assertThat(committed()).isEqualTo(1_000);
+        assertThat(loop.step().deadLetters()).isZero();
+    }
+
+    @Test
+    void aRunOfBadMessagesGoesToTheDeadLettersOnceAGoodOneFollows() throws InterruptedException {
+        readGoodMessagesAndThenARunOfBadOnes();
+        poll("3,4");
+        stepUntil(progress -> progress.deadLetters() == 600);
+        assertThat(committed()).isEqualTo(1_601);
+    }
+
+    private void readGoodMessagesAndThenARunOfBadOnes() throws InterruptedException {
+        deadTopic = _ -> CompletableFuture.completedFuture(null);
+        poll(IntStream.range(0, 1_600).mapToObj(i -> i < 1_000 ? "1,2" : "{}").toArray(String[]::new));
+        stepUntil(progress -> progress.records() == 1_000);
     }
 
     @Test
@@ -908,6 +936,11 @@ class PollLoopTest {
                     }
 
                     @Override
+                    public long now() {
+                        return clusterMillis.getAsLong();
+                    }
+
+                    @Override
                     public void confirmNow() {
                         confirmed.complete(null);
                     }
@@ -946,8 +979,19 @@ class PollLoopTest {
 
     private void poll(String... messages) {
         for (String message : messages) {
-            consumer.addRecord(
-                    new ConsumerRecord<>("calls", 0, nextOffset++, null, message.getBytes(StandardCharsets.UTF_8)));
+            byte[] value = message.getBytes(StandardCharsets.UTF_8);
+            consumer.addRecord(new ConsumerRecord<>(
+                    "calls",
+                    0,
+                    nextOffset++,
+                    timestamp,
+                    TimestampType.CREATE_TIME,
+                    0,
+                    value.length,
+                    null,
+                    value,
+                    new RecordHeaders(),
+                    Optional.empty()));
         }
         loop.step();
     }

@@ -8,9 +8,10 @@ import dev.tercet.kafka.AlertTopic;
 import dev.tercet.kafka.ChangeTopic;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -26,7 +27,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** What a real broker and its operators do to a topic of changed counts. These need no cluster. */
 record ChangeTopicChecks(Broker broker, Admin admin) {
-    private static final Map<String, String> COMPACT = Map.of("cleanup.policy", "compact");
+    static final Map<String, String> COMPACT = Map.of("cleanup.policy", "compact");
+    static final Map<String, String> SMALL_SEGMENTS =
+            Map.of("cleanup.policy", "compact", "segment.bytes", "1048576", "min.cleanable.dirty.ratio", "0");
 
     static void runAll(Broker broker) throws Exception {
         try (Admin admin = Admin.create(broker.settings())) {
@@ -106,9 +109,7 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
     }
 
     private void aCompactionInTheMiddleOfARoundLeavesNoWatermarkWithoutItsRows() throws Exception {
-        var smallSegments =
-                Map.of("cleanup.policy", "compact", "segment.bytes", "1048576", "min.cleanable.dirty.ratio", "0");
-        try (ChangeTopic topic = withSnapshot("compacted", smallSegments, 10_000)) {
+        try (ChangeTopic topic = withSnapshot("compacted", SMALL_SEGMENTS, 10_000)) {
             topic.send(rows(10_000));
             assertThat(topic.endRound(200)).isTrue();
         }
@@ -118,7 +119,7 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
                 .containsExactly(mark(200));
     }
 
-    private ChangeTopic withSnapshot(String name, Map<String, String> settings, int subscribers) throws Exception {
+    ChangeTopic withSnapshot(String name, Map<String, String> settings, int subscribers) throws Exception {
         create(name, settings);
         ChangeTopic topic = open(name);
         assertThat(topic.watermark()).isEmpty();
@@ -139,8 +140,12 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
                 .anyMatch(topic -> topic.topicId().equals(id)));
     }
 
-    private List<String> read(String name) {
-        List<String> messages = new ArrayList<>();
+    List<String> read(String name) {
+        return List.copyOf(readByOffset(name).values());
+    }
+
+    NavigableMap<Long, String> readByOffset(String name) {
+        NavigableMap<Long, String> messages = new TreeMap<>();
         try (var consumer =
                 new KafkaConsumer<>(broker.settings(), new StringDeserializer(), new StringDeserializer())) {
             TopicPartition only = new TopicPartition(name, 0);
@@ -148,23 +153,23 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
             consumer.seek(only, 0);
             for (long end = consumer.endOffsets(List.of(only)).get(only); consumer.position(only) < end; ) {
                 consumer.poll(Duration.ofMillis(100))
-                        .forEach(message -> messages.add(message.key() + " " + message.value()));
+                        .forEach(message -> messages.put(message.offset(), message.key() + " " + message.value()));
             }
         }
         return messages;
     }
 
-    private static String mark(long watermark) {
+    static String mark(long watermark) {
         return "watermark {\"watermark\":" + watermark + "}";
     }
 
-    private static long[][] rows(int subscribers) {
+    static long[][] rows(int subscribers) {
         return LongStream.rangeClosed(1, subscribers)
                 .mapToObj(number -> new long[] {number, 0, 1})
                 .toArray(long[][]::new);
     }
 
-    private static void await(Callable<Boolean> condition) throws Exception {
+    static void await(Callable<Boolean> condition) throws Exception {
         Instant deadline = Instant.now().plus(Duration.ofMinutes(2));
         while (!condition.call()) {
             assertThat(Instant.now()).isBefore(deadline);
