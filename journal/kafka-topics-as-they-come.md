@@ -19,7 +19,7 @@ The first guess was to do as Confluent's client does, and send `?subject=TOPIC-v
 - The same subject may be in two contexts, as when one site's registry is linked into another's.
 
 For most consumers a wrong schema is an error or a wrong row. Here it is an edge that cannot be taken out. So the source lists the contexts, asks each for the id, and keeps those that have it under a subject of the topic.
-It goes on only if what remains is one schema. That costs up to two requests for each context, once for each id. A registry that lists no contexts is asked as Confluent's client asks it.
+It goes on only if what remains is one schema. That costs up to two requests for each context, once for each id. A registry that has no contexts is asked as Confluent's client asks it, and one that forbids their listing stops the source.
 
 One case is left: a registry that is simply the wrong one, and has a schema of the same shape and field names under that id. The subject cannot tell, since a topic may rightly use another's schema.
 
@@ -37,8 +37,8 @@ One case is left: a registry that is simply the wrong one, and has a schema of t
 `MessageReader` keeps the lead of the good messages over the bad, for each topic, capped at 1,000. A topic is in doubt while it has given only bad messages, or they lead by five. Nothing of it is sent or committed then.
 The source stops after 1,000 messages in doubt, or after 5 s if the lead is five or more. The 5 s are there because partitions are fetched in any order.
 
-So a topic that is misread from the start loses nothing, however often the source is started. After a change of format about 1,000 messages go to the dead letters, where they are kept. A smaller cap would let
-a burst of messages from one short code stop a healthy source. The price is that up to four bad messages at the start of a run wait for a good one. Tombstones count for neither side.
+So a topic that is misread from the start loses nothing, however often the source is started. After a change of format the good messages' lead has to be used up first, and a smaller cap would let
+a burst of messages from one short code stop a healthy source. So a run of five bad messages or more waits for the next good one, and is not committed if the source stops instead. The price is that up to four bad messages at the start of a run wait for a good one. Tombstones count for neither side.
 
 Messages used to be parsed after their slice had been named in the group's offsets. The verdict could have come there too, but a named slice that is read again hours later [ends the source](bugs/kafka-replay-undoes-an-erasure.md), since the site
 no longer knows whether it was saved. Mending an option on Monday would then have needed a reset of the offsets. So messages are now parsed as they are polled, in parallel, and what is already in flight is finished before the source stops.

@@ -351,7 +351,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node that starts while its site is cut off gives no local answers](no-local-answers-after-a-start.md) (**open**)
 - [One open watch ended everybody's local answers when links flapped](one-watch-ended-local-answers.md)
 - [A provider's change of keys made renewals fail without a reason](withdrawn-key-gave-503.md)
-- [An interrupted resend leaves an alert out of Kafka](interrupted-resend-leaves-an-alert-out.md) (**open**)
+- [An interrupted resend left an alert out of Kafka](interrupted-resend-leaves-an-alert-out.md)
 - [One slow disk freezes T while a machine is being replaced](slow-disk-during-a-replacement.md) (**open**)
 - [A status just after a cut ended that client's local answers](status-ends-local-answers.md)
 
@@ -369,7 +369,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`ingest --wait` saved a file and did not say so](failed-wait-hid-a-saved-file.md)
 - [A damaged gzip file was read in part, and the command succeeded](gzip-file-read-in-part.md)
 - [The Kafka source created a mistyped topic](kafka-created-a-mistyped-topic.md)
-- [The Kafka source read messages with another context's schema](kafka-used-another-contexts-schema.md)
+- [The Kafka source read messages with another context's schema](kafka-used-another-contexts-schema.md) (**open**)
 - [The Kafka source turned good topics into dead letters](kafka-threw-good-topics-away.md)
 - [The Kafka source read without a bound while it could send nothing](kafka-read-without-a-bound.md)
 - [The Kafka source did not start with a short timeout](kafka-refused-a-short-timeout.md)
@@ -409,7 +409,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [The clients left things unsaid](clients-left-things-unsaid.md)
 - [The clients called a lost batch saved, and a saved one lost](clients-misstated-a-batch.md)
 - [`count` took more kinds of file for edge lists](count-took-more-files-for-edge-lists.md) (**open**)
-- [A file that was cut short gave a false number and exit code 0](cut-file-gave-a-false-number.md)
+- [A file that was cut short gave a false number and exit code 0](cut-file-gave-a-false-number.md) (**open**)
 - [Parquet from fastparquet was refused](fastparquet-was-refused.md)
 - [Joined files were read by the first one's columns](joined-files-gave-false-edges.md)
 - [The Kafka source committed past messages that it never sent](kafka-source-trusted-offsets.md)
@@ -419,8 +419,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Text from a file reached a spreadsheet as a formula](text-reached-a-spreadsheet-as-a-formula.md)
 - [Calls were saved hours or months off](times-were-guessed.md)
 - [A watermark in Kafka vouched for rows that were not there](topic-of-changes-differed-from-the-export.md) (**open**)
-- [A running client never learned of a new authority](clients-kept-the-old-authority.md) (**open**)
-- [The feed of changes ended after a long outage](feed-ended-after-a-long-outage.md) (**open**)
+- [A running client never learned of a new authority](clients-kept-the-old-authority.md)
+- [The feed of changes ended after a long outage](feed-ended-after-a-long-outage.md)
+- [A batch that was retried for hours undid an erasure](long-retry-undid-an-erasure.md)
 - [Ordinary times were refused, and a date passed for a number](ordinary-times-were-refused.md)
 
 ## Backups, restores and upgrades
@@ -556,6 +557,6 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A slow node kept its work, because it did less of it](slow-node-did-less-work.md)
 - [T waits for storing replicas to wake if both sites of a duty lose a machine](slow-waking-at-both-sites.md) (**open**)
 - [`accept-loss` failed with "has another writer"](accept-loss-was-fenced.md)
-- [A Kafka producer's fast clock lets a replay undo an erasure](fast-clock-undoes-an-erasure.md) (**open**)
+- [A Kafka producer's fast clock let a replay undo an erasure](fast-clock-undoes-an-erasure.md)
 - [Python could send a batch again that its site had forgotten](python-resent-a-forgotten-batch.md)
 - [Retention cannot be turned on again once all seven slots are taken](retention-off-for-good.md) (**open**)

@@ -8,8 +8,8 @@ The authority was replaced as the manual says, while `tercet changes` ran. Its `
 
 **Fix.** Java, and so every command, and Python read it again whenever its time or length has changed.
 
-**Test.** `TransportTest`.
+At first they noted the time and the length even if reading failed. A tester, on real processes, made the new file readable only after a Python client had tried it, and it was never read again. They are now noted only after a success.
 
-**Cost.** Each request looks at the file's time and length.
+**Tests.** `TransportTest` and `test_a_new_authority_is_trusted_even_if_its_file_could_not_be_read_at_first`.
 
-**Still open.** A tester, on real processes, made the new file readable only after a Python client had tried it. It was never read again, since both libraries note its time and length even if reading fails. Noting them only after a success has not been tried. `TransportTest.alsoIfTheFileCouldNotBeReadAtFirst` is marked `@KnownBug`.
+**Cost.** Each request looks at the file's time and length, and tries a file that could not be read.

@@ -8,10 +8,10 @@ It printed a wrong count for a Matrix Market file that was cut off, names with s
 
 **Fix.** Each of those files is refused, with its cause. `--any-id` turns the rule about sums off.
 
-**What cannot be mended.** A two-mode graph whose columns are both numbered from 1 is, byte for byte, also an ordinary edge list. So is a file with the header `0,1` above a row that has the id 0, 1 or 2, as the second row of an ordered list has. Any other second row now shows the header. No reader can count both meanings rightly, and refusing them would refuse most public graphs.
+**What cannot be mended.** A two-mode graph whose columns are both numbered from 1 is, byte for byte, also an ordinary edge list. So is a file with the header `0,1` above a row that has the id 0, 1 or 2, as the second row of an ordered list has. The command then counts the line as an edge, and says that it may be a header. No reader can count both meanings rightly, and refusing them would refuse most public graphs.
 
 **Test.** `SavedFilesTest`.
 
 **Cost.** At first two kinds of true edge list were refused too: one that begins with a lone edge `0 1`, and one of names with a label after each edge. The first is now judged by its second row. The second is counted if its first two columns share names and the labels are among neither's, and otherwise needs `--no-header --columns 1,2`.
 
-A tester later saw, once each, that the true edge list `0 1`, `3 4`, `0 2`, `1 2` is refused, and that pandas' header is counted as an edge above a row with a negative id. Neither is fixed.
+A tester later saw that the true edge list `0 1`, `3 4`, `0 2`, `1 2` was refused, and that pandas' header was counted as an edge above a row with a negative id. The second row now decides only in a file with commas, which pandas writes by default. With spaces or tabs, the file is refused if no later row has 0, 1 or 2. A negative id no longer passes for one of those.

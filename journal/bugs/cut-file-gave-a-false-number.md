@@ -6,7 +6,7 @@ A file was emptied in place during an ingest. Of 8,999 rows, 6,953 were neither 
 
 **Cause.** Any end of the input was taken for the end of a whole file.
 
-**Fix.** After each read, `SteadyFile` checks that the file has not shrunk, and that the bytes just before are still those that it gave. If the file has changed at all, it compares a checksum of everything at the end. `LastField` rejects a last field without a line end if it may be the start of a longer number or time.
+**Fix.** After each read, `SteadyFile` checks that the file has not shrunk, and that the bytes just before are still those that it gave. If the file has changed at all, it compares a checksum of everything at the end. `LastField` rejects a last field without a line end if it may be the start of a longer number or time. At first that missed a cut among ids of many lengths. Now `ingest --any-id` rejects such a last id if any id above it is longer.
 
 | Option that was not taken | Why |
 |---|---|
@@ -16,4 +16,6 @@ A file was emptied in place during an ingest. Of 8,999 rows, 6,953 were neither 
 
 **Test.** `OrdinaryFilesTest.aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails`, and the two after it.
 
-**Cost.** A whole file that ends without a line end, in a number of a country whose numbers vary in length, may have that line rejected. A cut between rows cannot be seen without gzip, and nor can one among ids of many lengths.
+**Cost.** A whole file that ends without a line end, in a number of a country whose numbers vary in length, may have that line rejected. A cut between rows cannot be seen without gzip. With `--any-id`, a whole file needs its last line end unless its last id is among the longest.
+
+**What cannot be mended.** A file that is cut off inside an id which was longer than all before it is, byte for byte, a whole file as editors save it. `OrdinaryFilesTest.norDoesOneThatIsCutOffInItsLongestId` is marked `@KnownBug`.

@@ -1,11 +1,13 @@
-# An interrupted resend leaves an alert out of Kafka
+# An interrupted resend left an alert out of Kafka
 
-**This bug is open.** One partition of the alerts' topic lost its last message. `alerts --to-kafka` noticed, began to send everything again, and was killed after one event. Its next start never sent the lost alert.
+One partition of the alerts' topic lost its last message. `alerts --to-kafka` noticed, began to send everything again, and was killed after one event. Its next start never sent the lost alert.
 
 **Found by** a tester, on real processes, who attacked the fix for a topic that loses its tail.
 
-**Cause.** `AlertTopic` compares only the sum of the partitions' ends. One resent event makes that up, and the command then resumes after the highest position, which lies beyond the gap.
+**Cause.** `AlertTopic` compared only the sum of the partitions' ends. One resent event made that up, and the command then resumed after the highest position, which lay beyond the gap. The same could happen if a loss showed in the middle of a page of events, since the rest of the page was sent first.
 
-**What is left to try.** Number each resend in a header, and resume from the highest position of the latest. Nothing has been tried yet.
+**Fix.** Each sending from the start is a *pass*, and every message has its number in the header `tercet.pass`. The command resumes after the highest position of the latest pass. It begins a new pass as soon as a message's offset shows a loss.
 
-**Test.** `AlertTopicTest.aResendThatWasInterruptedGoesOn`, which is marked `@KnownBug`.
+**Test.** `AlertTopicTest.aResendThatWasInterruptedGoesOn`.
+
+**Cost.** Each message has one more header.

@@ -16,6 +16,8 @@ The common cause is that nothing limited the share of dead letters. Besides, one
 
 **Fix.** All five are read, and so are decimals, arrays, names with dots and a byte order mark. For the kinds that nobody has thought of, the source [stops when most messages are bad](../kafka-topics-as-they-come.md#when-to-stop).
 
-**Left.** If a topic changes its format midway, about 1,000 messages go to the dead letters before the source stops. They are kept whole there, and the source says so when it stops.
+**A change of format.** If a topic changed its format midway, about 1,000 messages still went to the dead letters before the source stopped. Now, once five in a row are bad in a topic or a partition, a slice ends at the partition's last good message. The rest waits until a good message follows or the source stops. A shorter run cannot be told from messages that really are bad, so those are dead letters, and are kept whole there.
 
-**Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted` and `aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted`.
+**Cost.** A burst of bad messages at the end of a quiet partition shows as lag until its next good message. Over 2,000 bad messages in a row in one partition stop the source, even if the others are healthy.
+
+**Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted`, `theFirstMessagesOfANewFormatAreNeitherDeadLettersNorCommitted` and `aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted`.

@@ -10,6 +10,8 @@ and a restored cluster's source went on from offsets that only the lost cluster 
 **Fix.** A default no longer overrides the file. Every offset is committed with the cluster's name. A source looks at all of the group's offsets whenever it gets partitions, and every 10 s, and stops if one has another name.
 Offsets without a name, from an earlier release or set by hand, are accepted. Every role may now ask `/v1/cluster` for the name.
 
-**Test.** `MessagesTest.theDefaultGroupDoesNotOverrideTheOneInKafkasProperties`, `PollLoopTest.aGroupThatHasFedAnotherClusterIsRefusedUntilItsOffsetsAreSetByHand` and `aPartitionThatComesFromAnotherClustersSourceIsNotCommitted`.
+A group that had had no message still had no name, so a stray source could join it and take a share of the first messages. An idle source now commits one offset, unmoved, within 20 s of its start.
 
-**Cost.** A source whose file names a group now uses that group, and so reads the topic again from its start. A stray source stops the rightful one too, whose cluster then lacks records.
+**Test.** `MessagesTest.theDefaultGroupDoesNotOverrideTheOneInKafkasProperties`, `PollLoopTest.aGroupThatHasFedAnotherClusterIsRefusedUntilItsOffsetsAreSetByHand`, `aStraySourceIsRefusedEvenIfTheGroupHasHadNoMessageYet` and `aPartitionThatComesFromAnotherClustersSourceIsNotCommitted`.
+
+**Cost.** A source whose file names a group now uses that group, and so reads the topic again from its start. If two clusters' sources begin in a new group within seconds of each other, both may stop. Each then needs a new group, which reads the topic from its start.

@@ -108,7 +108,12 @@ final class ChangesCommand implements Callable<Void> {
         if (topic == null) {
             FeedPosition first = after == null || after.equals("0") ? null : printed.resolve(after);
             try (PrintedRows sink = new PrintedRows(output)) {
-                follow(cluster, first, (since, end) -> print(feed, sink, since, end), _ -> true);
+                follow(
+                        cluster,
+                        first,
+                        (since, end) -> print(feed, sink, since, end),
+                        _ -> true,
+                        end -> learnReader(feed, sink, end));
             }
             return;
         }
@@ -116,7 +121,7 @@ final class ChangesCommand implements Callable<Void> {
             OptionalLong own = sink.watermark();
             FeedPosition first =
                     own.isEmpty() ? null : notLaterThanAsked(new FeedPosition(own.getAsLong(), cluster.name()));
-            follow(cluster, first, (since, end) -> publish(feed, sink, since, end), sink::endRound);
+            follow(cluster, first, (since, end) -> publish(feed, sink, since, end), sink::endRound, _ -> {});
         }
     }
 
@@ -126,8 +131,16 @@ final class ChangesCommand implements Callable<Void> {
         return asked.watermark() < own.watermark() ? asked : own;
     }
 
-    /** @param endRound says whether the reader has got the whole round, and nothing else */
-    private void follow(Operations.Identity cluster, @Nullable FeedPosition first, Round round, LongPredicate endRound)
+    /**
+     * @param endRound says whether the reader has got the whole round, and nothing else
+     * @param betweenRounds is given the position that has just been printed
+     */
+    private void follow(
+            Operations.Identity cluster,
+            @Nullable FeedPosition first,
+            Round round,
+            LongPredicate endRound,
+            Consumer<FeedPosition> betweenRounds)
             throws InterruptedException {
         TercetClient client = target.client(FOR_EVER);
         if (first != null || topic != null) {
@@ -168,6 +181,7 @@ final class ChangesCommand implements Callable<Void> {
             if (once) {
                 return;
             }
+            betweenRounds.accept(end);
             since = end;
             Thread.sleep(Duration.ofSeconds(everyS).minusNanos(System.nanoTime() - startNanos));
         }
@@ -210,6 +224,13 @@ final class ChangesCommand implements Callable<Void> {
         sink.endRound();
         printed.add(end);
         return true;
+    }
+
+    /** A resumed feed reads one snapshot without printing it, so that it too can bridge a later gap. */
+    private static void learnReader(ChangeFeed feed, PrintedRows sink, FeedPosition end) {
+        if (!sink.knowsItsReader()) {
+            var _ = withinHistory(() -> sink.learn(rows -> feed.snapshot(end, rows)));
+        }
     }
 
     private void noteSnapshot(FeedPosition since) {

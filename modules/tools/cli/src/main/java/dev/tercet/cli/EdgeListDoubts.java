@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -14,6 +15,8 @@ import java.util.stream.IntStream;
  */
 final class EdgeListDoubts {
     private static final String OVERRULE = ". If each line does begin with an edge, give --no-header --columns 1,2";
+    private static final String PANDAS =
+            "this may be the header that pandas gives to unnamed columns; if so, put # before it";
     private static final int SAMPLE_ROWS = 1_000;
     private static final int SAMPLE_COLUMNS = 100;
 
@@ -35,6 +38,7 @@ final class EdgeListDoubts {
     private long mayBeVertices;
     private boolean mayBeMatrix = true;
     private long leastLaterId = Long.MAX_VALUE;
+    private boolean hasBlanks;
 
     /** The first line that has further words after two names, or 0. */
     private long wordsLine;
@@ -45,14 +49,16 @@ final class EdgeListDoubts {
 
     /**
      * @param row at least two fields
-     * @param isSpaced whether spaces part them
+     * @param hasBlanks whether spaces or tabs part them
+     * @param isSpaced whether spaces do
      */
-    void add(List<String> row, long line, boolean isSpaced) {
+    void add(List<String> row, long line, boolean hasBlanks, boolean isSpaced) {
+        this.hasBlanks = hasBlanks;
         if (isSpaced && !Heading.beginsWithNumber(row.getFirst())) {
             requireNamesOfOneWord(row, line);
         }
         if (rows > 0) {
-            leastLaterId = Math.min(leastLaterId, Math.min(number(row, 0), number(row, 1)));
+            leastLaterId = Math.min(leastLaterId, leastId(row));
         }
         if (rows < SAMPLE_ROWS) {
             sampleRows.add(row.stream().limit(SAMPLE_COLUMNS).toList());
@@ -128,9 +134,7 @@ final class EdgeListDoubts {
         } else if (mayBeMatrix && rows > 2 && rows == firstRow.size()) {
             throw file.badRequest("may be an adjacency matrix, which is not read" + OVERRULE);
         } else if (mayBeNumberedColumns()) {
-            throw file.badLine(
-                    firstLine,
-                    "this may be the header that pandas gives to unnamed columns; if so, put # before it" + OVERRULE);
+            throw file.badLine(firstLine, PANDAS + OVERRULE);
         } else if (mayBeSideways()) {
             throw file.badRequest("may have a row of sources and a row of targets, which are not read" + OVERRULE);
         } else if (rows < ENOUGH_ROWS) {
@@ -156,12 +160,32 @@ final class EdgeListDoubts {
         }
     }
 
-    /** Very many lists begin with the edge 0,1, but those are in some order, so that their next edge has 0, 1 or 2. */
+    /** What the user must be told of a file that has not been refused. */
+    Optional<String> remainingDoubt() {
+        return beginsWithColumnNumbers() && firstLine == 1
+                ? Optional.of(file.label() + ", line 1 was counted as an edge, but " + PANDAS + ".")
+                : Optional.empty();
+    }
+
+    /**
+     * Very many lists begin with the edge 0,1, but those have 0, 1 or 2 again. With commas, as pandas writes by default,
+     * the very next row must have one, as it does in a list that is in some order.
+     */
     private boolean mayBeNumberedColumns() {
-        return rows > 1
-                && (Math.min(number(sampleRows.get(1), 0), number(sampleRows.get(1), 1)) > 2
-                        || firstRow.size() > 2 && leastLaterId > 0)
-                && IntStream.range(0, firstRow.size()).allMatch(column -> number(firstRow, column) == column);
+        return beginsWithColumnNumbers()
+                && ((hasBlanks ? leastLaterId : leastId(sampleRows.get(1))) > 2
+                        || firstRow.size() > 2 && leastLaterId > 0);
+    }
+
+    private boolean beginsWithColumnNumbers() {
+        return rows > 1 && IntStream.range(0, firstRow.size()).allMatch(column -> number(firstRow, column) == column);
+    }
+
+    /** Names and negative ids do not count. */
+    private static long leastId(List<String> row) {
+        long first = number(row, 0);
+        long second = number(row, 1);
+        return Math.min(first < 0 ? Long.MAX_VALUE : first, second < 0 ? Long.MAX_VALUE : second);
     }
 
     private boolean mayBeSideways() {

@@ -36,13 +36,15 @@ final class LastField {
         lastTime = time;
     }
 
-    void requireWholeId(String id, Ids ids) throws Rejected {
+    /** @param isSaved a false edge then cannot be taken out again, so one longer id above is reason enough for doubt */
+    void requireWholeId(String id, Ids ids, boolean isSaved) throws Rejected {
         boolean isShorterThanAll = idsSeen >= ENOUGH_IDS
                 && Long.bitCount(allLengths) == 1
                 && allLengths >= 1L << LONG_ID_DIGITS
                 && allLengths > lengthBit(id)
                 && SubscriberReader.digits(id) >= 0;
-        if (ids.areTelephoneNumbers() ? mayBeStartOfNumber(id, ids) : isShorterThanAll) {
+        boolean isShorterThanOne = Long.highestOneBit(allLengths) > lengthBit(id);
+        if (ids.areTelephoneNumbers() ? mayBeStartOfNumber(id, ids) : isSaved ? isShorterThanOne : isShorterThanAll) {
             throw new Rejected("the file ends in what may be the start of a longer number" + REMEDY);
         }
     }
@@ -64,7 +66,7 @@ final class LastField {
         long length = lengthBit(id);
         boolean hasUsualLength = (seen & length) != 0;
         if (!isValid && seen >= length) {
-            return !hasUsualLength;
+            return Long.highestOneBit(seen) > length;
         }
         return IntStream.rangeClosed(1, MOST_LOST_DIGITS).anyMatch(lost -> {
             try {

@@ -26,6 +26,22 @@ final class PrintedRows implements AutoCloseable {
         return known != null;
     }
 
+    /**
+     * For a reader whose rows an earlier command has printed.
+     *
+     * @param snapshot passes all the rows that the reader has to the sink that it is given
+     */
+    void learn(Consumer<Consumer<long[][]>> snapshot) {
+        NumberSet present = new NumberSet();
+        try {
+            snapshot.accept(rows -> Arrays.stream(rows).forEach(row -> present.add(row[0])));
+        } catch (RuntimeException cutShort) {
+            present.close();
+            throw cutShort;
+        }
+        known = present;
+    }
+
     /** Several threads may print at once. */
     void print(long[][] rows) {
         output.printAll(

@@ -7,7 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.csv.CSVFormat;
@@ -25,6 +27,7 @@ final class Rejects implements Closeable {
     private final @Nullable Path path;
     private final @Nullable CSVPrinter printer;
     private final Map<String, Long> byReason = new HashMap<>();
+    private final List<String> doubts = new ArrayList<>();
     private final AtomicLong count = new AtomicLong();
 
     Rejects(@Nullable Path path) throws IOException {
@@ -56,6 +59,11 @@ final class Rejects implements Closeable {
         count.incrementAndGet();
     }
 
+    /** About a line that was kept. */
+    synchronized void addDoubt(String note) {
+        doubts.add(note);
+    }
+
     /** Any thread may ask. */
     long count() {
         return count.get();
@@ -63,6 +71,7 @@ final class Rejects implements Closeable {
 
     /** Tells the user, if there were any. */
     synchronized void report(Output output) {
+        doubts.forEach(output::note);
         if (count() > 0) {
             output.note(Words.number(count()) + " lines rejected, and written to " + path + ":\n"
                     + summary(">LINES", byReason));

@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.net.HttpURLConnection;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -72,9 +73,7 @@ final class SchemaRegistry {
      */
     private Map<String, JsonNode> candidates(SchemaId.Numbered id) {
         String path = "/schemas/ids/" + id.number();
-        List<String> contexts = client.context == null
-                ? list("/contexts").stream().map(JsonNode::asText).toList()
-                : List.of(client.context);
+        List<String> contexts = client.context == null ? contexts() : List.of(client.context);
         Map<String, JsonNode> byContext = new LinkedHashMap<>();
         if (client.context == null && contexts.size() <= 1) {
             schemaAt(path + "?subject=" + encode(id.topic() + "-value"))
@@ -144,9 +143,27 @@ final class SchemaRegistry {
         throw client.unexpected(reply);
     }
 
+    /** It is empty if the registry has no contexts. One that only hides them may still choose the wrong one. */
+    private List<String> contexts() {
+        RegistryClient.Reply reply = client.get("/contexts");
+        if (reply.status() == HttpURLConnection.HTTP_FORBIDDEN
+                || reply.status() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+            throw new TercetException(
+                    ErrorCode.FORBIDDEN,
+                    client.unexpected(reply).getMessage()
+                            + ". If this user only lacks the right to list the contexts, say"
+                            + " which one wrote the topic: end --schema-registry in /contexts/NAME, or in /contexts/. for"
+                            + " the default one");
+        }
+        return itemsOf(reply.body()).stream().map(JsonNode::asText).toList();
+    }
+
     /** It is empty if the registry has no such request, or does not allow it. */
     private List<JsonNode> list(String path) {
-        JsonNode body = client.get(path).body();
+        return itemsOf(client.get(path).body());
+    }
+
+    private static List<JsonNode> itemsOf(JsonNode body) {
         List<JsonNode> items = new ArrayList<>();
         if (body.isArray()) {
             body.forEach(items::add);

@@ -93,6 +93,7 @@ final class TextRows {
             }
         }
         doubts.atEnd();
+        doubts.remainingDoubt().ifPresent(rejects::addDoubt);
         if (heading.declaredRows().orElse(rows) != rows) {
             throw file.badRequest(
                     "says that it has " + Words.number(heading.declaredRows().getAsLong()) + " entries, but "
@@ -130,7 +131,8 @@ final class TextRows {
                     lines.rowLine(),
                     "an id begins as a comment does, so rows may be taken for comments. Give --no-header --columns 1,2");
         } else if (layout.isEdgeList()) {
-            doubts.add(row, lines.rowLine(), delimiter == Fields.BLANKS && line.contains(" "));
+            doubts.add(
+                    row, lines.rowLine(), delimiter == Fields.BLANKS, delimiter == Fields.BLANKS && line.contains(" "));
         } else if (row.size() > 2) {
             throw new Rejected("the row has more than two fields; choose two with --no-header --columns 1,2");
         }
@@ -185,16 +187,15 @@ final class TextRows {
         headers.beforeRecord(row, columns);
         String earlier = row.get(Math.min(columns.first(), columns.second()));
         String later = row.get(columns.reach() - 1);
-        lastField.noteId(earlier);
         // A closing quote or a delimiter shows that the field is whole.
         if (lines.lacksLineEnd() && line.endsWith(row.getLast())) {
             if (columns.reach() == row.size()) {
-                lastField.requireWholeId(later, records.ids());
+                lastField.noteId(earlier);
+                lastField.requireWholeId(later, records.ids(), !layout.isEdgeList());
             } else if (when.contains(row.size() - 1)) {
                 lastField.requireWholeTime(row.getLast());
             }
         }
-        lastField.noteId(later);
         lastField.noteTime(row.getLast());
         records.add(
                 row.get(columns.first()),
@@ -205,6 +206,8 @@ final class TextRows {
                         : when.stream()
                                 .map(at -> at < row.size() ? row.get(at) : "")
                                 .toList());
+        lastField.noteId(earlier);
+        lastField.noteId(later);
         headers.afterRecord();
     }
 

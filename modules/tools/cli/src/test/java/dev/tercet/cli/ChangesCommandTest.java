@@ -2,7 +2,6 @@ package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,9 +20,10 @@ class ChangesCommandTest {
     }
 
     @Test
-    @KnownBug(page = "feed-ended-after-a-long-outage", failsWith = "history_gone")
     void aFeedThatWasResumedOutlastsItsHistory(@TempDir Path folder) throws IOException {
-        assertThat(follow(folder, "--after=1@live").err()).doesNotContain("history_gone");
+        Run run = follow(folder, "--after=1@live");
+        assertThat(run.err()).doesNotContain("history_gone");
+        assertThat(run.out().lines().skip(7).limit(3)).containsExactlyInAnyOrder("1,0,2", "2,0,0", "4,0,0");
     }
 
     /** The third round finds its changes and its snapshot gone, and another cluster's answer ends the fifth. */

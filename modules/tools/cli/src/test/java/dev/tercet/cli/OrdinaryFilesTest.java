@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.client.NodeClient;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Edges;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -158,6 +159,21 @@ class OrdinaryFilesTest {
             read("A,B\nA," + whole);
             assertThat(records).hasSize(2);
         }
+    }
+
+    @Test
+    void norDoesOneWhoseIdsHaveManyLengths() throws IOException {
+        assertThatThrownBy(() -> read("7,4021\n315,88\n7,40", "--any-id")).hasMessageContaining("cut off");
+        read("7,4021\n315,88\n7,40\n", "--any-id");
+        assertThat(records).hasSize(3);
+    }
+
+    /** The last id was 1000. */
+    @Test
+    @KnownBug(page = "cut-file-gave-a-false-number", failsWith = "the records that were read")
+    void norDoesOneThatIsCutOffInItsLongestId() throws IOException {
+        read("997,998\n999,100", "--any-id", rejects());
+        assertThat(records).as("the records that were read").doesNotContain("999,100");
     }
 
     @Test

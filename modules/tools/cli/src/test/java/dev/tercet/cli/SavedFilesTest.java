@@ -67,6 +67,9 @@ class SavedFilesTest {
             0,1;0,2;1,2 | 1 triangles among 3 edges
             ann bo 3 friend;bo cy 1 colleague;ann cy 2 friend | 1 triangles among 3 edges
             0,1;5,7;0,5;1,5 | pandas gives
+            0 1;3 4;0 2;1 2 | 1 triangles among 4 edges
+            0,1;-50000,7;7,8 | line 1: this may be the header that pandas gives
+            0,1;1,2;0,2 | line 1 was counted as an edge, but this may be the header that pandas gives
             ann knows bo 3;bo knows cy 1;ann knows cy 2 | spaces in them
             Ann Lee Oslo 3;Bo Li Lima 1 | spaces in them
             """)
