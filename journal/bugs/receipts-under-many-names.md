@@ -19,7 +19,8 @@ The first half has no cure within one token, since a lane cannot tell a new name
 | It belongs to that token only while it is in use. | A thief who takes the name during a pause then blocks all of the producer's batches, and not only some sequences. |
 | Other content from another token is saved as a batch of its own. | A look-up names only the producer and sequence, so it would call one token's unsaved batch saved. Two programs that share a name by mistake would no longer be told. A batch could also pass for a resend, and so escape its quota and the limit on costs. |
 
-A real cure needs the token's name in a batch's address, which changes the public API.
+No cure fits the released API. It lets one producer use several tokens, such as one for live calls and one for old ones, and promises a 409 for other content under any of them.
+A lane gets the very same requests from such a producer as from a producer and a thief, so it cannot refuse only the thief. That would take the token's name in a batch's address, or tokens that list their producers.
 In `ReceiptsTest`, `aProducerThatKeepsChangingItsNameLeavesRoomOnItsToken` and `anotherTokenCannotUseUpAProducersSequences` are expected to fail.
 
 **Cost.** The receipts' records have version 2, and version 1 is still read. A receipt takes two more bytes of heap. The message that hands a batch to its leader has changed.
