@@ -162,7 +162,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [T went stale when the capacity kept falling in an overload](capacity-that-kept-falling.md)
 - [A somewhat slow node handed a graph beyond memory to a neighbour that was slower still](handover-to-a-cold-neighbour.md) (**open**)
 - [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
-- [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md) (**open**)
+- [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
 - [A cache that was resized never filled](resized-cache-never-filled.md)
 - [A node passed its memory budget while its syncs were slow](cache-waited-for-a-sync.md)
@@ -470,7 +470,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Rings that formed just before a backup were never reported after a restore](ring-before-a-backup-had-no-alert.md)
 - [After an upgrade or a restore, a verdict hid the new members of its ring](verdict-hid-a-ring-after-a-restore.md) (**open**)
 - [A machine without parts reported a backup from before its command](idle-machine-printed-an-earlier-backup.md)
-- [A command that was run again left a backup's other commands waiting](rerun-hung-a-backup.md) (**open**)
+- [A command that was run again left a backup's other commands waiting](rerun-hung-a-backup.md)
 - [`upgrade check` passed heaps that the new release then refused](upgrade-check-took-parts-from-the-file.md)
 - [At a frozen T, each scheduled backup added a set of files to one folder](frozen-backup-kept-growing.md)
 - [A whole backup failed just after a site was lost](whole-backup-called-lacking.md)
@@ -536,7 +536,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Settings that passed validation stopped every node](valid-settings-could-not-be-founded.md)
 - [Status did not say what it was waiting for](waits-without-a-name.md)
 - [Status does not say that an overload is being refused](status-hides-an-overloads-refusals.md)
-- [A failed backup or restore leaves numbers where no erasure reaches](copies-that-no-erasure-reaches.md) (**open**)
+- [A failed backup or restore leaves numbers where no erasure reaches](copies-that-no-erasure-reaches.md)
 - [Scheduled backups stopped once the authority was replaced](schedule-kept-the-old-authority.md)
 - [Status advises `accept-loss`, which then refuses](loss-that-cannot-be-accepted.md) (**open**)
 - [Redundancy is not back two minutes after slow syncs and a lost site](redundancy-late-after-slow-syncs.md)

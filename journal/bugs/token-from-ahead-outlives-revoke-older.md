@@ -1,6 +1,6 @@
 # A token from a clock that is ahead outlives `revoke-older` or a restore
 
-**This bug is open** for tokens that are not listed, or whose false date has passed.
+**This bug is open** for a token that the cluster first sees when its false date has all but come.
 
 **Found by** a reviewer, from reading.
 
@@ -8,8 +8,14 @@
 
 **Fixed in part.** `revoke-older` now also revokes, by its id, each listed token that is dated before the operator's own, however far ahead both are. It does the same for a listed token that is dated over a minute in the future while the operator's is not, since nobody can tell when that was made.
 
-**What is left to try.** [A name's revocation](revoked-name-misses-a-token-from-ahead.md) uses a mark in place of a date. That does not fit here as it is, because the tokens that must survive are signed before the command, and those after a restore are often signed without the cluster. Until then, revoke such a token by its name, or replace the token key.
+From format 10 on, every false date that the cluster gets to see counts against its token.
 
-**Tests.** `TokensTest.revokingOlderTokensEndsListedOnesFromAClockAhead`, and `alsoOneThatIsNotListed`, which is marked `@KnownBug`.
+- The list notes when a token was listed before its own date, and `revoke-older` goes by that moment, also once the date has passed.
+- After `revoke-older` or a restore, a token that is dated over a minute in the future is refused. The node then revokes its id, so that it does not come to life at that date.
+- A token that `token create` makes with the cluster named gets [a mark](revoked-name-misses-a-token-from-ahead.md), which proves that it is younger, whatever its date.
 
-**Cost.** A token that really was made after the operator's, on a clock that is ahead, must be made again.
+**What cannot be fixed.** A token that is signed on Monday, without the cluster and on a clock that says Friday, has the same claims as one that is signed on Friday. If the cluster first sees them on Saturday, it must treat both alike. Refusing both would end the documented signing of tokens without the cluster. An operator who wants that replaces the token key, or revokes the name.
+
+**Tests.** `TokensTest.revokingOlderTokensEndsListedOnesFromAClockAhead`, `alsoOneThatIsNotListed` and `aFalseDateThatTheClusterHasSeenCountsAgainstATokenAlsoOnceItHasPassed`. `soDoesOneThatItHasNotSeen` is marked `@KnownBug`.
+
+**Cost.** A token that really was made after the operator's, without the cluster and on a clock that is ahead, must be made again with the cluster named.

@@ -148,4 +148,13 @@ public interface Operations {
 
     /** Gives back reserved records that this node has not spent, and never will. Fails with IN_DOUBT if it may have. */
     void returnRecords(Token token, long records);
+
+    /**
+     * Keeps the key to the drafts of a backup until T has moved on by the history, after which they are of no use. Returns
+     * the key that the folder still has from an earlier call, or else the given one.
+     */
+    String keepDraftKey(String folder, String key);
+
+    /** The body of that request, and of its reply. */
+    record DraftKey(String key) {}
 }

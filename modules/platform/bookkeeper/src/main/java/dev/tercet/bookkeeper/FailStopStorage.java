@@ -11,6 +11,7 @@ import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.EntryLogger;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.bookie.storage.ldb.EntryLocationIndex;
 import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
@@ -30,6 +31,8 @@ final class FailStopStorage extends DbLedgerStorage {
     private final Path entryLogs;
     private volatile boolean failed;
     private volatile @Nullable EntryLogger entries;
+
+    private volatile @Nullable EntryLocationIndex locations;
 
     FailStopStorage(Path folder) {
         entryLogs = folder.resolve("ledgers/current");
@@ -67,6 +70,15 @@ final class FailStopStorage extends DbLedgerStorage {
         }
     }
 
+    /** Moves the index's newest entries from memory into a table, so that they no longer depend on RocksDB's log. */
+    void saveIndex() {
+        try {
+            Objects.requireNonNull(locations).compact();
+        } catch (IOException e) {
+            LOG.warn("The bookie cannot rewrite its index: {}", e.toString());
+        }
+    }
+
     /** Whether a flush has failed. The bookie must then start again and replay its journal. */
     boolean hasFailed() {
         return failed;
@@ -91,55 +103,58 @@ final class FailStopStorage extends DbLedgerStorage {
             long readAheadBytes)
             throws IOException {
         entries = entryLog;
-        return new SingleDirectoryDbLedgerStorage(
-                settings,
-                ledgers,
-                ledgerFolders,
-                indexFolders,
-                entryLog,
-                stats,
-                allocator,
-                writeCacheBytes,
-                readCacheBytes,
-                readAheadEntries,
-                readAheadBytes) {
-            private final Object flushing = new Object();
-            private volatile boolean closing;
+        SingleDirectoryDbLedgerStorage storage =
+                new SingleDirectoryDbLedgerStorage(
+                        settings,
+                        ledgers,
+                        ledgerFolders,
+                        indexFolders,
+                        entryLog,
+                        stats,
+                        allocator,
+                        writeCacheBytes,
+                        readCacheBytes,
+                        readAheadEntries,
+                        readAheadBytes) {
+                    private final Object flushing = new Object();
+                    private volatile boolean closing;
 
-            @Override
-            public void checkpoint(Checkpoint checkpoint) throws IOException {
-                synchronized (flushing) {
-                    if (failed) {
-                        throw new IOException("an earlier flush failed");
+                    @Override
+                    public void checkpoint(Checkpoint checkpoint) throws IOException {
+                        synchronized (flushing) {
+                            if (failed) {
+                                throw new IOException("an earlier flush failed");
+                            }
+                            try {
+                                super.checkpoint(checkpoint);
+                            } catch (IOException | RuntimeException | Error e) {
+                                failed = true;
+                                LOG.error("The bookie cannot flush, and will replay its journal: {}", e.toString());
+                                throw e;
+                            }
+                        }
                     }
-                    try {
-                        super.checkpoint(checkpoint);
-                    } catch (IOException | RuntimeException | Error e) {
-                        failed = true;
-                        LOG.error("The bookie cannot flush, and will replay its journal: {}", e.toString());
-                        throw e;
-                    }
-                }
-            }
 
-            // Shutting down begins with a flush, and would leave the files open if that threw.
-            @Override
-            public void flush() throws IOException {
-                try {
-                    super.flush();
-                } catch (IOException e) {
-                    if (!closing) {
-                        throw e;
+                    // Shutting down begins with a flush, and would leave the files open if that threw.
+                    @Override
+                    public void flush() throws IOException {
+                        try {
+                            super.flush();
+                        } catch (IOException e) {
+                            if (!closing) {
+                                throw e;
+                            }
+                            LOG.warn("The bookie closes with entries that are only in its journal: {}", e.getMessage());
+                        }
                     }
-                    LOG.warn("The bookie closes with entries that are only in its journal: {}", e.getMessage());
-                }
-            }
 
-            @Override
-            public void shutdown() throws InterruptedException {
-                closing = true;
-                super.shutdown();
-            }
-        };
+                    @Override
+                    public void shutdown() throws InterruptedException {
+                        closing = true;
+                        super.shutdown();
+                    }
+                };
+        locations = storage.getEntryLocationIndex();
+        return storage;
     }
 }

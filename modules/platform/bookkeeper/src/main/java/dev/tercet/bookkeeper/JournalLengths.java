@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
  * A bookie's journal has no checksums, and its replay allocates as much memory as each record's length asks for. One
  * flipped bit could thus end the process at every start. So before a replay, an impossible length is overwritten with
  * the mark for the end of the file. The records after it cannot be found any more, and the other bookie has them.
+ * A damaged header would fail the whole replay, but it is the same in every file, and so is written again.
  *
  * <pre>
  * journal file  header: 512 | records | length 0
@@ -29,6 +30,9 @@ final class JournalLengths {
     private static final ValueLayout.OfInt LENGTH = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final int HEADER_BYTES = 512;
     private static final int PADDING = -256;
+
+    /** BookKeeper's mark for a journal, and the version that it writes. */
+    private static final byte[] HEADER = {'B', 'K', 'L', 'G', 0, 0, 0, 6};
 
     private JournalLengths() {}
 
@@ -51,6 +55,10 @@ final class JournalLengths {
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
                 Arena arena = Arena.ofConfined()) {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            if (bytes.byteSize() >= HEADER_BYTES && bytes.mismatch(MemorySegment.ofArray(HEADER)) < HEADER.length) {
+                LOG.error("The header of {} is damaged, and is written again", file);
+                channel.write(ByteBuffer.wrap(HEADER), 0);
+            }
             for (long at = firstOffset; at <= bytes.byteSize() - Integer.BYTES; ) {
                 boolean isPadding = bytes.get(LENGTH, at) == PADDING && at + 2 * Integer.BYTES <= bytes.byteSize();
                 long lengthAt = isPadding ? at + Integer.BYTES : at;

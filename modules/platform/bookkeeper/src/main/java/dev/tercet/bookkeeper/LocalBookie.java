@@ -1,6 +1,8 @@
 package dev.tercet.bookkeeper;
 
 import com.google.common.io.Closer;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
@@ -13,9 +15,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.BookieResources;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
@@ -40,7 +45,7 @@ final class LocalBookie implements AutoCloseable {
     static final String JOURNAL = "journal/current";
     private static final String LAST_MARK = "ledgers/current/lastMark";
     private static final List<String> FOLDERS =
-            List.of(JOURNAL, "ledgers/current/ledgers", "ledgers/current/locations");
+            Stream.concat(Stream.of(JOURNAL), IndexScrub.FOLDERS.stream()).toList();
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_COLLECTION = 20;
     private static final long ROOM_TO_OPEN_BYTES = 8 << 20;
@@ -59,6 +64,11 @@ final class LocalBookie implements AutoCloseable {
     private final CompletableFuture<Void> writable = new CompletableFuture<>();
     private final Supervisor supervisor;
     private volatile @Nullable FileReplacement replacement;
+
+    /** While its files are open: the damage that it may be hiding, which is empty until a scrub has found some. */
+    private volatile @Nullable Set<Path> hidden;
+
+    private Set<Path> knownDamage = Set.of();
     private int failedOpenings;
     private int failedReplays;
 
@@ -92,6 +102,27 @@ final class LocalBookie implements AutoCloseable {
         return begun.done;
     }
 
+    /**
+     * Checks the index. New damage makes the bookie start again, so that it serves only what would outlast a restart, and
+     * the logs copy the rest anew. It then fails with CORRUPT.
+     */
+    synchronized void scrub(Consumer<Path> dropCache) throws IOException, InterruptedException {
+        Set<Path> ofThisRun = hidden;
+        if (ofThisRun == null) {
+            return;
+        }
+        Set<Path> damaged = IndexScrub.damageIn(folders.current(), dropCache);
+        boolean isNew = !knownDamage.containsAll(damaged);
+        knownDamage = damaged;
+        if (isNew) {
+            ofThisRun.addAll(damaged);
+            while (ofThisRun.equals(hidden)) {
+                Thread.sleep(POLL_MILLIS);
+            }
+            throw new TercetException(ErrorCode.CORRUPT, "the bookie's index is damaged in " + damaged);
+        }
+    }
+
     private void run() throws Exception {
         identity.checkLabels();
         Path folder = folders.current();
@@ -108,6 +139,8 @@ final class LocalBookie implements AutoCloseable {
         try {
             long firstLedger = freshLedger(rollback);
             doubt.beganAt(firstLedger);
+            Set<Path> damaged = ConcurrentHashMap.newKeySet();
+            hidden = damaged;
             writable.complete(null);
             for (long poll = 1; server.isRunning(); poll++) {
                 Thread.sleep(POLL_MILLIS);
@@ -115,6 +148,13 @@ final class LocalBookie implements AutoCloseable {
                 rollback.requireNothingFound();
                 boolean room = Folders.freeBytes(folder) >= Folders.ROOM_BYTES;
                 if (storage.hasFailed() && room) {
+                    return;
+                }
+                if (!damaged.isEmpty()) {
+                    // What only a damaged log has on the disk is still in memory.
+                    if (damaged.stream().anyMatch(Files::isDirectory)) {
+                        storage.saveIndex();
+                    }
                     return;
                 }
                 FileReplacement wanted = replacement;
@@ -130,6 +170,7 @@ final class LocalBookie implements AutoCloseable {
             }
         } finally {
             server.shutdown();
+            hidden = null;
         }
     }
 

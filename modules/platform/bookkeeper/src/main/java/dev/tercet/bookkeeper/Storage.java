@@ -56,6 +56,9 @@ public final class Storage implements AutoCloseable {
     @SuppressWarnings("NullAway.Init")
     private Quorum quorum;
 
+    @SuppressWarnings("NullAway.Init")
+    private LocalBookie bookie;
+
     private Storage(
             Topology topology,
             Bearings bearings,
@@ -202,8 +205,7 @@ public final class Storage implements AutoCloseable {
                 () -> failure.complete("another cluster has been founded in the place of this node's own. To let the"
                         + " node join it, start it on an empty folder"));
         ledgers = own(new BookieLedgers(topology, identity.cluster(), ids, credentials, addresses));
-        LocalBookie bookie =
-                own(new LocalBookie(self, bookieFolders, identity, credentials, ids, counters, failure::complete));
+        bookie = own(new LocalBookie(self, bookieFolders, identity, credentials, ids, counters, failure::complete));
         ledgers.replaceLocalFilesWith(bookie::replaceFiles);
         try {
             if (CompletableFuture.anyOf(bookie.writable(), failure).get() instanceof String reason) {
@@ -233,7 +235,7 @@ public final class Storage implements AutoCloseable {
     }
 
     /**
-     * Checks the labels and the voter's files, and returns the number of bytes read. It blocks. If it finds damage, it
+     * Checks the labels, the bookie's index and the voter's files, and returns the number of bytes read. It blocks. If it finds damage, it
      * begins the repair and fails with CORRUPT. The bookie's entries are checked by the logs that they belong to.
      *
      * @param dropCache is given the files that those checks read, so that they next come from the device
@@ -245,6 +247,7 @@ public final class Storage implements AutoCloseable {
                 Folders.names(folder).stream().map(folder::resolve).forEach(dropCache);
             }
             identity.checkLabels();
+            bookie.scrub(dropCache);
             return voter.isPresent() ? voter.get().scrub() : 0;
         } catch (TercetException e) {
             if (e.code() == ErrorCode.CONFLICT) {
@@ -253,6 +256,9 @@ public final class Storage implements AutoCloseable {
             throw e;
         } catch (IOException e) {
             throw new TercetException(ErrorCode.NOT_READY, e.toString());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TercetException(ErrorCode.NOT_READY, "the scrub was interrupted");
         }
     }
 

@@ -2,9 +2,11 @@ package dev.tercet.bookkeeper;
 
 import static dev.tercet.bookkeeper.Outcomes.answer;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.platform.Ledgers;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -14,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class IndexScrubTest {
     @Test
-    @KnownBug(page = "storage-scrub-read-the-cache", failsWith = "entries that pass the check")
     void aCheckFindsDamageToTheIndexThatItsCacheHides(@TempDir Path root) throws Exception {
         try (TestCluster cluster = new TestCluster(3, root, null)) {
             cluster.start(0, 1, 2);
@@ -36,11 +37,48 @@ class IndexScrubTest {
             for (String table : tables) {
                 Disks.flipBit(index.resolve(table), 4);
             }
-            cluster.node(1).scrub(_ -> {});
+            assertDamageIsFound(cluster);
 
             assertThat(answer(() -> ledgers.countIntact("host-1", writer.id(), 0)))
                     .as("entries that pass the check")
                     .isZero();
+            // The damage is known now, and costs no second restart.
+            cluster.node(1).scrub(_ -> {});
         }
+    }
+
+    @Test
+    void anEntryThatPassesOutlastsARestartThoughTheLogsOfItsBookieWereDamaged(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(3, root, null)) {
+            cluster.start(0, 1, 2);
+            Ledgers ledgers = cluster.node(0).ledgers();
+            Ledgers.Writer writer = answer(() -> ledgers.create(new Ledgers.Author("lane", 1), "host-0", "host-1"));
+            writer.append(new byte[10]).join();
+            Path bookie = cluster.data(1).resolve("bookie/1");
+            Path log = fileIn(bookie.resolve("ledgers/current/locations"), ".log");
+            Outcomes.await("the entry is in the index", () -> Files.size(log) > 0);
+            cluster.node(1).scrub(_ -> {});
+
+            Disks.flipBit(log, 20);
+            Disks.flipBit(fileIn(bookie.resolve(LocalBookie.JOURNAL), ".txn"), 5);
+            assertDamageIsFound(cluster);
+            assertThat(answer(() -> ledgers.countIntact("host-1", writer.id(), 0)))
+                    .isOne();
+            cluster.stop(1);
+            cluster.start(1);
+            assertThat(answer(() -> ledgers.countIntact("host-1", writer.id(), 0)))
+                    .isOne();
+        }
+    }
+
+    private static Path fileIn(Path folder, String ending) throws IOException {
+        return folder.resolve(Folders.names(folder).stream()
+                .filter(name -> name.endsWith(ending))
+                .max(String::compareTo)
+                .orElseThrow());
+    }
+
+    private static void assertDamageIsFound(TestCluster cluster) {
+        assertThatThrownBy(() -> cluster.node(1).scrub(_ -> {})).hasMessageContaining("the bookie's index is damaged");
     }
 }

@@ -35,10 +35,10 @@ public final class AgreedClock {
     private final Scheduler scheduler;
     private final ClusterTuning tuning;
     private final Counters counters;
-    private boolean known;
-    private long offsetMillis;
+    private volatile boolean known;
+    private volatile long offsetMillis;
     private long steppingSinceMillis;
-    private long steppingUntilMillis = Long.MIN_VALUE;
+    private volatile long steppingUntilMillis = Long.MIN_VALUE;
 
     /** How long the step that is in doubt must wait. */
     private long stepDelayMillis;
@@ -139,7 +139,8 @@ public final class AgreedClock {
             LOG.warn("Most clocks have jumped, so the agreed time steps by {} ms", corrected - now);
             counters.increment(Counter.CLOCK_STEPS);
         }
-        offsetMillis += corrected - now;
+        long correctedOffset = offsetMillis + corrected - now;
+        offsetMillis = correctedOffset;
         steppingUntilMillis = Long.MIN_VALUE;
     }
 

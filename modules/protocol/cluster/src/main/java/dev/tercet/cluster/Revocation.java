@@ -6,6 +6,7 @@ import dev.tercet.model.TercetException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  * @param issuedUpTo the moment of the revocation; null if the text is known to be an id
  * @param mark if present, the name's tokens are not judged by their dates: only those that carry this mark, or a later
  *     one, still work
+ * @param doubtedBefore only in a revocation of every token; see {@link #doubts}
  */
 public record Revocation(
         String idOrName,
         @Nullable Long issuedUpTo,
-        @Nullable Long mark) {
+        @Nullable Long mark,
+        @Nullable Long doubtedBefore) {
     /** One takes under 1 kB, and the registry holds a record of 16 MB. Other changes must still fit beside them. */
     static final int MAX_LISTED = 12_000;
 
@@ -34,24 +37,44 @@ public record Revocation(
 
     /** One that goes by the id, and by dates. */
     public Revocation(String idOrName, @Nullable Long issuedUpTo) {
-        this(idOrName, issuedUpTo, null);
+        this(idOrName, issuedUpTo, null, null);
     }
 
     /** Its mark exceeds the name's last, whatever the clock says. */
     public static Revocation ofName(String name, long nowMillis, List<Revocation> listed) {
         return new Revocation(
-                name, nowMillis, Math.max(nowMillis, markOf(name, listed).orElse(0L) + 1));
+                name, nowMillis, Math.max(nowMillis, markOf(name, listed).orElse(0L) + 1), null);
     }
 
+    /** A token that carries it was signed after the revocations of its name, and of every token. */
     public static Optional<Long> markOf(String name, List<Revocation> listed) {
         return listed.stream()
-                .filter(one -> one.idOrName.equals(name))
-                .findAny()
-                .map(Revocation::mark);
+                .flatMap(one -> Stream.ofNullable(one.idOrName.equals(name) ? one.mark : one.markBeyondDoubt()))
+                .max(Long::compare);
     }
 
     public static Revocation ofEveryToken(long issuedUpTo) {
         return new Revocation(EVERY_NAME, issuedUpTo);
+    }
+
+    public Revocation doubting(long before) {
+        return new Revocation(idOrName, issuedUpTo, mark, before);
+    }
+
+    /**
+     * Whether nothing but its date shows that the token is younger than this revocation. It must then be refused if that
+     * date turns out to be false.
+     */
+    public boolean doubts(Token token) {
+        Long proof = markBeyondDoubt();
+        return proof != null
+                && token.issued() < Objects.requireNonNull(doubtedBefore)
+                && !token.comesFromSignIn()
+                && (token.mark() == null || token.mark() < proof);
+    }
+
+    private @Nullable Long markBeyondDoubt() {
+        return doubtedBefore == null ? null : issuedUpTo;
     }
 
     /** Keeps the widest for each text. Fails with CONFLICT if the list would grow beyond its limit. */
@@ -98,7 +121,8 @@ public record Revocation(
     }
 
     private Revocation orWider(Revocation other) {
-        return new Revocation(idOrName, later(issuedUpTo, other.issuedUpTo), later(mark, other.mark));
+        return new Revocation(
+                idOrName, later(issuedUpTo, other.issuedUpTo), later(mark, other.mark), other.doubtedBefore);
     }
 
     private static @Nullable Long later(@Nullable Long one, @Nullable Long other) {

@@ -27,13 +27,13 @@ class RevocationTest {
     void aNamesMarkRisesEvenIfTheClockHasGoneBack() {
         List<Revocation> listed = List.of(Revocation.ofName("nils", 9, List.of()));
         assertThat(Revocation.merge(listed, List.of(Revocation.ofName("nils", 5, listed))))
-                .containsExactly(new Revocation("nils", 9L, 10L));
+                .containsExactly(new Revocation("nils", 9L, 10L, null));
     }
 
     @Test
     void aFullListLeavesRoomInTheRecordAndTakesNoNewText() {
         List<Revocation> full = IntStream.range(0, Revocation.MAX_LISTED)
-                .mapToObj(number -> new Revocation("\u20ac".repeat(123) + number, Long.MAX_VALUE, Long.MAX_VALUE))
+                .mapToObj(number -> new Revocation("\u20ac".repeat(123) + number, Long.MAX_VALUE, Long.MAX_VALUE, null))
                 .toList();
         assertThat(Json.write(full).length).isLessThan(12 << 20);
         assertThat(Revocation.merge(full, List.of(full.getFirst()))).hasSameSizeAs(full);

@@ -39,6 +39,7 @@ final class ControlPlane implements Operations {
     private final long newRulesMillis;
     private final TokenRegistry tokens;
     private final Revocations revocations;
+    private final DraftKeys draftKeys;
     private final Finalizer finalizer;
     private final Previews previews;
     private final int seenVersion;
@@ -78,12 +79,15 @@ final class ControlPlane implements Operations {
                 clock::nowMillis,
                 () -> state.record().format());
         revocations = new Revocations(state, clock, editor);
+        draftKeys = new DraftKeys(platform, membership);
         finalizer = new Finalizer(platform, membership, editor);
         seenVersion = ANY_VERSION;
         platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals, departures)::run);
         platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
         platform.scope().spawn("token watch", revocations::follow);
+        platform.scope().spawn("misdated tokens", () -> revocations.revokeMisdated(platform));
+        platform.scope().spawn("draft keys", draftKeys::run);
     }
 
     private ControlPlane(ControlPlane other, int seenVersion) {
@@ -99,6 +103,7 @@ final class ControlPlane implements Operations {
         this.newRulesMillis = other.newRulesMillis;
         this.tokens = other.tokens;
         this.revocations = other.revocations;
+        this.draftKeys = other.draftKeys;
         this.finalizer = other.finalizer;
         this.previews = other.previews;
         this.changes = other.changes.havingSeen(seenVersion);
@@ -219,7 +224,12 @@ final class ControlPlane implements Operations {
 
     @Override
     public List<Token> revokeOlder(Token own, boolean keyReplaced) {
-        return revocations.revokeOlder(tokens.tokens(), own, keyReplaced, seenVersion);
+        return revocations.revokeOlder(tokens.listed(), own, keyReplaced, seenVersion);
+    }
+
+    @Override
+    public String keepDraftKey(String folder, String key) {
+        return draftKeys.keep(folder, key);
     }
 
     @Override

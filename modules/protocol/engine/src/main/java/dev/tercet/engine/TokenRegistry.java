@@ -9,14 +9,17 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The registry's documents about tokens: which ones exist, and how much of its ingest quota each has reserved.
@@ -36,7 +39,24 @@ final class TokenRegistry {
     /** An entry takes 220 bytes at most, so the list stays under 1 MB. */
     private static final int MAX_TOKENS = 4_000;
 
-    record Listed(List<Token> tokens) {}
+    /** @param early by id, when each token was listed whose own date had not come by then */
+    record Listed(List<Token> tokens, @Nullable Map<String, Long> early) {
+        /** The latest moment at which the token can have been signed. */
+        long signedBy(Token token) {
+            return early == null ? token.issued() : early.getOrDefault(token.id(), token.issued());
+        }
+
+        Listed with(List<Token> all, long nowMillis) {
+            Map<String, Long> dates = new TreeMap<>();
+            for (Token token : all) {
+                long signedBy = Math.min(signedBy(token), nowMillis);
+                if (signedBy + Revocations.CLOCK_ERROR_MILLIS < token.issued()) {
+                    dates.put(token.id(), signedBy);
+                }
+            }
+            return new Listed(all, dates.isEmpty() ? null : dates);
+        }
+    }
 
     /** @param day since 1970, in UTC */
     record Reserved(String tokenId, long day, long records) {}
@@ -60,7 +80,11 @@ final class TokenRegistry {
     }
 
     List<Token> tokens() {
-        return tokensIn(scheduler.await(registry.read(LIST_KEY)));
+        return listed().tokens;
+    }
+
+    Listed listed() {
+        return listIn(scheduler.await(registry.read(LIST_KEY)));
     }
 
     /** A node lists all its waiting tokens in one write, so that they do not compete with each other. */
@@ -81,7 +105,8 @@ final class TokenRegistry {
     private void tryToList(Token own) {
         Registry.Document document = scheduler.await(registry.read(LIST_KEY));
         long expiredBefore = agreedMillis.getAsLong() - LISTED_AFTER_EXPIRY_MILLIS;
-        List<Token> kept = tokensIn(document).stream()
+        Listed before = listIn(document);
+        List<Token> kept = before.tokens.stream()
                 .filter(listed -> listed.expires() == null || listed.expires() > expiredBefore)
                 .toList();
         List<Token> all = Stream.concat(kept.stream(), Stream.concat(Stream.of(own), unlisted.stream()))
@@ -91,7 +116,10 @@ final class TokenRegistry {
         if (!all.contains(own)) {
             throw new TercetException(ErrorCode.CONFLICT, "a cluster lists at most " + MAX_TOKENS + " tokens");
         }
-        if (all.size() == kept.size() || replace(LIST_KEY, document, new Listed(all))) {
+        Listed next = format.getAsInt() < Revocations.MISDATING_FORMAT
+                ? new Listed(all, null)
+                : before.with(all, agreedMillis.getAsLong());
+        if (all.size() == kept.size() || replace(LIST_KEY, document, next)) {
             all.forEach(unlisted::remove);
         }
     }
@@ -168,7 +196,9 @@ final class TokenRegistry {
         return scheduler.await(registry.write(key, Json.write(next), read.version()));
     }
 
-    private static List<Token> tokensIn(Registry.Document document) {
-        return document.version() == Registry.ABSENT ? List.of() : Json.read(document.bytes(), Listed.class).tokens;
+    private static Listed listIn(Registry.Document document) {
+        return document.version() == Registry.ABSENT
+                ? new Listed(List.of(), null)
+                : Json.read(document.bytes(), Listed.class);
     }
 }

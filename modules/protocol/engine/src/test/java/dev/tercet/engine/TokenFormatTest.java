@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class TokenFormatTest {
     @Test
     void listedTokens() {
-        assertFormat(new TokenRegistry.Listed(List.of(new Token("id", "nils", Role.INGEST, 1, 2L, 3L))), """
+        assertFormat(new TokenRegistry.Listed(List.of(new Token("id", "nils", Role.INGEST, 1, 2L, 3L)), null), """
                 {"tokens":[{"id":"id","name":"nils","role":"ingest","issued":1,"expires":2,"records_per_day":3}]}""");
     }
 

@@ -113,7 +113,14 @@ class TokensTest {
     void revokingOlderTokensEndsListedOnesFromAClockAhead() {
         for (long ownAheadMillis : List.of(0L, 2 * DAY_MILLIS)) {
             long now = cluster.world.nowMillis();
-            Token ahead = new Token("a" + ownAheadMillis, "nils", Role.ANALYST, now + DAY_MILLIS, null, null);
+            Token ahead = new Token(
+                    "a" + ownAheadMillis,
+                    "nils",
+                    Role.ANALYST,
+                    now + DAY_MILLIS,
+                    null,
+                    null,
+                    at("d-2", node -> node.markOf("nils")));
             Token own = new Token("1", "ops", Role.OPERATOR, now + ownAheadMillis, null, null);
             cluster.operate(node -> node.register(ahead));
             assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(own, false)))
@@ -126,7 +133,6 @@ class TokensTest {
     }
 
     @Test
-    @KnownBug(page = "token-from-ahead-outlives-revoke-older", failsWith = "whether the token is revoked")
     void alsoOneThatIsNotListed() {
         Token ahead = new Token("1", "nils", Role.ANALYST, cluster.world.nowMillis() + DAY_MILLIS, null, null);
         cluster.world.runFor(2_000);
@@ -135,6 +141,41 @@ class TokensTest {
         assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead)))
                 .as("whether the token is revoked")
                 .isTrue();
+    }
+
+    @Test
+    void aFalseDateThatTheClusterHasSeenCountsAgainstATokenAlsoOnceItHasPassed() {
+        Token listed = fromAhead("1", null);
+        cluster.operate(node -> node.register(listed));
+        cluster.world.runFor(80_000);
+        Token refused = fromAhead("2", null);
+        cluster.operate(node ->
+                node.revokeOlder(new Token("3", "ops", Role.OPERATOR, listed.issued() - 30_000, null, null), false));
+        cluster.world.runFor(2_000);
+        Token later = fromAhead("4", at("d-2", node -> node.markOf("nils")));
+        for (String asked : List.of("d-2", "b-1")) {
+            assertThat(List.of(listed, refused, later))
+                    .map(token -> at(asked, node -> node.isRevoked(token)))
+                    .containsExactly(true, true, false);
+            cluster.world.runFor(80_000);
+        }
+    }
+
+    /** It has the same bytes as a token that is signed at that date on a right clock, and must work. */
+    @Test
+    @KnownBug(page = "token-from-ahead-outlives-revoke-older", failsWith = "whether the token is revoked")
+    void soDoesOneThatItHasNotSeen() {
+        Token ahead = fromAhead("1", null);
+        cluster.world.runFor(2_000);
+        cluster.operate(node -> node.revokeOlder(token("2", "ops"), false));
+        cluster.world.runFor(80_000);
+        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead)))
+                .as("whether the token is revoked")
+                .isTrue();
+    }
+
+    private Token fromAhead(String id, Long mark) {
+        return new Token(id, "nils", Role.ANALYST, cluster.world.nowMillis() + 75_000, null, null, mark);
     }
 
     @Test

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** Status, health, and the changes that operators make. */
 final class OperatorEndpoints {
     private static final int MAX_TOPOLOGY_BYTES = 1 << 20;
+    private static final int MAX_KEY_BYTES = 1 << 10;
     static final String SEEN = "seen_version";
     private static final Logger LOG = LoggerFactory.getLogger(OperatorEndpoints.class);
 
@@ -52,6 +53,7 @@ final class OperatorEndpoints {
                         .taking(SEEN),
                 Route.get("/v1/upgrade", exchange -> exchange.reply(operations.releases())),
                 Route.post("/v1/upgrade/{format}/finalize", this::raiseFormat),
+                Route.post("/v1/draft-keys/{folder}", this::keepDraftKey),
                 Route.post("/v1/dispute/end", this::endDispute),
                 Route.post("/v1/sites/{site}/lanes/{lane}/accept-loss", this::acceptLoss),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
@@ -66,6 +68,24 @@ final class OperatorEndpoints {
                 exchange.token().role() == Role.OPERATOR
                         ? operations.status()
                         : status.get().orElseGet(operations::status));
+    }
+
+    private void keepDraftKey(Exchange exchange) throws IOException {
+        String folder = exchange.parameters().name("folder");
+        String key = keyIn(exchange.body().readNBytes(MAX_KEY_BYTES));
+        if (!folder.matches("[\\w-]{1,64}") || !key.matches("[0-9a-f]{64}")) {
+            throw Parameters.bad("give a folder's name of up to 64 letters, and JSON with a key of 64 hex digits");
+        }
+        exchange.reply(new Operations.DraftKey(operations.keepDraftKey(folder, key)));
+    }
+
+    private static String keyIn(byte[] json) {
+        try {
+            return Objects.requireNonNull(
+                    Json.read(json, Operations.DraftKey.class).key());
+        } catch (RuntimeException malformed) {
+            return "";
+        }
     }
 
     private void metrics(Exchange exchange) throws IOException {

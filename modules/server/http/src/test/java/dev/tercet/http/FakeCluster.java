@@ -324,6 +324,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
+    public String keepDraftKey(String folder, String key) {
+        return key;
+    }
+
+    @Override
     public Long markOf(String name) {
         return revoked.contains(name) ? 7L : null;
     }

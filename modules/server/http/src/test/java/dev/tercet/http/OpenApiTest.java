@@ -120,7 +120,12 @@ class OpenApiTest extends Served {
                         .map(name -> name + (name.equals("since") ? "=0" : "=7"))
                         .collect(Collectors.joining("&", "?", moreQuery));
         try (Wiretap wire = connect()) {
-            wire.send(Wiretap.head(route.method() + " " + path, token, "Content-Type: text/csv"));
+            String line = route.method() + " " + path;
+            String key = "{\"key\":\"" + "7".repeat(64) + "\"}";
+            wire.send(
+                    path.startsWith("/v1/draft-keys/")
+                            ? Wiretap.head(line, token, "Content-Length: " + key.length()) + key
+                            : Wiretap.head(line, token, "Content-Type: text/csv"));
             return wire.reply();
         }
     }

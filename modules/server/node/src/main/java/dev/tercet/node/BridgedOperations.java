@@ -128,6 +128,11 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
     }
 
     @Override
+    public String keepDraftKey(String folder, String key) {
+        return bridge.call(backend -> backend.operations().keepDraftKey(folder, key));
+    }
+
+    @Override
     public Releases releases() {
         return bridge.call(backend -> backend.operations().releases());
     }

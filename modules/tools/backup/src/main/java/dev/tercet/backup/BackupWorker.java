@@ -81,6 +81,9 @@ public final class BackupWorker implements AutoCloseable {
         /** See {@link Ingest#savedThrough}. */
         SavedBatches savedThrough(long watermark, int page);
 
+        /** See {@link Operations#keepDraftKey}. */
+        String keepDraftKey(String folder, String key);
+
         /** Runs after each page of edges, and may pause while the cluster is busy. */
         void giveWay();
 
@@ -109,7 +112,7 @@ public final class BackupWorker implements AutoCloseable {
 
         Part(int index) {
             this.index = index;
-            draft = new Draft(drafts, index, source.parts(), watermark);
+            draft = new Draft(drafts, cipher, index, source.parts(), watermark);
         }
 
         void post(boolean published) {
@@ -138,19 +141,24 @@ public final class BackupWorker implements AutoCloseable {
     private final String cluster;
     private final BackupWriter writer;
     private final DraftFolder drafts;
+    private final DraftCipher cipher;
     private final Board board;
     private final Map<Integer, Part> parts = new TreeMap<>();
     private final long roomPerPart;
     private final long firstStamp;
-    private final boolean marksLive;
+    private final int format;
     private final long startWatermark;
 
     /** The first part's note when this worker began. */
     private final Optional<Board.Note> leftOver;
 
+    /** Whether that backup was published without this machine's last command seeing it end. */
+    private final boolean isRerun;
+
     private @Nullable Manifest unfit;
     private List<Board.Refusal> refusals = List.of();
     private long watermark;
+    private long keyKeptAt;
     private long roundPages;
     private Object awaitedNews = "";
     private long waitedMillis;
@@ -169,7 +177,7 @@ public final class BackupWorker implements AutoCloseable {
         cluster = identity.name();
         writer = new BackupWriter(job.location, identity, job.chainMillis, source::warn);
         Answers.Count start = source.clients().getFirst().count(job.start);
-        marksLive = source.format() >= Manifest.CLUSTER_FORMAT;
+        format = source.format();
         firstStamp = identity.firstStamp();
         startWatermark = start.watermark();
         watermark = startWatermark;
@@ -179,6 +187,8 @@ public final class BackupWorker implements AutoCloseable {
         board = new Board(job.name == null ? drafts.files() : job.location, cluster, source.parts());
         try {
             leftOver = board.note(0);
+            isRerun = job.name != null && board.enter(job.name, leftOver);
+            cipher = keepsKeys() ? kept(DraftCipher.withNewKey()) : DraftCipher.WELL_KNOWN;
         } catch (RuntimeException e) {
             drafts.close();
             throw e;
@@ -195,7 +205,7 @@ public final class BackupWorker implements AutoCloseable {
     public OptionalLong step(LongSupplier pause) {
         OptionalLong ended = endedWithoutThisWorker();
         if (ended.isPresent()) {
-            drafts.discard("");
+            finish();
             return ended;
         }
         List<Integer> indexes = source.ownParts();
@@ -218,7 +228,7 @@ public final class BackupWorker implements AutoCloseable {
             if (at.isEmpty() || !closesAll(own, at.getAsLong())) {
                 follow(own);
             } else if (storesAll(own, at.getAsLong())) {
-                drafts.discard("");
+                finish();
                 return at;
             }
         } catch (TercetException e) {
@@ -232,12 +242,34 @@ public final class BackupWorker implements AutoCloseable {
         return OptionalLong.empty();
     }
 
+    private void finish() {
+        drafts.discard("");
+        if (job.name != null) {
+            board.leave(job.name);
+        }
+    }
+
+    private boolean keepsKeys() {
+        return format >= Manifest.CLUSTER_FORMAT;
+    }
+
+    /** Returns the cipher of a failed command, if the cluster still has its key. A backup must also work without a quorum. */
+    private DraftCipher kept(DraftCipher own) {
+        keyKeptAt = watermark;
+        try {
+            return new DraftCipher(source.keepDraftKey(drafts.name(), own.key()));
+        } catch (TercetException e) {
+            source.warn("If this backup fails, the next one starts afresh, since " + e.getMessage());
+            return own;
+        }
+    }
+
     /**
      * The first part's worker is gone once it has published, so nobody must wait for it at a later watermark. A note from
-     * before this worker began says that only if it goes on with drafts of that backup, and no new one begins.
+     * before this worker began says that only if it takes the place of a command of that backup, and no new one begins.
      */
     private OptionalLong endedWithoutThisWorker() {
-        Optional<Board.Note> note = hasFirstPart() || parts.isEmpty()
+        Optional<Board.Note> note = hasFirstPart() || (parts.isEmpty() && waitedMillis == 0)
                 ? Optional.empty()
                 : board.note(0).filter(Board.Note::published);
         if (note.isEmpty()) {
@@ -247,9 +279,7 @@ public final class BackupWorker implements AutoCloseable {
         if (!note.equals(leftOver)) {
             return OptionalLong.of(at);
         }
-        boolean isLateRerun = waitedMillis >= RERUN_PATIENCE_MILLIS
-                && at < startWatermark
-                && parts.values().stream().anyMatch(part -> part.draft.state().began() <= at);
+        boolean isLateRerun = isRerun && waitedMillis >= RERUN_PATIENCE_MILLIS && at < startWatermark;
         return isLateRerun && isServedAt(at) ? OptionalLong.of(at) : OptionalLong.empty();
     }
 
@@ -502,6 +532,9 @@ public final class BackupWorker implements AutoCloseable {
 
     /** A part starts again if the cluster no longer has its changes, as after a long pause or a change of plan. */
     private void moveEach(List<Part> some, long to, Windows windows, BiConsumer<Part, ShareReader> move) {
+        if (keepsKeys() && keyKeptAt != watermark) {
+            kept(cipher);
+        }
         forEach(some, some.size(), (part, reader) -> {
             try {
                 if (windows.changeBetween(part.draft.state().began(), to)) {
@@ -528,7 +561,9 @@ public final class BackupWorker implements AutoCloseable {
                         () -> {
                             try {
                                 for (Part part; (part = left.poll()) != null; ) {
-                                    work.accept(part, new ShareReader(client, job.pageRows, marksLive));
+                                    work.accept(
+                                            part,
+                                            new ShareReader(client, job.pageRows, format >= Manifest.CLUSTER_FORMAT));
                                 }
                             } finally {
                                 left.clear();

@@ -45,6 +45,13 @@ final class Board {
         }
     }
 
+    /**
+     * What a machine's last command has said of itself.
+     *
+     * @param beganAfter the watermark of the backup that it found published, or 0; null once it has seen its own end
+     */
+    private record Presence(String cluster, @Nullable Long beganAfter) {}
+
     private final Location location;
     private final String cluster;
     private final int parts;
@@ -61,9 +68,40 @@ final class Board {
     }
 
     Optional<Note> note(int part) {
-        Optional<byte[]> json = location.read(name(part));
+        return read(name(part), Note.class).filter(note -> cluster.equals(note.cluster));
+    }
+
+    /**
+     * Notes that a machine's command has begun. Returns whether its last one broke off, and a backup has been published
+     * since that one began.
+     */
+    boolean enter(String worker, Optional<Note> ofFirstPart) {
+        long published = ofFirstPart
+                .filter(Note::published)
+                .map(Note::closed)
+                .map(Draft.Closed::watermark)
+                .orElse(0L);
+        Optional<Long> brokenOff = read(presenceOf(worker), Presence.class)
+                .filter(last -> cluster.equals(last.cluster))
+                .map(Presence::beganAfter);
+        if (brokenOff.isEmpty()) {
+            location.write(presenceOf(worker), Json.write(new Presence(cluster, published)));
+        }
+        return brokenOff.filter(beganAfter -> beganAfter < published).isPresent();
+    }
+
+    void leave(String worker) {
+        location.write(presenceOf(worker), Json.write(new Presence(cluster, null)));
+    }
+
+    private static String presenceOf(String worker) {
+        return "progress/node-" + worker + ".json";
+    }
+
+    private <T> Optional<T> read(String name, Class<T> type) {
+        Optional<byte[]> json = location.read(name);
         try {
-            return json.map(bytes -> Json.read(bytes, Note.class)).filter(note -> cluster.equals(note.cluster));
+            return json.map(bytes -> Json.read(bytes, type));
         } catch (UncheckedIOException damaged) {
             return Optional.empty();
         }

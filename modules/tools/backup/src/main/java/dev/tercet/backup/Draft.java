@@ -28,6 +28,7 @@ final class Draft {
     record Closed(long watermark, int edgePages, int countPages, Sums sums) {}
 
     private final DraftFolder folder;
+    private final DraftCipher cipher;
     private final int part;
     private final int parts;
 
@@ -39,9 +40,10 @@ final class Draft {
     private int pages;
     private Sums sums = Sums.ZERO;
 
-    /** Goes on from what an earlier backup has left, unless that is beyond the watermark. */
-    Draft(DraftFolder folder, int part, int parts, long watermark) {
+    /** Goes on from what an earlier backup has left, unless that is beyond the watermark, or its key is forgotten. */
+    Draft(DraftFolder folder, DraftCipher cipher, int part, int parts, long watermark) {
         this.folder = folder;
+        this.cipher = cipher;
         this.part = part;
         this.parts = parts;
         State left = leftBehind();
@@ -89,7 +91,7 @@ final class Draft {
                     row[2] += row[2] == page.watermark() ? slackMillis : 0;
                 }
                 if (page.rows().length > 0) {
-                    folder.files().write(name("edges-" + pages++), DraftPage.ofEdges(page.rows(), code));
+                    folder.files().write(name("edges-" + pages++), DraftPage.ofEdges(page.rows(), code, cipher));
                 }
                 afterPage.accept(page.rows().length);
             });
@@ -110,7 +112,7 @@ final class Draft {
         reader.read(ExportTable.SUBSCRIBERS, share(), watermark, Integer.MAX_VALUE, page -> {
             Arrays.stream(page.rows()).forEach(row -> sums = sums.plusSubscriber(row[0], row[1], row[2]));
             if (page.rows().length > 0) {
-                folder.files().write(name("counts-" + pages++), DraftPage.ofSubscribers(page.rows()));
+                folder.files().write(name("counts-" + pages++), DraftPage.ofSubscribers(page.rows(), cipher));
             }
         });
         closed = new Closed(watermark, state.pages, pages, sums);
@@ -119,7 +121,7 @@ final class Draft {
     /** It must be closed. */
     PartRows rows(EdgeCode code) {
         Closed at = Objects.requireNonNull(closed);
-        PartRows rows = new PartRows(code, files("edges-", at.edgePages), files("counts-", at.countPages));
+        PartRows rows = new PartRows(code, files("edges-", at.edgePages), files("counts-", at.countPages), cipher);
         Sums.require(rows.sums().equals(at.sums), "the sorted rows of a part differ from those that were read");
         return rows;
     }
@@ -142,6 +144,7 @@ final class Draft {
         try {
             return folder.files()
                     .read(name("state.json"))
+                    .flatMap(cipher::open)
                     .map(json -> Json.read(json, State.class))
                     .orElse(null);
         } catch (UncheckedIOException damaged) {
@@ -150,7 +153,7 @@ final class Draft {
     }
 
     private void save(State next) {
-        folder.files().write(name("state.json"), Json.write(next));
+        folder.files().write(name("state.json"), cipher.seal(Json.write(next)));
         state = next;
     }
 

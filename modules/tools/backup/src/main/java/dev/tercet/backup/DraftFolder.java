@@ -58,7 +58,7 @@ final class DraftFolder implements AutoCloseable {
         }
     }
 
-    /** Drafts name subscribers, and no erasure reaches them. So those that nobody has come back for go, whatever their place. */
+    /** Drafts that nobody has come back for only take room, so they go, whatever their place. */
     private static void discardAbandoned(
             Path scratch, String wanted, UserPrincipal user, Function<Path, DiskRoom> disks) throws IOException {
         try (DirectoryStream<Path> folders = Files.newDirectoryStream(scratch, "tercet-backup-*")) {
@@ -88,6 +88,10 @@ final class DraftFolder implements AutoCloseable {
         try (Stream<Path> all = Files.walk(folder, 1)) {
             return all.allMatch(entry -> entry.toFile().lastModified() < cutOffMillis);
         }
+    }
+
+    String name() {
+        return String.valueOf(path.getFileName());
     }
 
     FolderLocation files() {

@@ -1,7 +1,6 @@
 package dev.tercet.backup;
 
 import dev.tercet.api.ExportTable;
-import dev.tercet.model.Crc;
 import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -24,14 +24,14 @@ import java.util.stream.Stream;
  * The file of one page of a {@link Draft}. It is sorted, and packed as in a backup. So a draft takes about as much room as
  * its part of a full backup, and its pages are merged without a second copy.
  *
- * <p>A file is a series of blocks, each after its length and checksum. A length of -1 ends it.
+ * <p>A file is a series of blocks, each after its length, and sealed by a {@link DraftCipher}. A length of -1 ends it.
  */
 final class DraftPage {
     /** A merge holds one block of every page, and a large part has thousands of pages. */
     private static final int BLOCK_BYTES = 4 << 10;
 
-    /** A block's length and checksum, its last pair and the next length all fit in this much more. */
-    private static final int MOST_EXTRA_BYTES = 64;
+    /** A block's length and seal, its last pair and the next length all fit in this much more. */
+    private static final int MOST_EXTRA_BYTES = 64 + DraftCipher.EXTRA_BYTES;
 
     private static final int END = -1;
 
@@ -50,9 +50,9 @@ final class DraftPage {
     }
 
     /** @param rows of {@link ExportTable#AGES}, with those of one edge in the order of time */
-    static byte[] ofEdges(long[][] rows, EdgeCode code) {
+    static byte[] ofEdges(long[][] rows, EdgeCode code, DraftCipher cipher) {
         long latest = Arrays.stream(rows).mapToLong(row -> row[2]).max().orElse(0);
-        return fileOf(blocks -> {
+        return fileOf(cipher, blocks -> {
             blocks.accept(Json.write(new Header(code, latest)));
             PairCodec.Writer pairs = new PairCodec.Writer(BLOCK_BYTES, code.dateBits(), blocks);
             sorted(rows).forEachOrdered(row -> {
@@ -71,8 +71,8 @@ final class DraftPage {
     }
 
     /** @param rows of {@link ExportTable#SUBSCRIBERS} */
-    static byte[] ofSubscribers(long[][] rows) {
-        return fileOf(blocks -> {
+    static byte[] ofSubscribers(long[][] rows, DraftCipher cipher) {
+        return fileOf(cipher, blocks -> {
             PairCodec.Writer pairs = new PairCodec.Writer(BLOCK_BYTES, 0, blocks);
             sorted(rows).forEachOrdered(row -> {
                 pairs.add(2 * row[0], row[2]);
@@ -83,8 +83,8 @@ final class DraftPage {
     }
 
     /** @param code in which the edits are wanted. Its watermark is not before that of the page's own. */
-    static Pairs edits(Path file, EdgeCode code) {
-        Blocks blocks = new Blocks(file);
+    static Pairs edits(Path file, EdgeCode code, DraftCipher cipher) {
+        Blocks blocks = new Blocks(file, cipher);
         Header header = Json.read(blocks.next(), Header.class);
         EdgeCode then = header.code;
         Pairs kept = PairCodec.read(blocks, then.dateBits());
@@ -107,8 +107,8 @@ final class DraftPage {
         };
     }
 
-    static Pairs counts(Path file) {
-        return PairCodec.read(new Blocks(file), 0);
+    static Pairs counts(Path file, DraftCipher cipher) {
+        return PairCodec.read(new Blocks(file, cipher), 0);
     }
 
     /** The sort is stable. */
@@ -117,13 +117,14 @@ final class DraftPage {
                 .sorted(Comparator.<long[]>comparingLong(row -> row[0]).thenComparingLong(row -> row[1]));
     }
 
-    private static byte[] fileOf(Consumer<Consumer<byte[]>> blocks) {
+    private static byte[] fileOf(DraftCipher cipher, Consumer<Consumer<byte[]>> blocks) {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
-        blocks.accept(block -> file.writeBytes(ByteBuffer.allocate(2 * Integer.BYTES + block.length)
-                .putInt(block.length)
-                .putInt(Crc.of(block))
-                .put(block)
-                .array()));
+        blocks.accept(block -> {
+            byte[] sealed = cipher.seal(block);
+            file.writeBytes(
+                    ByteBuffer.allocate(Integer.BYTES).putInt(sealed.length).array());
+            file.writeBytes(sealed);
+        });
         file.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(END).array());
         return file.toByteArray();
     }
@@ -131,10 +132,12 @@ final class DraftPage {
     /** It opens the file for each block, since a process may not keep thousands open. */
     private static final class Blocks implements Iterator<byte[]> {
         private final Path file;
+        private final DraftCipher cipher;
         private long offset;
         private boolean hasEnded;
 
-        Blocks(Path file) {
+        Blocks(Path file, DraftCipher cipher) {
+            this.cipher = cipher;
             this.file = file;
         }
 
@@ -146,15 +149,15 @@ final class DraftPage {
         @Override
         public byte[] next() {
             ByteBuffer bytes = ByteBuffer.wrap(read());
-            int room = bytes.remaining() - 3 * Integer.BYTES;
+            int room = bytes.remaining() - 2 * Integer.BYTES;
             int length = room > 0 ? bytes.getInt() : 0;
             requireIntact(length > 0 && length <= room);
-            int checksum = bytes.getInt();
             byte[] block = new byte[length];
             hasEnded = bytes.get(block).getInt() == END;
-            requireIntact(Crc.of(block) == checksum && hasEnded != bytes.hasRemaining());
-            offset += 2L * Integer.BYTES + length;
-            return block;
+            Optional<byte[]> plain = cipher.open(block);
+            requireIntact(plain.isPresent() && hasEnded != bytes.hasRemaining());
+            offset += Integer.BYTES + length;
+            return plain.orElseThrow();
         }
 
         private byte[] read() {

@@ -8,18 +8,20 @@ import java.util.List;
  *
  * @param edgePages in the order of time
  */
-record PartRows(EdgeCode code, List<Path> edgePages, List<Path> countPages) {
+record PartRows(EdgeCode code, List<Path> edgePages, List<Path> countPages, DraftCipher cipher) {
     Pairs edges() {
         return new Edits(code)
                 .edgesAfter(edgePages.stream()
-                        .map(page -> DraftPage.edits(page, code))
+                        .map(page -> DraftPage.edits(page, code, cipher))
                         .toList());
     }
 
     Pairs counts() {
         return countPages.isEmpty()
                 ? Pairs.none()
-                : Difference.of(countPages.stream().map(DraftPage::counts).toList());
+                : Difference.of(countPages.stream()
+                        .map(page -> DraftPage.counts(page, cipher))
+                        .toList());
     }
 
     Sums sums() {

@@ -39,7 +39,12 @@ public record Restore(
         long nowMillis = scheduler.wallMillis();
         long clusterSeed = clusterSeed();
         Founder founder = new Founder(
-                topology, clusterSeed, watermark, List.of(Revocation.ofEveryToken(nowMillis)), emptyDisks, scheduler);
+                topology,
+                clusterSeed,
+                watermark,
+                List.of(Revocation.ofEveryToken(nowMillis).doubting(Long.MAX_VALUE)),
+                emptyDisks,
+                scheduler);
         List<String> nodes = topology.sites().stream()
                 .flatMap(site -> site.nodes().stream().map(Topology.Node::name))
                 .toList();

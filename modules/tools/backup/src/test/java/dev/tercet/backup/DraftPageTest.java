@@ -28,6 +28,7 @@ class DraftPageTest {
     private static final long START = 20_000 * DAY;
 
     private final Random random = new Random(1);
+    private final DraftCipher cipher = DraftCipher.withNewKey();
 
     @TempDir
     Path folder;
@@ -43,7 +44,7 @@ class DraftPageTest {
             long watermark = code.watermark();
             long[][] rows = new long[1 + random.nextInt(page == 0 ? 3_000 : 60)][];
             Arrays.setAll(rows, _ -> nextEdit(left, watermark));
-            pages.add(Files.write(folder.resolve("edges-" + page), DraftPage.ofEdges(rows, code)));
+            pages.add(Files.write(folder.resolve("edges-" + page), DraftPage.ofEdges(rows, code, cipher)));
             code = code.at(watermark + random.nextInt(2_000_000));
         }
 
@@ -53,7 +54,9 @@ class DraftPageTest {
         }
         expected.sort(Comparator.comparing((List<Long> pair) -> pair.getFirst()).thenComparing(List::getLast));
         List<List<Long>> merged = new ArrayList<>();
-        new PartRows(code, pages, List.of()).edges().forEach((first, second) -> merged.add(List.of(first, second)));
+        new PartRows(code, pages, List.of(), cipher)
+                .edges()
+                .forEach((first, second) -> merged.add(List.of(first, second)));
         assertThat(merged).hasSizeGreaterThan(1_000).isEqualTo(expected);
     }
 
@@ -63,10 +66,10 @@ class DraftPageTest {
         long[][] rows = LongStream.rangeClosed(1, 500)
                 .mapToObj(number -> new long[] {number, random.nextLong(1_000, Numbers.MAX), START, START})
                 .toArray(long[][]::new);
-        byte[] intact = DraftPage.ofEdges(rows, code);
+        byte[] intact = DraftPage.ofEdges(rows, code, cipher);
         assertThat(intact).as("two blocks").hasSizeGreaterThan(4_500);
         Path file = folder.resolve("edges-0");
-        PartRows part = new PartRows(code, List.of(file), List.of());
+        PartRows part = new PartRows(code, List.of(file), List.of(), cipher);
 
         assertThatThrownBy(part::sums).hasFieldOrPropertyWithValue("code", ErrorCode.INTERNAL);
         for (int at = 0; at < intact.length; at++) {

@@ -17,7 +17,7 @@ final class OnePart {
     private final EdgeCode code;
     private final DraftFolder folder;
     private final Pages edges;
-    private final Pages counts = new Pages("counts-", DraftPage::ofSubscribers);
+    private final Pages counts = new Pages("counts-", rows -> DraftPage.ofSubscribers(rows, DraftCipher.WELL_KNOWN));
 
     private final class Pages {
         private final String kind;
@@ -50,7 +50,7 @@ final class OnePart {
     OnePart(long watermark, long retentionS, Path scratch) {
         code = new EdgeCode(watermark, retentionS, EdgeCode.DATE_BITS);
         folder = DraftFolder.open(scratch, UUID.randomUUID().toString(), DiskRoom::of);
-        edges = new Pages("edges-", rows -> DraftPage.ofEdges(rows, code));
+        edges = new Pages("edges-", rows -> DraftPage.ofEdges(rows, code, DraftCipher.WELL_KNOWN));
     }
 
     void addEdge(long... row) {
@@ -63,7 +63,7 @@ final class OnePart {
 
     Manifest finish(Location location, Operations.Identity cluster, boolean full, Consumer<String> warnings) {
         try (folder) {
-            PartRows rows = new PartRows(code, edges.flushed(), counts.flushed());
+            PartRows rows = new PartRows(code, edges.flushed(), counts.flushed(), DraftCipher.WELL_KNOWN);
             BackupWriter writer = new BackupWriter(location, cluster, full ? 0 : chainMillis, warnings);
             writer.addAlerts(alerts::forEach);
             Sums sums = rows.sums();

@@ -780,6 +780,32 @@ class RestoreTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateRerunWithoutDraftsEndsButTheFirstCommandOfTheNextBackupWaits(boolean hasParts) throws IOException {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        IntPredicate isOwn = part -> hasParts && part == 1;
+        OptionalLong taken;
+        try (BackupWorker first = worker(cluster(_ -> {}), "first", 1_000, isOwn.negate());
+                BackupWorker killed = worker(cluster(_ -> {}), "other", 1_000, isOwn)) {
+            for (int steps = 0; (taken = first.step(() -> 0)).isEmpty(); steps++) {
+                assertThat(steps).isLessThan(100);
+                killed.step(() -> 0);
+            }
+            Files.move(Path.of(killed.draftFolder()), folder.resolve("lost"));
+        }
+        world.runFor(2_000);
+        for (OptionalLong expected : List.of(taken, OptionalLong.empty())) {
+            try (BackupWorker next = worker(cluster(_ -> {}), "other", 1_000, isOwn)) {
+                assertThat(LongStream.range(0, 10)
+                                .flatMap(_ -> next.step(() -> 20_000).stream())
+                                .findFirst())
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
     @Test
     void aWorkerWithoutPartsSeesALongBackupEnd() {
         world.machines().forEach(machine -> restore(machine, 7));
@@ -945,6 +971,11 @@ class RestoreTest {
             public SavedBatches savedThrough(long at, int page) {
                 return world.machine("b-2")
                         .call(() -> engines.get("b-2").ingest().savedThrough(at, page));
+            }
+
+            @Override
+            public String keepDraftKey(String drafts, String key) {
+                return keepKey(drafts, key);
             }
 
             @Override
@@ -1115,24 +1146,42 @@ class RestoreTest {
     }
 
     @Test
-    @KnownBug(page = "copies-that-no-erasure-reaches", failsWith = "the drafts can be read")
     void theDraftsOfAFailedBackupAreWorthlessOnceItCannotGoOn() {
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
         try (BackupWorker failed = worker(cluster(_ -> {}), null, 1_000, _ -> true)) {
             failed.step(() -> 0);
+            Path drafts = Path.of(failed.draftFolder());
+            assertThat(canBeRead(drafts, DraftCipher.WELL_KNOWN))
+                    .as("without the cluster")
+                    .isFalse();
+            assertThat(canBeRead(drafts, cipherFor(drafts)))
+                    .as("while the backup can go on")
+                    .isTrue();
             world.runFor(1_000L * HISTORY_S + 5_000);
 
-            Path page = Path.of(failed.draftFolder(), "part-0", "edges-0");
-            assertThat(Files.exists(page)
-                            && DraftPage.edits(
-                                            page,
-                                            Backup.open(location, null)
-                                                    .manifest()
-                                                    .edgeCode())
-                                    .next())
+            assertThat(canBeRead(drafts, cipherFor(drafts)))
                     .as("the drafts can be read")
                     .isFalse();
+        }
+    }
+
+    private DraftCipher cipherFor(Path drafts) {
+        return new DraftCipher(keepKey(
+                drafts.getFileName().toString(), DraftCipher.withNewKey().key()));
+    }
+
+    private String keepKey(String drafts, String key) {
+        return world.machine("b-2").call(() -> engines.get("b-2").operations().keepDraftKey(drafts, key));
+    }
+
+    private boolean canBeRead(Path drafts, DraftCipher cipher) {
+        EdgeCode code = Backup.open(location, null).manifest().edgeCode();
+        try {
+            return DraftPage.edits(drafts.resolve("part-0/edges-0"), code, cipher)
+                    .next();
+        } catch (TercetException unreadable) {
+            return false;
         }
     }
 

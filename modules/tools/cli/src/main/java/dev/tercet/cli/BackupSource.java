@@ -27,6 +27,10 @@ final class BackupSource implements BackupWorker.Source {
     /** Long enough for another site to take over scans that stand still. */
     private static final int SCANS_PATIENCE_S = 120;
 
+    /** A backup goes on without the cluster keeping its key, so it does not wait long for a quorum. */
+    private static final Duration KEY_TIMEOUT = Duration.ofSeconds(15);
+
+    private final TercetClient keyKeeper;
     private final TercetClient watcher;
     private final List<TercetClient> clients;
     private final @Nullable String node;
@@ -40,6 +44,7 @@ final class BackupSource implements BackupWorker.Source {
         this.withoutAlerts = withoutAlerts;
         this.output = output;
         watcher = target.client(TIMEOUT);
+        keyKeeper = target.client(KEY_TIMEOUT);
         clients = target.clients(streams, TIMEOUT);
         Status status = watcher.status();
         if (node != null
@@ -81,6 +86,11 @@ final class BackupSource implements BackupWorker.Source {
     @Override
     public SavedBatches savedThrough(long watermark, int page) {
         return watcher.savedThrough(watermark, page);
+    }
+
+    @Override
+    public String keepDraftKey(String folder, String key) {
+        return keyKeeper.keepDraftKey(folder, key);
     }
 
     @Override

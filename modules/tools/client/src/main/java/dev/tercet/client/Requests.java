@@ -226,6 +226,12 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         post("/v1/dispute/end", new byte[0]);
     }
 
+    /** See {@link Operations#keepDraftKey}. */
+    public String keepDraftKey(String folder, String key) {
+        byte[] reply = post("/v1/draft-keys/" + encoded(folder), Json.write(new Operations.DraftKey(key)));
+        return Json.read(reply, Operations.DraftKey.class).key();
+    }
+
     /** See {@link Ingest#savedThrough}. */
     public SavedBatches savedThrough(long stamp, int page) {
         return get("/v1/batches-through/" + stamp + "/" + page, SavedBatches.class);
