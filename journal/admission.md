@@ -54,7 +54,7 @@ The cap is twice the usual rate, or 1.25 times the lane's share of the site's `r
 out the backlog that producers bring back from an outage ([why](catching-up.md#the-cap)). Without `records_per_s` there is a cap
 only while T loses ground. While a site is missing and the others count on, the cap is 1.25 times the usual rate. A lane that was overloaded when the trouble began is capped at its usual rate, which is then what can be counted.
 A node that has just started, or whose site was cut off, has a rate of zero until T has caught up, for a minute at most, unless another site is missing or [a lane is stuck](bugs/restarted-node-starves-its-lanes.md). However low the rate, the bucket lets a batch through every 5 s ([why](bugs/ingest-stopped-while-catching-up.md)).
-A batch of over 10,000 records must also wait until the lane has [paid for what it took](bugs/large-batches-as-an-outage-begins.md), at the rate that can be counted.
+A large batch needs [a ticket](bugs/slow-batch-in-every-lane.md) in every state, and an outage issues those at the rate that can be counted.
 
 ## What it replaced
 

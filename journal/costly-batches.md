@@ -11,7 +11,7 @@ million edges among 1,414 subscribers with 10,000 contacts each took 218 CPU-sec
 | **Sample 256 records, and ask the tallies for their ends' contacts** | Chosen. One question, and only for dense traffic |
 
 `CostLimit` refuses with 413 when the estimate passes 500 million steps for each part of a duty, and says what size would do. For a costly batch, which has over 1,000 steps a record, the limit is
-at most 50 million for each of the node's threads and each part. A resend of a saved batch is never refused, and if the tallies do not answer within a second, the batch is judged by itself.
+at most 50 million for each of the node's threads and each part. A resend of a saved batch is never refused, and if the tallies do not answer within a second, the batch is judged by itself. Before it refuses, it [leaves out the edges that the graph has](bugs/dense-repeats-refused.md).
 
 **A trap.** Repeats among a few hubs are cheap, but one of them in the sample would stand for thousands of edges of millions of steps each. So a sampled edge is divided by its
 number of records in the batch, and counts for 65,536 steps at most.
@@ -33,11 +33,10 @@ under the limit could still make T older than 15 s. A lower limit would begin to
 | **One backlog of costly batches for the whole cluster** | Chosen. Only they pay the round trip to the node that keeps it |
 
 That backlog may hold what T passes in 3 s, at the speed that it has shown for such batches. So traffic that only looks costly, such as repeats among hubs, soon gets the room that it needs.
-The backlog is kept in memory only. If its node dies, the next one begins with an empty one, and until then each node keeps its own.
+The backlog is kept in memory only. If its node dies, the next one begins with an empty one, and until then the first node of another site stands in.
 
 ## What it does not catch
 
 - Edges between hubs of far more than 65,536 contacts, and costly edges that are spread over so many subscribers that few of them recur in the samples. The limit on a lane's backlog adapts to those only once T has slowed.
 - The first second of costly batches from a producer whose traffic was dense but cheap just before.
 - Batches that arrive while the tallies do not answer, unless the node has asked about their subscribers before.
-- It takes every distinct edge for a new one, so it may refuse a large, dense batch of edges that the graph already has.

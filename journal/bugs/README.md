@@ -211,11 +211,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node died under overload, and its lane's next leader took everything](overload-and-a-death.md)
 - [After an overload during an outage, a retirement left T stale for minutes](overload-during-an-outage.md)
 - [An overload after an outage kept T stale](overload-kept-t-stale.md)
-- [Batches that could have been buffered are sometimes refused as an outage begins](refusals-as-an-outage-begins.md) (**open**)
+- [Batches that could have been buffered were sometimes refused as an outage begins](refusals-as-an-outage-begins.md)
 - [A node that restarted while a stuck lane held T refused most batches for a minute](restarted-node-starves-its-lanes.md)
 - [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
 - [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md) (**open**)
+- [An idle cluster refused large batches that came together](idle-cluster-refused-large-batches.md)
+- [A resent large batch made counting seem fast](resend-was-timed-as-counted.md)
 - [A node that returns does not catch up while rewrites limit the cluster](slow-recovery-beyond-memory.md) (**open**)
 - [A node that had done its neighbour's work did not catch up after that neighbour's return](survivor-kept-its-neighbours-work.md)
 - [Twenty batches of 1,000 records made T 27 to 46 s old](small-batches-among-hubs.md)
@@ -542,7 +544,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Redundancy is not back two minutes after slow syncs and a lost site](redundancy-late-after-slow-syncs.md)
 - [T is stale once if counting suddenly becomes far slower](capacity-that-falls-at-once.md) (**open**)
 - [`tercet certs` ignored a new alias, and a renewal dropped the old ones](certificates-lost-their-aliases.md)
-- [A dense batch of edges that the graph already has is refused as too costly](dense-repeats-refused.md) (**open**)
+- [A dense batch of edges that the graph already has was refused as too costly](dense-repeats-refused.md)
 - [One edge between two hubs can outgrow the heap](edge-between-two-hubs.md) (**open**)
 - [A lane kept its least backlog after counting had slowed](least-backlog-outlived-its-speed.md)
 - [A local watch ran ahead of the node's local answers](local-watch-ran-ahead.md)

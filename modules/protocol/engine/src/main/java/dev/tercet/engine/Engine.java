@@ -83,6 +83,8 @@ public final class Engine {
         tallies.start();
         answerer = new Answerer(platform, membership);
         lanes.weighWith(answerer::contactCounts);
+        lanes.findEdgesWith(
+                numbers -> answerer.contacts().among(numbers, state.progress().watermark()));
         Disks disks = new Disks(membership.peers(), platform.tuning().engine().spareDiskBytes);
         lanes.findRoomWith(new LaneRoom(state, disks, platform.tuning().admission().minFreeDiskBytes)::bytesPerLane);
         alerting = new Alerting(platform, membership, answerer);

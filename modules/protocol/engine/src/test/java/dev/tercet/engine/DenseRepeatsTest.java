@@ -3,7 +3,6 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tercet.api.Ingest;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
@@ -17,20 +16,28 @@ class DenseRepeatsTest {
     private static final int MEMBERS = 800;
 
     @Test
-    @KnownBug(page = "dense-repeats-refused", failsWith = "counting it would delay all answers")
     void aCliqueMayBeSentAgain() {
-        Edges clique = new Edges(0);
-        for (int one = 0; one < MEMBERS; one++) {
-            for (int other = 0; other < one; other++) {
-                clique.add(FIRST + one, FIRST + other);
-            }
-        }
+        Edges clique = cliqueOf(MEMBERS);
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 1))).startAll()) {
             save(cluster, clique);
             cluster.world.runFor(20_000);
 
             assertThatCode(() -> save(cluster, clique)).doesNotThrowAnyException();
+            cluster.world.runFor(20_000);
+            assertThatCode(() -> save(cluster, cliqueOf(1_400)))
+                    .as("a clique whose edges are mostly new")
+                    .hasMessageContaining("counting it would delay all answers");
         }
+    }
+
+    private static Edges cliqueOf(int members) {
+        Edges clique = new Edges(0);
+        for (int one = 0; one < members; one++) {
+            for (int other = 0; other < one; other++) {
+                clique.add(FIRST + one, FIRST + other);
+            }
+        }
+        return clique;
     }
 
     private static void save(Cluster cluster, Edges records) {

@@ -272,9 +272,8 @@ class UnpacedWorkTest {
                 .isLessThan(FRESH_MILLIS);
     }
 
-    /** The bug needs unlucky timing, so one seed that passes does not show that it is gone. */
+    /** Much depends on the timing, so every one of these seeds must pass. */
     @Test
-    @KnownBug(page = "slow-batch-in-every-lane", failsWith = "the age of T after the retirement")
     void itStaysFreshIfTheFloodOfLargeBatchesGoesOn() {
         for (long seed = 5; seed < 17; seed++) {
             cluster.close();
@@ -288,7 +287,6 @@ class UnpacedWorkTest {
     }
 
     @Test
-    @KnownBug(page = "large-batches-as-an-outage-begins", failsWith = "the seconds without an acknowledgement")
     void aSiteThatGetsOnlyLargeBatchesGoesOnAcknowledgingInAnOutage() {
         startWithSlowCounting();
         assertThat(offer(1, 20)).as("the age of T while loading").isLessThan(5_000);

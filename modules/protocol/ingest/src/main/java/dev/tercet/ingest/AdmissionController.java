@@ -207,11 +207,18 @@ final class AdmissionController {
         return countablePerS(usualPerS, meanPerS, trustedPerS);
     }
 
-    /** A lane takes a large batch beyond its backlog limit only while it keeps to this rate, if the leaders have shown one. */
-    double largePerS(double usualPerS, double meanPerS) {
-        return hasShownSpeed(meanPerS)
-                ? countablePerS(usualPerS, meanPerS, 0) / Math.pow(2, Math.min(halvings, 2))
-                : Double.POSITIVE_INFINITY;
+    /**
+     * The records a second that the whole cluster may take in large batches of this size, while it {@linkplain
+     * #isBehindAnOutage cannot time them}. It goes by the time that the leaders had to spare.
+     */
+    double largePerS(long records, int lanes, double meanPerS, double trustedPerS) {
+        double perS = lanes * countablePerS(meanPerS, meanPerS, trustedPerS);
+        return Math.max(perS, 1_000.0 * records / tuning.largeTrickleMillis) / Math.pow(2, Math.min(halvings, 2));
+    }
+
+    /** Whether a batch would wait for more than a failover before it is counted, whatever was refused. */
+    boolean isBehindAnOutage() {
+        return state == State.OUTAGE || state == State.CATCHING_UP || doubtsAnOutage();
     }
 
     private boolean hasShownSpeed(double meanPerS) {

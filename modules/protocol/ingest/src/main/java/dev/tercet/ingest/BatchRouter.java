@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a batch, and hands it to the leader of its lane, which is this node or another of the same site. */
@@ -41,8 +42,11 @@ final class BatchRouter {
     /** @param batch null for one without a producer */
     record RoomCheck(LaneId lane, @Nullable BatchId batch, long likelyRecords) {}
 
+    record ResendCheck(LaneId lane, BatchId batch) {}
+
     private static final Rpc<Delivery, Saved> SAVE = new Rpc<>("lane-save", Delivery.class, Saved.class);
     private static final Rpc<RoomCheck, Boolean> REFUSES = new Rpc<>("lane-refuses", RoomCheck.class, Boolean.class);
+    private static final Rpc<ResendCheck, Boolean> HAS = new Rpc<>("lane-has", ResendCheck.class, Boolean.class);
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -81,6 +85,7 @@ final class BatchRouter {
     void serve() {
         network.serve(SAVE, this::receive);
         network.serve(REFUSES, this::refuses);
+        network.serve(HAS, this::has);
     }
 
     /**
@@ -96,10 +101,14 @@ final class BatchRouter {
         if (batch.producer() != null && stampBy.remainingMillis() > 2 * tuning.roomCheckMillis) {
             checkRoom(batch.producer(), batch.sequence(), batch.records().size());
         }
-        return costs.admit(
-                batch,
-                stampBy,
-                () -> save(encode(batch, stampBy), batch.producer(), batch.sequence(), batch.notAfter(), deadline));
+        long steps = costs.weigh(batch, stampBy);
+        StoredBatch stored = encode(batch, stampBy);
+        Supplier<Ingest.Receipt> save =
+                () -> save(stored, batch.producer(), batch.sequence(), batch.notAfter(), deadline);
+        int records = batch.records().size();
+        return costs.needsTicket(records, steps) && !isKnownResend(batch, stampBy)
+                ? costs.admit(records, steps, stampBy, save)
+                : save.get();
     }
 
     Ingest.Receipt erase(String producer, long sequence, List<Erasure> erasures) {
@@ -244,6 +253,30 @@ final class BatchRouter {
 
     private boolean refuses(RoomCheck check) {
         return leadership.lane(check.lane).refuses(check.batch, check.likelyRecords);
+    }
+
+    /** A resend costs nothing to count. Unlike a look-up, this stays within the site, and its "no" promises nothing. */
+    private boolean isKnownResend(Ingest.Batch batch, Deadline deadline) {
+        String producer = batch.producer();
+        if (producer == null) {
+            return false;
+        }
+        ResendCheck check =
+                new ResendCheck(laneFor(producer, batch.sequence()), BatchId.of(producer, batch.sequence()));
+        String leader = localLeader(check.lane).orElse(state.self());
+        long timeoutMillis = Math.min(tuning.roomCheckMillis, deadline.remainingMillis());
+        try {
+            return leader.equals(state.self())
+                    ? has(check)
+                    : state.record().format() >= CostGate.LARGE_TICKETS_FORMAT
+                            && scheduler.await(network.call(leader, HAS, check, timeoutMillis));
+        } catch (TercetException failingOver) {
+            return false;
+        }
+    }
+
+    private boolean has(ResendCheck check) {
+        return leadership.lane(check.lane).has(check.batch);
     }
 
     /** Counts a refusal, and tells this node's controller of an overload, which another node may have found. */

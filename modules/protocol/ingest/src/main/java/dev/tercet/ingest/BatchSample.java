@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -81,14 +82,16 @@ final class BatchSample {
     }
 
     /**
-     * It takes every distinct edge for a new one.
-     *
      * @param contacts before the batch, as far as they are known
      * @param maxSteps for one edge, lest a lucky draw decide the estimate
+     * @param old edges that the graph is known to have. Every other is taken for a new one
      */
-    long steps(LongUnaryOperator contacts, long maxSteps) {
+    long steps(LongUnaryOperator contacts, long maxSteps, Set<Pair> old) {
         double sum = 0;
         for (Pair pair : sampled) {
+            if (old.contains(pair)) {
+                continue;
+            }
             double repeats = recordsOfEdge.getOrDefault(pair, 1);
             double low = contacts.applyAsLong(pair.low) + recordsOfEnd.getOrDefault(pair.low, 0) / repeats;
             double high = contacts.applyAsLong(pair.high) + recordsOfEnd.getOrDefault(pair.high, 0) / repeats;

@@ -50,6 +50,7 @@ final class ClusterHealth {
     private Optional<TercetException> shortage = Optional.empty();
     private EpochLimit.Budget epochBudget;
     private long nodeLostUntilMillis = Long.MIN_VALUE;
+    private long savingUntilMillis = Long.MIN_VALUE;
     private long nothingMissingMillis;
     private LongSupplier roomBytes = () -> 0;
 
@@ -84,8 +85,13 @@ final class ClusterHealth {
                         .flatMap(report -> shortageAt(report).stream())
                         .findFirst()
                 : refusal(ErrorCode.NO_SECOND_SITE, "no other site is within reach to take a second copy");
-        LaneId.all(state.record())
-                .forEach(id -> id.lastReport(peers).ifPresent(lane -> throughput.hear(id, lane.report())));
+        for (LaneId id : LaneId.all(state.record())) {
+            id.lastReport(peers).ifPresent(lane -> {
+                if (throughput.hear(id, lane.report()) && id.site() == state.site()) {
+                    savingUntilMillis = nowMillis + tuning.failoverMillis;
+                }
+            });
+        }
         counted.refresh();
         // Counting seems to take a step when a site is found to be missing, which says nothing about its speed.
         boolean isTypical = !controller.hasAllowance() && (peers.missingSites().isEmpty() || counted.isPastFrozenT());
@@ -154,10 +160,15 @@ final class ClusterHealth {
     boolean isHeldByAFault() {
         long dueEpoch =
                 state.record().settings().epochAt(state.watermarkMillis() + lagMillis() - tuning.caughtUpMillis);
-        return controller.hasAllowance()
+        return controller.isStalledByAFault()
                 || LaneId.all(state.record()).stream()
                         .flatMap(id -> id.lastReport(peers).stream())
                         .anyMatch(lane -> lane.report().sealed() < dueEpoch);
+    }
+
+    /** Whether this site has saved a batch so lately that it need not take another for ingest to go on. */
+    boolean hasSavedLately() {
+        return scheduler.monotonicMillis() < savingUntilMillis;
     }
 
     long lagMillis() {

@@ -1,6 +1,8 @@
 package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.ingest.BatchSample.Pair;
+import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
@@ -9,8 +11,11 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AdmissionTuning;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Refuses a batch that would hold T back by itself. An epoch cannot be split, so once it is saved that is too late. */
 final class CostLimit {
@@ -21,6 +26,7 @@ final class CostLimit {
     private final long costlySteps;
     private final Scales scales;
     private final ToLongFunction<Ingest.Batch> stamps;
+    private Function<long[], Edges> graph = _ -> new Edges(0);
 
     /**
      * @param contacts how many each subscriber has
@@ -43,13 +49,17 @@ final class CostLimit {
     /** Returns the steps of a costly batch. Any other gets 0, since the number of its records says enough. */
     long check(Ingest.Batch batch, Deadline deadline) {
         int records = batch.records().size();
-        long steps = scales.steps(batch, deadline);
+        Scales.Estimate estimate = scales.estimate(batch, deadline);
+        long steps = estimate.steps();
         long ordinarySteps = records * tuning.costlyRecordSteps;
         long limit = Math.clamp(ordinarySteps, costlySteps, maxSteps);
         if (steps <= limit) {
             return steps > ordinarySteps ? steps : 0;
         } else if (isSaved(batch, deadline)) {
             return 0;
+        } else if (stepsOfNewEdges(estimate, deadline) <= limit) {
+            // The sample may have missed some new edges, so the batch waits its turn among the costly ones.
+            return limit;
         }
         platform.counters().increment(Counter.COST_REFUSALS);
         throw new TercetException(
@@ -59,13 +69,38 @@ final class CostLimit {
                         + " records, each once the watermark has passed the one before");
     }
 
+    /** Says which edges the graph has among some subscribers, who are given in ascending order. */
+    void findEdgesWith(Function<long[], Edges> source) {
+        graph = source;
+    }
+
+    /** An edge that the graph has costs only a look-up. If the graph does not say, all are taken for new. */
+    private long stepsOfNewEdges(Scales.Estimate estimate, Deadline deadline) {
+        long[] ends = Scales.ends(estimate.sample())
+                .mapToLong(end -> end)
+                .distinct()
+                .sorted()
+                .toArray();
+        Set<Pair> sampled = Set.copyOf(estimate.sample().edges());
+        try {
+            Edges found = scheduler.await(platform.scope().async(() -> graph.apply(ends)), deadline.remainingMillis());
+            Set<Pair> old = IntStream.range(0, found.size())
+                    .mapToObj(index -> Pair.of(found, index))
+                    .filter(sampled::contains)
+                    .collect(Collectors.toSet());
+            return scales.stepsWithout(old, estimate.sample());
+        } catch (TercetException silent) {
+            return estimate.steps();
+        }
+    }
+
     /** The most that a costly batch may have. */
     long costlySteps() {
         return costlySteps;
     }
 
     /** A resend must get its stamp, although its own edges have made it look costlier since. */
-    boolean isSaved(Ingest.Batch batch, Deadline deadline) {
+    private boolean isSaved(Ingest.Batch batch, Deadline deadline) {
         if (batch.producer() == null) {
             return false;
         }

@@ -5,64 +5,108 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.AdmissionTuning;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.LongToDoubleFunction;
 
 /**
  * <b>The steps of all costly batches above T must be fewer than T passes in a few seconds</b>, at the speed that it has
- * shown for them. Batches get their tickets in order, and the last may overdraw the limit, so that size keeps none out.
+ * shown for them. Sites take turns, and each site's batches get their tickets in order. One of any size
+ * fits into an empty backlog, so size keeps none out.
  * Large batches have a backlog of their own, in which a record is one step.
  */
 final class CostlyBacklog {
     static final long NO_TICKET = 0;
 
+    /** Bounds the memory while T is frozen. Beyond it, the oldest tickets lapse. */
+    private static final int MAX_TICKETS = 20_000;
+
+    /**
+     * @param leastSteps the limit before anything has been measured
+     * @param backlogMillis how much counting time the backlog may hold
+     * @param idleMillis a measured limit is forgotten after this long without a ticket
+     * @param mostWayMillis up to this much of T's age before the first ticket is not taken for counting time
+     * @param mayOverdraw whether a batch needs only some room, and not room for all of it
+     */
+    record Rule(long leastSteps, long backlogMillis, long idleMillis, long mostWayMillis, boolean mayOverdraw) {}
+
     /**
      * @param backlog all steps above T when it was issued, its own included
      * @param stamp the batch's, or the latest that it can get
+     * @param issuedStamp the agreed time of its issue. A batch with a clearly earlier stamp was a resend, and times nothing
      */
-    private record Ticket(long steps, long backlog, long issuedMillis, long stamp) {}
+    private record Ticket(int site, long steps, long backlog, long issuedMillis, long stamp, long issuedStamp) {}
+
+    /**
+     * How ingest goes on while something else than counting holds T.
+     *
+     * @param lapses whether tickets lapse after a few seconds
+     * @param freeSteps a batch of up to so many steps gets its ticket at once
+     * @param hasAllowance whether tickets are issued at a rate, beyond the limit
+     */
+    record Relief(boolean lapses, long freeSteps, boolean hasAllowance) {}
+
+    private record Waiting(Signal turn, int site) {}
 
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
-    private final long leastLimit;
-    private final long idleMillis;
-    private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
-    private final Deque<Signal> queue = new ArrayDeque<>();
+    private final long replyMillis;
+    private final Rule rule;
+    private final TokenBucket allowance;
+    private final LongToDoubleFunction allowancePerS;
+    private final SequencedMap<Long, Ticket> tickets = new LinkedHashMap<>();
+    private final Deque<Waiting> queue = new ArrayDeque<>();
+    private final Map<Integer, Long> lastSavedBySite = new HashMap<>();
     private long lastNumber;
     private long backlog;
     private long limit;
     private long busyMillis;
-    private boolean isLifted;
+    private long lastWatermark;
+    private long wayMillis;
+    private Relief relief = new Relief(false, 0, false);
 
-    /**
-     * @param leastLimit the limit before anything has been measured
-     * @param idleMillis a measured limit is forgotten after this long without a ticket
-     */
-    CostlyBacklog(Platform platform, long leastLimit, long idleMillis) {
+    /** @param allowancePerS for a batch of so many steps, the rate at which tickets are issued beyond the limit in an outage */
+    CostlyBacklog(Platform platform, Rule rule, LongToDoubleFunction allowancePerS) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
-        this.leastLimit = leastLimit;
-        this.idleMillis = idleMillis;
+        this.replyMillis = platform.tuning().ingest().replyMillis;
+        this.rule = rule;
+        this.allowancePerS = allowancePerS;
+        allowance = new TokenBucket(platform.tuning().deadlines().lateMillis, tuning.catchUpMillis);
     }
 
     /** Returns a ticket's number, or {@link #NO_TICKET}. */
-    long awaitTicket(long steps, long latestStamp, long waitMillis) {
+    long awaitTicket(int site, long steps, long nowStamp, long waitMillis) {
         if (queue.size() >= tuning.maxQueuedBatches) {
             return NO_TICKET;
         }
-        Signal turn = new Signal(scheduler);
-        queue.add(turn);
+        if (tickets.isEmpty()) {
+            wayMillis = Math.clamp(nowStamp - lastWatermark, 0, rule.mostWayMillis);
+        }
+        Waiting batch = new Waiting(new Signal(scheduler), site);
+        queue.add(batch);
+        long askedMillis = scheduler.monotonicMillis();
         try {
-            if (!turn.await(() -> queue.getFirst() == turn && hasRoom(), waitMillis)) {
+            if (!batch.turn.await(() -> next().equals(batch) && hasRoom(steps), waitMillis)) {
                 return NO_TICKET;
             }
+            if (tickets.size() >= MAX_TICKETS) {
+                backlog -= tickets.pollFirstEntry().getValue().steps;
+            }
             backlog += steps;
-            tickets.put(++lastNumber, new Ticket(steps, backlog, scheduler.monotonicMillis(), latestStamp));
+            long nowMillis = scheduler.monotonicMillis();
+            allowance.take(nowMillis, steps, allowancePerS.applyAsDouble(steps));
+            long stamp = nowStamp + nowMillis - askedMillis;
+            tickets.put(++lastNumber, new Ticket(site, steps, backlog, nowMillis, stamp + replyMillis, stamp));
             return lastNumber;
         } finally {
-            queue.remove(turn);
+            queue.remove(batch);
             wakeFirst();
         }
     }
@@ -74,25 +118,27 @@ final class CostlyBacklog {
             tickets.remove(number);
             backlog -= ticket.steps;
         } else if (ticket != null) {
-            tickets.put(number, new Ticket(ticket.steps, ticket.backlog, ticket.issuedMillis, stamp));
+            lastSavedBySite.merge(ticket.site, number, Math::max);
+            tickets.put(
+                    number,
+                    new Ticket(
+                            ticket.site, ticket.steps, ticket.backlog, ticket.issuedMillis, stamp, ticket.issuedStamp));
         }
     }
 
-    /**
-     * To be called several times a second, with T as a stamp.
-     *
-     * @param isStalledByAFault then tickets lapse at the speed that T has last shown, so that ingest goes on
-     */
-    void observe(long watermark, boolean isStalledByAFault) {
+    /** To be called several times a second, with T as a stamp. */
+    void observe(long watermark, Relief newRelief) {
+        lastWatermark = watermark;
+        relief = newRelief;
         long nowMillis = scheduler.monotonicMillis();
         busyMillis = tickets.isEmpty() ? busyMillis : nowMillis;
-        limit = nowMillis - busyMillis < idleMillis ? limit : 0;
+        limit = nowMillis - busyMillis < rule.idleMillis ? limit : 0;
         for (Iterator<Ticket> all = tickets.values().iterator(); all.hasNext(); ) {
             Ticket ticket = all.next();
             long tookMillis = Math.max(tuning.minMeasureMillis, nowMillis - ticket.issuedMillis);
             if (ticket.stamp <= watermark) {
-                limit = ticket.backlog * tuning.costlyBacklogMillis / tookMillis;
-            } else if (!isStalledByAFault || tookMillis < tuning.costlyBacklogMillis) {
+                measure(ticket, tookMillis);
+            } else if (!relief.lapses || tookMillis < tuning.costlyBacklogMillis) {
                 continue;
             }
             backlog -= ticket.steps;
@@ -101,18 +147,29 @@ final class CostlyBacklog {
         wakeFirst();
     }
 
-    /** While the limit is lifted, every batch gets a ticket. That takes effect at the next {@link #observe}. */
-    void setLifted(boolean value) {
-        isLifted = value;
+    private void measure(Ticket ticket, long tookMillis) {
+        if (ticket.stamp >= ticket.issuedStamp - tuning.usualStillMillis) {
+            long measured =
+                    ticket.backlog * rule.backlogMillis / Math.max(tuning.minMeasureMillis, tookMillis - wayMillis);
+            // A batch that has mostly timed the way does not show that more would have been too much.
+            limit = tookMillis < wayMillis + rule.mostWayMillis ? Math.max(limit, measured) : measured;
+        }
     }
 
-    private boolean hasRoom() {
-        return isLifted || backlog < Math.max(limit, leastLimit);
+    private boolean hasRoom(long steps) {
+        return backlog == 0
+                || backlog + (rule.mayOverdraw ? 1 : steps) <= Math.max(limit, rule.leastSteps)
+                || steps <= relief.freeSteps
+                || (relief.hasAllowance && allowance.hasTokens(scheduler.monotonicMillis()));
+    }
+
+    private Waiting next() {
+        return Collections.min(queue, Comparator.comparingLong(batch -> lastSavedBySite.getOrDefault(batch.site, 0L)));
     }
 
     private void wakeFirst() {
         if (!queue.isEmpty()) {
-            queue.getFirst().fire();
+            next().turn.fire();
         }
     }
 }

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -225,16 +226,17 @@ final class Lane {
     /** Returns the batch's epoch, or nothing if it must be tried again, as when the log has withdrawn it. */
     private OptionalLong attempt(StoredBatch batch, long notAfter, Deadline deadline, Denials.@Nullable Heard heard) {
         // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
-        Deadline stampBy =
-                deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.slowConfirmMillis));
+        // The time that is kept back follows the log, so one slow confirmation does not cut a whole wait short.
+        Supplier<Deadline> stampBy =
+                () -> deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.slowConfirmMillis));
         BatchId batchId = batch.id();
         if (batchId != null) {
-            awaitReceipts(stampBy);
+            awaitReceipts(stampBy.get());
         }
         long epoch = 0;
         if (!isResend(batchId)) {
             checkRoom();
-            uplink.requireRoom(batch, stampBy);
+            uplink.requireRoom(batch, stampBy.get());
             epoch = gate.awaitTurn(batch.records(), batch.bytes().length, stampBy);
         }
         // Another attempt at the same batch may have been stamped while this one waited.
@@ -272,9 +274,14 @@ final class Lane {
         }
     }
 
+    /** Whether the batch is known to have a stamp. */
+    boolean has(BatchId batch) {
+        return receipts != null && isResend(batch);
+    }
+
     /** @param batch null for one without a producer */
     boolean refuses(@Nullable BatchId batch, long likelyRecords) {
-        return receipts != null && !isResend(batch) && gate.refusesAtOnce(0, likelyRecords);
+        return receipts != null && !isResend(batch) && gate.refusesAtOnce(likelyRecords);
     }
 
     /**

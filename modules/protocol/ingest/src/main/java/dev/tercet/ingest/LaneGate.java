@@ -11,6 +11,7 @@ import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.AdmissionTuning;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
 
 /**
  * The queue in which one lane's batches wait for a stamp. A stamped batch holds T back until it is saved and counted;
@@ -43,9 +44,6 @@ final class LaneGate {
     private final BacklogLimit backlog;
     private final Turns turns;
     private final TokenBucket allowance;
-    /** The allowance forgives a debt after a period. A large batch must also wait for this bucket, which does not. */
-    private final TokenBucket largeOnes;
-
     private final Reserve reserve;
 
     private record Waiting(Signal turn, int records) {}
@@ -101,16 +99,15 @@ final class LaneGate {
         long lateMillis = platform.tuning().deadlines().lateMillis;
         newUntilMillis = scheduler.monotonicMillis() + lateMillis;
         allowance = new TokenBucket(lateMillis, tuning.periodMillis);
-        largeOnes = new TokenBucket(lateMillis, tuning.catchUpMillis);
 
         safeBytes = platform.tuning().ingest().safeUplinkBytes;
         windowBytes = tuning.minWindowBytes;
     }
 
     /** Returns the batch's epoch, or anything if the gate is closed. The caller must stamp it without waiting again. */
-    long awaitTurn(int records, int bytes, Deadline deadline) {
+    long awaitTurn(int records, int bytes, Supplier<Deadline> deadline) {
         reserve.note(scheduler.monotonicMillis(), records);
-        if (refusesAtOnce(records, records)) {
+        if (refusesAtOnce(records)) {
             throw controller.refusal();
         }
         if (queue.size() >= tuning.maxQueuedBatches || queuedBytes + bytes > tuning.maxQueuedBytes) {
@@ -124,9 +121,12 @@ final class LaneGate {
         queuedBytes += bytes;
         queuedRecords += records;
         try {
-            if (!batch.turn.await(
+            while (!batch.turn.await(
                     () -> closed || (isNext(batch) && logHasRoom() && findsEpoch(records)),
-                    deadline.remainingMillis())) {
+                    deadline.get().remainingMillis())) {
+                if (deadline.get().remainingMillis() > 0) {
+                    continue;
+                }
                 // At a new leader, the batch has spent its time on the failover, which is no sign of overload.
                 throw scheduler.monotonicMillis() < newUntilMillis
                         ? new TercetException(ErrorCode.NOT_READY, "the lane's leader was not ready in time")
@@ -142,16 +142,13 @@ final class LaneGate {
         }
     }
 
-    /**
-     * @param records 0 if the batch has not been read yet
-     * @param likelyRecords 0 if nothing is known of its size
-     */
-    boolean refusesAtOnce(int records, long likelyRecords) {
+    /** @param likelyRecords a guess if the batch has not been read yet, and 0 if nothing is known of its size */
+    boolean refusesAtOnce(long likelyRecords) {
         return controller.isRefusing()
                 && !closed
                 && !reserve.hasRoom(likelyRecords, backlog.backlog())
-                && !hasTokens(likelyRecords)
-                && (awaitsTurn(records) || !backlog.hasRoomSoon(scheduler.monotonicMillis(), queuedRecords));
+                && !hasTokens()
+                && (awaitsTurn(likelyRecords) || !backlog.hasRoomSoon(scheduler.monotonicMillis(), queuedRecords));
     }
 
     void stamped(long epoch, int records) {
@@ -171,8 +168,6 @@ final class LaneGate {
                     controller.unseenPerS(usualPerS, throughput.meanPerS(), trustedPerS));
             allowance.take(scheduler.monotonicMillis(), records, perS);
         }
-        double largePerS = controller.largePerS(usualPerS, throughput.meanPerS());
-        largeOnes.take(scheduler.monotonicMillis(), records, largePerS);
     }
 
     /** @param bytes all that was in flight once the record was appended, and so was confirmed while it waited */
@@ -204,9 +199,6 @@ final class LaneGate {
             allowance.fill();
         }
         observedState = controller.state();
-        if (backlog.hasRoom(nowMillis)) {
-            largeOnes.fill();
-        }
         turns.observe(nowMillis);
         reserve.observe(watermark);
         wakeFirst();
@@ -225,26 +217,19 @@ final class LaneGate {
     }
 
     private boolean countingHasRoom(int records) {
-        return (backlog.hasRoom(scheduler.monotonicMillis()) && !awaitsTurn(records)) || hasTokens(records);
+        return (backlog.hasRoom(scheduler.monotonicMillis()) && !awaitsTurn(records)) || hasTokens();
     }
 
-    private boolean awaitsTurn(int records) {
+    private boolean awaitsTurn(long records) {
         return controller.isRefusing() && turns.keepOut(records);
     }
 
     /** While an outage is in doubt, a lane that was not overloaded still takes a batch now and then. */
-    private boolean hasTokens(long records) {
+    private boolean hasTokens() {
         long nowMillis = scheduler.monotonicMillis();
-        if (isLarge(records) && !largeOnes.hasTokens(nowMillis)) {
-            return false;
-        }
         return controller.hasAllowance()
                 ? allowance.hasTokens(nowMillis)
                 : controller.doubtsAnOutage() && !wasOverloaded && nowMillis - stampedMillis >= tuning.periodMillis;
-    }
-
-    private boolean isLarge(long records) {
-        return records > tuning.minBacklogRecords;
     }
 
     /** Coarse stamps leave epochs unused, which a lane whose share is small cannot afford. */

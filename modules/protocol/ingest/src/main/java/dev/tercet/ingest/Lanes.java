@@ -11,6 +11,7 @@ import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Feeds;
 import dev.tercet.log.Loss;
 import dev.tercet.log.ReplicatedLog;
+import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Regions;
@@ -52,6 +53,7 @@ public final class Lanes implements Ingest {
     private final BatchRouter router;
     private final BatchLookup lookup;
     private final BatchListing listing;
+    private final CostLimit costLimit;
     private final CostGate costs;
     private Function<List<Long>, Map<Long, Long>> contacts = _ -> Map.of();
     private ErasureLister erasureLister = (_, _, _) -> {};
@@ -98,12 +100,12 @@ public final class Lanes implements Ingest {
         lookup = new BatchLookup(platform, state, peers, crossSite, leadership, inherited);
         listing = new BatchListing(platform, membership, inherited);
         String site = state.record().topology().sites().get(state.site()).name();
-        CostLimit limit = new CostLimit(
+        costLimit = new CostLimit(
                 platform,
                 state.record().layout().parts(),
                 subscribers -> contacts.apply(subscribers),
                 batch -> stampOf(site, Objects.requireNonNull(batch.producer()), batch.sequence()));
-        costs = new CostGate(platform, state, peers, crossSite, health, limit);
+        costs = new CostGate(platform, state, peers, crossSite, health, costLimit);
         membership.reporter().lanes(leadership::reports);
         membership.reporter().laneWaits(leadership::waits);
     }
@@ -111,6 +113,11 @@ public final class Lanes implements Ingest {
     /** Says how many contacts subscribers have, for judging what a batch costs. */
     public void weighWith(Function<List<Long>, Map<Long, Long>> source) {
         contacts = source;
+    }
+
+    /** Says which edges the graph has among ascending numbers. It is asked only before a batch is called too costly. */
+    public void findEdgesWith(Function<long[], Edges> source) {
+        costLimit.findEdgesWith(source);
     }
 
     /** Says how many bytes the disks can spare for each lane. It is asked only about a lane that is at its limit. */

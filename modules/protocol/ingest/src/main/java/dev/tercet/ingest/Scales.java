@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -30,6 +31,9 @@ final class Scales {
         long lastPartner;
         boolean isBusy;
     }
+
+    /** @param steps if every distinct edge is new */
+    record Estimate(BatchSample sample, long steps) {}
 
     private record Answer(long contacts, long atMillis) {}
 
@@ -58,7 +62,7 @@ final class Scales {
     }
 
     /** Ingest goes on while the tallies are silent, so the batch is then judged by what is known already. */
-    long steps(Ingest.Batch batch, Deadline deadline) {
+    Estimate estimate(Ingest.Batch batch, Deadline deadline) {
         Edges records = batch.records();
         String producer = Objects.requireNonNullElse(batch.producer(), "");
         long seed = scheduler.monotonicMillis() ^ ++batches << Integer.SIZE;
@@ -77,7 +81,12 @@ final class Scales {
         unweighed += weight.unweighedEdges;
         keepNewest(seen, tuning.seenSubscribers);
         keepNewest(trustedUntilMillis, tuning.seenSubscribers);
-        return weight.steps;
+        return new Estimate(sample, weight.steps);
+    }
+
+    /** The steps that are left if the graph has these edges already. */
+    long stepsWithout(Set<Pair> old, BatchSample sample) {
+        return sample.steps(this::contacts, tuning.maxEdgeSteps, old);
     }
 
     private BatchSample sampleElsewhere(Edges records, long seed, Deadline deadline) {
@@ -104,7 +113,7 @@ final class Scales {
     }
 
     private Weight weigh(BatchSample sample) {
-        long steps = sample.steps(this::contacts, tuning.maxEdgeSteps);
+        long steps = stepsWithout(Set.of(), sample);
         return new Weight(steps, steps > sample.records() * tuning.costlyRecordSteps, unweighedEdges(sample));
     }
 
@@ -186,7 +195,7 @@ final class Scales {
         }
     }
 
-    private static Stream<Long> ends(BatchSample sample) {
+    static Stream<Long> ends(BatchSample sample) {
         return sample.edges().stream().flatMap(edge -> Stream.of(edge.low(), edge.high()));
     }
 

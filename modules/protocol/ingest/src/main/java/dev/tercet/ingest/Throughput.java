@@ -45,11 +45,12 @@ final class Throughput {
         this.averageMillis = averageMillis;
     }
 
-    void hear(LaneId id, LaneReport report) {
+    /** Returns whether the lane has saved more since its last report. */
+    boolean hear(LaneId id, LaneReport report) {
         Rate rate = lanes.computeIfAbsent(id, _ -> new Rate(report));
         long more = report.records() - (report.term() == rate.heard.term() ? rate.heard.records() : 0);
         if (report.term() < rate.heard.term() || more < 0) {
-            return;
+            return false;
         }
         rate.heard = report;
         if (more > 0) {
@@ -59,6 +60,7 @@ final class Throughput {
             rate.saved += more;
             rate.aboveWatermark.add(new Saved(report.sealed(), rate.saved));
         }
+        return more > 0;
     }
 
     /** @param typical false during and after a fault, when T's speed says nothing about the usual rate */
@@ -91,6 +93,13 @@ final class Throughput {
     long roomWithin(LaneId id, long millis) {
         Rate rate = lanes.get(id);
         return rate == null ? 0 : (long) rate.roomWithin(millis);
+    }
+
+    /** The records of all lanes that T has yet to pass. */
+    long held() {
+        return lanes.values().stream()
+                .mapToLong(rate -> rate.saved - rate.passed)
+                .sum();
     }
 
     double meanPerS() {

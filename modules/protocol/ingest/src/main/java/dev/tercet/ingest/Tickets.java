@@ -1,25 +1,34 @@
 package dev.tercet.ingest;
 
+import static dev.tercet.ingest.CostlyBacklog.NO_TICKET;
+
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CrossSiteCalls;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
 import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.tuning.IngestTuning;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rations one kind of batch in the whole cluster. The first live node by name keeps the {@link CostlyBacklog}, and the
  * others ask it for tickets. Nodes that disagree about who that is only let in more.
  */
 final class Tickets {
-    record Request(long steps, long waitMillis) {}
+    /** @param site of the asking node. Earlier builds neither send nor read it */
+    record Request(long steps, long waitMillis, @Nullable Integer site) {}
 
     /** @param stamp 0 if the batch was refused after all */
     record Outcome(long ticket, long stamp) {}
@@ -28,6 +37,7 @@ final class Tickets {
 
     private final Rpc<Request, Long> issuing;
     private final Rpc<Outcome, Boolean> settling;
+    private final int sharedFromFormat;
     private final Platform platform;
     private final IngestTuning tuning;
     private final ClusterState state;
@@ -36,6 +46,7 @@ final class Tickets {
     private final ClusterHealth health;
     private final CostlyBacklog backlog;
 
+    /** @param sharedFromFormat until this is final, each node keeps a backlog of its own */
     Tickets(
             Platform platform,
             ClusterState state,
@@ -43,9 +54,11 @@ final class Tickets {
             CrossSiteCalls calls,
             ClusterHealth health,
             String kind,
+            int sharedFromFormat,
             CostlyBacklog backlog) {
         this.issuing = new Rpc<>(kind + "-ticket", Request.class, Long.class);
         this.settling = new Rpc<>(kind + "-settle", Outcome.class, Boolean.class);
+        this.sharedFromFormat = sharedFromFormat;
         this.platform = platform;
         this.tuning = platform.tuning().ingest();
         this.state = state;
@@ -60,16 +73,14 @@ final class Tickets {
         network.serve(settling, this::settle);
     }
 
-    /** To be called several times a second. While the limit is lifted, no batch waits. */
-    void refresh(boolean isLifted) {
-        backlog.setLifted(isLifted);
-        backlog.observe(health.counted.stamp(), health.controller.isStalledByAFault());
-    }
-
-    /** Saves a batch in the given way. Returns nothing, and has saved nothing, if it got no ticket by the deadline. */
-    Optional<Ingest.Receipt> save(long steps, Deadline deadline, Supplier<Ingest.Receipt> save) {
-        Ticket ticket = awaitTicket(steps, deadline.minus(tuning.confirmMillis));
-        return ticket.number == CostlyBacklog.NO_TICKET ? Optional.empty() : Optional.of(saveWith(ticket, save));
+    /**
+     * Saves a batch in the given way. Returns nothing, and has saved nothing, if it got no ticket by the deadline.
+     *
+     * @param mayPassOver whether it may turn to another keeper if the first is slow to reply
+     */
+    Optional<Ingest.Receipt> save(long steps, boolean mayPassOver, Deadline deadline, Supplier<Ingest.Receipt> save) {
+        Ticket ticket = awaitTicket(steps, mayPassOver, deadline.minus(tuning.lastAttemptMillis));
+        return ticket.number == NO_TICKET ? Optional.empty() : Optional.of(saveWith(ticket, save));
     }
 
     private Ingest.Receipt saveWith(Ticket ticket, Supplier<Ingest.Receipt> save) {
@@ -85,23 +96,53 @@ final class Tickets {
         }
     }
 
-    /** If the keeper does not reply, this node goes by its own backlog. */
-    private Ticket awaitTicket(long steps, Deadline deadline) {
-        String keeper = peers.liveReports().stream()
+    /**
+     * A site's loss is known only after longer than a batch can wait. So a first request asks for an answer at once, and
+     * if none comes, the batch turns to the first node of another site.
+     */
+    private Ticket awaitTicket(long steps, boolean mayPassOver, Deadline deadline) {
+        String first = keeperOutside(List.of());
+        long patienceMillis = Math.min(tuning.roomCheckMillis, deadline.remainingMillis() + tuning.lastAttemptMillis);
+        OptionalLong number = ask(first, steps, 0, patienceMillis);
+        String keeper = number.isPresent() ? first : keeperOutside(mayPassOver ? nodesBeside(first) : List.of());
+        if (number.orElse(NO_TICKET) == NO_TICKET && deadline.remainingMillis() > 0) {
+            long waitMillis = deadline.remainingMillis();
+            number = ask(keeper, steps, waitMillis, waitMillis + tuning.lastAttemptMillis);
+        }
+        return new Ticket(keeper, number.orElse(NO_TICKET));
+    }
+
+    /** Returns nothing if the keeper does not reply. */
+    private OptionalLong ask(String keeper, long steps, long waitMillis, long timeoutMillis) {
+        Request request = new Request(steps, waitMillis, state.site());
+        try {
+            return OptionalLong.of(
+                    keeper.equals(state.self())
+                            ? issue(request)
+                            : platform.scheduler().await(calls.call(keeper, issuing, request, timeoutMillis)));
+        } catch (TercetException silent) {
+            return OptionalLong.empty();
+        }
+    }
+
+    private List<String> nodesBeside(String node) {
+        Topology topology = state.record().topology();
+        return IntStream.range(0, topology.sites().size())
+                .mapToObj(topology::nodeNames)
+                .filter(nodes -> nodes.contains(node))
+                .findAny()
+                .orElse(List.of(node));
+    }
+
+    private String keeperOutside(List<String> passedOver) {
+        if (state.record().format() < sharedFromFormat) {
+            return state.self();
+        }
+        return peers.liveReports().stream()
                 .map(Report::node)
+                .filter(node -> !passedOver.contains(node))
                 .min(Comparator.naturalOrder())
                 .orElse(state.self());
-        if (!keeper.equals(state.self())) {
-            Request request = new Request(steps, deadline.remainingMillis());
-            try {
-                long timeoutMillis = request.waitMillis + tuning.lastAttemptMillis;
-                return new Ticket(
-                        keeper, platform.scheduler().await(calls.call(keeper, issuing, request, timeoutMillis)));
-            } catch (TercetException silent) {
-                // It may have died, and ingest must go on.
-            }
-        }
-        return new Ticket(state.self(), issue(new Request(steps, deadline.remainingMillis())));
     }
 
     /** A ticket that is never settled lapses once T has passed the latest stamp that its batch can have. */
@@ -116,7 +157,8 @@ final class Tickets {
 
     private long issue(Request request) {
         long nowMillis = state.watermarkMillis() + health.lagMillis();
-        return backlog.awaitTicket(request.steps, nowMillis + tuning.replyMillis, request.waitMillis);
+        return backlog.awaitTicket(
+                Objects.requireNonNullElse(request.site, -1), request.steps, nowMillis, request.waitMillis);
     }
 
     private boolean settle(Outcome outcome) {

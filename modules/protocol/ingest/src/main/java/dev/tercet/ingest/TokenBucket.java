@@ -22,7 +22,7 @@ final class TokenBucket {
         emptyUntilMillis = Double.NEGATIVE_INFINITY;
     }
 
-    void take(long nowMillis, int records, double perS) {
+    void take(long nowMillis, long records, double perS) {
         double costMillis = records == 0 ? 0 : 1_000.0 * records / perS;
         emptyUntilMillis =
                 Math.min(Math.max(emptyUntilMillis, nowMillis - burstMillis) + costMillis, nowMillis + maxDebtMillis);

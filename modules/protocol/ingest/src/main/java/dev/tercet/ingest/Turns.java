@@ -39,7 +39,7 @@ final class Turns {
     }
 
     /** Whether such a batch needs a turn, and it is not this lane's. */
-    boolean keepOut(int records) {
+    boolean keepOut(long records) {
         return !isOurs && records > largeRecords;
     }
 }

@@ -130,9 +130,8 @@ class AdmissionTest {
         }
     }
 
-    /** Few seeds show the bug, and the test ends at the first that does. */
+    /** Only a few timings in a hundred are unlucky. */
     @Test
-    @KnownBug(page = "refusals-as-an-outage-begins", failsWith = "the outcomes as the outage begins")
     void norWithAnyOtherTimingOfTheOutage() {
         for (int seed = 1; seed <= 150; seed++) {
             try (Cluster cluster = new Cluster(seed, Topologies.of(3, 2))) {
@@ -352,10 +351,9 @@ class AdmissionTest {
 
     /** Even and odd sequences go to different lanes, of which only one has got a batch in. */
     @Test
-    @KnownBug(page = "slow-batch-in-every-lane", failsWith = "the room for another large batch")
     void inAFloodOfLargeBatchesEveryLaneRefusesThemUnread() {
         try (Cluster cluster = new Cluster(13, Topologies.of(3, 2))) {
-            // A start counts as a fault, during which no ticket is needed.
+            // A start counts as a fault, during which more tickets are issued.
             cluster.world.runFor(10_000);
             cluster.millisPerBatch = 20_000;
             new Senders(cluster, 20_000, 1).offer(10, "a-1", 10, "a-2", 10);

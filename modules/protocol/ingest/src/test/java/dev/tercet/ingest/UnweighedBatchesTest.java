@@ -3,11 +3,18 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches that get in before anything has measured what they cost. */
 class UnweighedBatchesTest {
@@ -74,6 +81,111 @@ class UnweighedBatchesTest {
             cluster.world.runFor(20_000 - slowestMillis);
         }
         assertThat(slowestMillis).as("the longest wait of the last flush").isLessThan(1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"24, 10001", "12, 100000"})
+    void anIdleClusterTakesAFirstFlushOfCheapLargeBatches(int batches, int records) {
+        Topology near = Topologies.of(3, 1, Settings.DEFAULT.withEpochs(250, 2));
+        List<Topology.Link> links = near.links().stream()
+                .map(link -> new Topology.Link(link.between(), 300, 1_000))
+                .toList();
+        try (Cluster distant = new Cluster(1, new Topology(near.sites(), links, near.settings()))) {
+            distant.world.runFor(40_000);
+            distant.millisPerBatch = 1_000 / batches;
+            Senders senders = new Senders(distant, records, 1);
+            for (int batch = 0; batch < batches; batch++) {
+                senders.send(distant.world.machines().get(batch % 3).name());
+            }
+            distant.world.runFor(6_000);
+            assertThat(senders.refused()).isZero();
+        }
+    }
+
+    @Test
+    void oneSmallerBatchDoesNotMakeTheClusterForgetItsSpeed() {
+        cluster.millisPerBatch = 500;
+        Senders senders = new Senders(cluster, 500_000, 1);
+        senders.send("a-1");
+        cluster.world.runFor(10_000);
+        new Senders(cluster, 60_000, 1, 100).send("a-1");
+        cluster.world.runFor(20_000);
+
+        cluster.world.machines().forEach(machine -> senders.send(machine.name()));
+        cluster.world.runFor(700);
+        assertThat(senders.saved("a-1") + senders.saved("b-1") + senders.saved("c-1"))
+                .isEqualTo(4);
+    }
+
+    @Test
+    void aResendDoesNotMakeSlowBatchesSeemFast() {
+        cluster.millisPerBatch = 6_000;
+        for (int attempt = 0; attempt < 2; attempt++) {
+            cluster.world.runFor(15_000);
+            new Senders(cluster, 500_000, 1).send("a-1");
+        }
+        cluster.world.runFor(15_000);
+        new Senders(cluster, 500_000, 1, 100).offer(2, "a-1", 4, "b-1", 2);
+        cluster.world.runFor(30_000);
+        assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
+    }
+
+    /** The first of these keeps the tickets. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a-1", "c-2"})
+    void slowBatchesThatComeDuringAFailoverLeaveTFresh(String lost) {
+        try (Cluster pairs = new Cluster(2, Topologies.of(3, 2))) {
+            pairs.world.runFor(10_000);
+            pairs.millisPerBatch = 5_000;
+            pairs.world.machine(lost).losePower();
+            new Senders(pairs, 100_000, 1).offer(40, "b-1", 4, "c-1", 2);
+            assertThat(pairs.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
+        }
+    }
+
+    @Test
+    void cheapLargeBatchesGoOnWhenTheSiteThatKeepsTheTicketsIsLost() {
+        cluster.world.runFor(10_000);
+        cluster.world.cutSite(0);
+        Senders senders = new Senders(cluster, 20_000, 1);
+        senders.offer(15, "b-1", 1, "c-1", 1);
+        assertThat(senders.refused()).isZero();
+    }
+
+    /** Starved nodes look dead, so the tickets get a keeper that knows nothing of the first batch. */
+    @Test
+    void aBatchThatHasMadeTStaleIsNotFollowedByAnother() {
+        try (Cluster pairs = new Cluster(2, Topologies.of(3, 2))) {
+            pairs.world.runFor(10_000);
+            pairs.millisPerBatch = 50_000;
+            Senders senders = new Senders(pairs, 200_000, 1);
+            senders.offer(10, "b-1", 1, "c-1", 1);
+            pairs.world.machine("a-1").losePower();
+            senders.offer(35, "b-1", 1, "c-1", 1);
+            assertThat(senders.saved("b-1") + senders.saved("c-1")).isZero();
+        }
+    }
+
+    @Test
+    @KnownBug(page = "slow-batch-in-every-lane", failsWith = "the age of T")
+    void aSingleBatchThatTakesTooLongLeavesTFresh() {
+        cluster.millisPerBatch = 20_000;
+        new Senders(cluster, Ingest.MAX_RECORDS, 1).send("a-1");
+        cluster.world.runFor(30_000);
+        assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
+    @KnownBug(page = "large-batches-as-an-outage-begins", failsWith = "the batches that each site saved in 15 s")
+    void sitesThatGetOnlySlowBatchesAllGoOnAcknowledging() {
+        cluster.millisPerBatch = 12_000;
+        Senders senders = new Senders(cluster, 200_000, 1);
+        for (int round = 0; round < 3; round++) {
+            senders.offer(15, "a-1", 1, "b-1", 1);
+            assertThat(List.of(senders.saved("a-1"), senders.saved("b-1")))
+                    .as("the batches that each site saved in 15 s")
+                    .doesNotContain(0);
+        }
     }
 
     @Test

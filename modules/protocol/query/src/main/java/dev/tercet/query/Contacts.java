@@ -74,6 +74,18 @@ public final class Contacts {
         return edges;
     }
 
+    /** The edges among a few hundred ascending numbers. */
+    public Edges among(long[] numbers, long epoch) {
+        Edges edges = new Edges(0);
+        fanOut.each(
+                        IntStream.range(0, state.record().layout().duties())
+                                .boxed()
+                                .toList(),
+                        duty -> graphs.edges(new GraphCalls.ListEdges(duty, epoch, epoch, numbers)))
+                .forEach(list -> list.edges().forEach(edge -> edges.add(edge.low(), edge.high())));
+        return edges;
+    }
+
     /** The {@link Dates} of the edges with these ends, which have yet to fade. One that is not there has none. */
     public int[] datesOf(Edges edges, long epoch) {
         watermarks.requireAgreement();

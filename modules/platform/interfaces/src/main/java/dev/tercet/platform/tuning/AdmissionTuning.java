@@ -44,6 +44,12 @@ public final class AdmissionTuning extends DerivedSection {
     /** That of large batches is kept for longer, since producers often send theirs together, once in a while. */
     public final long largeIdleMillis = 300_000;
 
+    /** All large batches together may hold this much counting time, unless there is only one. */
+    public final long largeBacklogMillis = 2 * deadlines.lateMillis;
+
+    /** However slow counting seems, an outage lets in a large batch this often, so that ingest goes on. */
+    public final long largeTrickleMillis = deadlines.freshMillis - deadlines.lateMillis;
+
     /** The controller's one period: how long it remembers a refusal or a rate, and how often it checks T's progress. */
     public final long periodMillis = deadlines.freshMillis / 3;
 
