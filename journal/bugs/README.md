@@ -216,6 +216,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
 - [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md) (**open**)
+- [A costly batch can escape the sample that should refuse it](costly-batch-escapes-the-sample.md) (**open**)
 - [An idle cluster refused large batches that came together](idle-cluster-refused-large-batches.md)
 - [A resent large batch made counting seem fast](resend-was-timed-as-counted.md)
 - [A node that returns does not catch up while rewrites limit the cluster](slow-recovery-beyond-memory.md) (**open**)

@@ -9,4 +9,7 @@ A lane took 40 Mbit/s in batches of 100 kB, and all its site's links fell to 1 M
 **Still open.** We tried withdrawing small batches too, once 192 kB were in flight, [as is done with large ones](uplink-that-has-just-narrowed.md). In this case T then became 24 to 30 s old.
 Bytes that have been sent stay in the link's queue, and a withdrawn batch is sent again on top of them.
 
+We also measured what a quicker gate could do, by stopping the test's load at a set time after the links had narrowed. T's worst age was 8.5 s if it stopped after one round trip of 40 ms, and 21.7 s after two.
+So a lane would have to stop whenever one confirmation is a round trip late, and between more distant sites even that would be too late.
+
 **Test.** `NarrowUplinkTest.aLinkThatNarrowsToAnEightiethOfItsTrafficLeavesTFresh` is expected to fail.

@@ -10,6 +10,7 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +187,21 @@ class UnweighedBatchesTest {
                     .as("the batches that each site saved in 15 s")
                     .doesNotContain(0);
         }
+    }
+
+    /** No subscriber is in two records, so none looks busy, though each has 30,000 contacts. */
+    @Test
+    @KnownBug(page = "costly-batch-escapes-the-sample", failsWith = "the age of T")
+    void aBatchThatPairsOffManyHubsLeavesTFresh() {
+        cluster.millisPerEdge = 2;
+        cluster.nodes
+                .get("a-1")
+                .lanes()
+                .weighWith(numbers -> numbers.stream().collect(Collectors.toMap(number -> number, _ -> 30_000L)));
+        Edges pairs = Edges.wrap(LongStream.rangeClosed(1, 40_000).toArray());
+        var _ = cluster.send("a-1", new Ingest.Batch(null, 0, pairs));
+        cluster.world.runFor(30_000);
+        assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
     }
 
     @Test
