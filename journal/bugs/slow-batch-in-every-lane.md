@@ -14,7 +14,8 @@ Three real nodes on three cores were then flooded with batches of 500,000 record
 At first no ticket was needed during a fault, while T caught up, or at a node that was refusing. That left most of the bug. After a retirement T became stale again with 11 seeds of 12, and a flood during one node's failover made it 30 s old.
 On real processes, six nodes on four cores got 24 batches of a million records at once. Starved nodes looked dead, which counted as a fault, so more were acknowledged while T was 16 to 38 s old.
 
-Now a large batch always needs a ticket, and all of them together may hold 6 s of counting. Sites take turns. A fault changes this in three ways (`CostGate`):
+Now a large batch always needs a ticket, and all of them together may hold 6 s of counting. Sites take turns. A ticket ends only when T is one epoch past its batch, since a leader logs an epoch after it has offered the credits. Without that, slow batches were timed as quick, and T was stale again with 4 of 20 further seeds. Now it is with none.
+ A fault changes this in three ways (`CostGate`):
 
 - While a fault is only suspected, a batch of up to 20,000 records gets its ticket at once. A lane could take that much in smaller batches anyway.
 - In an outage and while T catches up, tickets are also issued [at the rate that can be counted](large-batches-as-an-outage-begins.md).

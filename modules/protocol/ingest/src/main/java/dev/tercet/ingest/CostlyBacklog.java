@@ -136,7 +136,8 @@ final class CostlyBacklog {
         for (Iterator<Ticket> all = tickets.values().iterator(); all.hasNext(); ) {
             Ticket ticket = all.next();
             long tookMillis = Math.max(tuning.minMeasureMillis, nowMillis - ticket.issuedMillis);
-            if (ticket.stamp <= watermark) {
+            // A leader logs an epoch after it has offered the credits, so that work shows only in T's next step.
+            if (ticket.stamp < watermark) {
                 measure(ticket, tookMillis);
             } else if (!relief.lapses || tookMillis < tuning.costlyBacklogMillis) {
                 continue;
