@@ -286,6 +286,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Alerts and questions
 
+- [First calls that are loaded after later ones raise no alert](first-calls-that-come-last-raise-nothing.md) (**open**)
 - [A node that had been paused said that the past was gone](late-rules-were-called-gone.md)
 - [Evidence gave the arrival of a record as the time of the call](arrival-shown-as-first-call.md)
 - [A loader that restarted hid other producers' rings](backfill-hid-rings.md)
@@ -304,6 +305,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A listing could show a triangle that closed after its watermark](listing-across-twins.md)
 - [A hub's listing crawled while T was frozen](listing-at-a-frozen-t.md)
 - [One node that had lost the other sites stopped all alerts](lonely-node-stopped-alerts.md)
+- [Rings that formed early in a long outage raised no alert](long-outage-lost-alerts.md)
 - [Fifty look-ups of the past froze T](look-ups-froze-t.md)
 - [The remedy for a lost page of alerts gave up edges](lost-page-had-a-harmful-remedy.md)
 - [A closed alert stayed closed when its ring merged with another](merged-ring-stayed-closed.md)
@@ -321,6 +323,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Surges named an erased number for up to 15 minutes](surges-name-an-erased-number.md)
 - [T went backward in the list of alerts, and in a new watch](t-went-back-in-alerts.md)
 - [Questions got `site_unreachable` while all sites were up](unreachable-while-all-were-up.md)
+- [A verdict went on covering a ring that had grown](verdict-covered-a-ring-that-no-longer-stood-out.md)
 - [A verdict spread to numbers that no analyst had seen](verdict-spread-to-others.md)
 - [One ring raised several alerts](one-ring-raised-several-alerts.md)
 - [A watched number closed thirty triangles and raised nothing](watched-number-raised-nothing.md)

@@ -67,11 +67,7 @@ final class Detector {
         int unknownS = Math.clamp((stamp - inflow.knownThrough()) / 1000, 1, tuning.lookBackS);
         inflow.add(graph.growth(stamp, unknownS), graph.retentionS(), stamp - 2_000L * tuning.lookBackS);
         long windowStart = stamp - windowS * 1000L;
-        long since = Math.min(windowStart, inflow.reachOf(tuning.lookBackEdges, oldest));
-        Set<Long> leftOut = new HashSet<>(lists.numbers(ListName.ALLOW));
-        lists.erasures().stream()
-                .filter(erasure -> erasure.stamp() > stamp)
-                .forEach(erasure -> leftOut.add(erasure.number()));
+        Set<Long> leftOut = leftOut(stamp, lists);
         Set<Long> watched = lists.numbers(ListName.WATCH);
 
         wasCutShort = false;
@@ -96,7 +92,7 @@ final class Detector {
                 .toList();
         wasCutShort = clues.isFull();
         Neighbourhood neighbourhood = new Neighbourhood(leftOut);
-        Function<Neighbourhood, Reading> readingOf = into -> new Reading(graph, tuning, offload, into, stamp, since);
+        Function<Neighbourhood, Reading> readingOf = readingAt(stamp, oldest);
         Reading reading = readingOf.apply(neighbourhood);
         List<Answers.Subscriber> closers = suspects.stream()
                 .filter(one -> watched.contains(one.subscriber()))
@@ -134,6 +130,24 @@ final class Detector {
         searched = seeds;
         searchedAt = stamp;
         return Stream.concat(rings.stream(), passed.stream()).toList();
+    }
+
+    /** For the window that has just been {@link #scan scanned}. */
+    Joiners joiners(long stamp, long oldest, Lists lists) {
+        return new Joiners(graph, offload, readingAt(stamp, oldest), leftOut(stamp, lists), stamp, windowS);
+    }
+
+    private Function<Neighbourhood, Reading> readingAt(long stamp, long oldest) {
+        long since = Math.min(stamp - windowS * 1000L, inflow.reachOf(tuning.lookBackEdges, oldest));
+        return into -> new Reading(graph, tuning, offload, into, stamp, since);
+    }
+
+    private static Set<Long> leftOut(long stamp, Lists lists) {
+        Set<Long> numbers = new HashSet<>(lists.numbers(ListName.ALLOW));
+        lists.erasures().stream()
+                .filter(erasure -> erasure.stamp() > stamp)
+                .forEach(erasure -> numbers.add(erasure.number()));
+        return numbers;
     }
 
     /** Whether the last scan left out suspects or edges, because they cost too much. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ final class Scanner {
     private final Platform platform;
     private final Scheduler scheduler;
     private final AlertTuning tuning;
+    private final Membership membership;
     private final ClusterState state;
     private final Timetable timetable;
     private final Graph graph;
@@ -49,6 +51,7 @@ final class Scanner {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().alerts();
+        this.membership = membership;
         this.state = membership.state();
         this.timetable = Timetable.of(tuning, historyMillis());
         this.graph = graph;
@@ -64,17 +67,26 @@ final class Scanner {
             // A node that is no longer in charge drops the edges that it meant to look at again, since it would miss
             // erasures.
             Detector detector = new Detector(graph, tuning, timetable.windowS(), scheduler::offload, Double.MAX_VALUE);
+            LateScans late = new LateScans(platform, membership, timetable);
             while (isInCharge.getAsBoolean()) {
                 try {
                     if (state.changed().await(this::isDue, timetable.stepMillis())) {
-                        scanNext(detector);
+                        scanNext(detector, late);
+                    } else {
+                        late.note(scannedThrough, newest());
                     }
                 } catch (TercetException e) {
                     LOG.debug("A scan for rings failed: {}", e.getMessage());
                     platform.counters().increment(Counter.ALERT_SCAN_RETRIES);
                     costlyFailures += e.code() == ErrorCode.TOO_COSTLY ? 1 : 0;
+                    if (e.code() == ErrorCode.HISTORY_GONE) {
+                        late.giveUp();
+                    }
                     scheduler.sleep(timetable.stepMillis());
-                    expireWithoutAScan(detector);
+                    late.note(scannedThrough, newest());
+                    if (!late.mayGoOn()) {
+                        expireWithoutAScan(detector);
+                    }
                 }
             }
         }
@@ -151,21 +163,23 @@ final class Scanner {
                 * timetable.stepMillis();
     }
 
-    private void scanNext(Detector detector) {
+    private void scanNext(Detector detector, LateScans late) {
         learn(position.read().value());
         if (!isDue()) {
             return;
         }
-        long stamp = nextStamp();
+        late.note(scannedThrough, newest());
+        long stamp = nextStamp(late);
         long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
-        List<Ring> rings =
-                detector.scan(scannedThrough, stamp, oldest, store.index().lists());
+        Index index = store.index();
+        List<Ring> rings = detector.scan(scannedThrough, stamp, oldest, index.lists());
+        List<Ring> joined = detector.joiners(stamp, oldest, index.lists()).of(closedLately(index, stamp), rings);
         if (detector.wasCutShort()) {
             LOG.debug("The scan for rings at {} left out what cost too much", stamp);
             platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);
         }
         // One change of the store must be small enough to be copied in time.
-        rings.stream()
+        Stream.concat(rings.stream(), joined.stream())
                 .gather(Gatherers.windowFixed(tuning.ringsPerChange))
                 .forEach(some -> lifecycle.raise(some, stamp));
         learn(position.change(old -> new Position(Math.max(old.scannedThrough, stamp), old.standIn)));
@@ -173,14 +187,25 @@ final class Scanner {
         lifecycle.expire(state.watermarkMillis(), scannedThrough);
     }
 
+    private List<Summary> closedLately(Index index, long stamp) {
+        return index.ranked().stream()
+                .filter(alert ->
+                        alert.isClosed() && alert.partOf() == null && alert.updated() >= stamp - tuning.quietMillis)
+                .toList();
+    }
+
     /** Scans that have fallen behind stop overlapping, which doubles their speed. */
-    private long nextStamp() {
+    private long nextStamp(LateScans late) {
         long newest = newest();
         if (scannedThrough == 0) {
             return newest;
         }
         long next = Math.min(newest, scannedThrough + timetable.windowS() * 1000L);
         long oldest = newest - timetable.wayBackMillis();
+        if (next < oldest && late.mayGoOn()) {
+            // A scan from before an erasure that the store has forgotten could bring its number back.
+            oldest = Math.min(oldest, store.index().manifest().value().erasedThrough());
+        }
         if (graph.isLongAgo(next)) {
             // Each run of failures halves the way back.
             long wayBack = (newest - next) >> Math.min(costlyFailures / tuning.costlyAttempts, Integer.SIZE);

@@ -386,6 +386,78 @@ class AlertsTest {
     }
 
     @Test
+    void aRingThatFormsEarlyInAnOutageLongerThanTheHistoryIsRaised() {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
+        start(3);
+        world.runFor(SCANNED_MILLIS);
+        world.cutSite(2);
+        world.runFor(10_000);
+        save(clique(ring(0, 7)));
+        world.runFor(300_000);
+
+        world.heal();
+        world.runFor(60_000);
+
+        assertThat(list("b-2")).extracting(Alerts.Alert::members).containsExactly(ring(0, 7));
+    }
+
+    @Test
+    void aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut() {
+        start(20);
+        raise(0);
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
+        List<Long> members = ring(0, 8);
+        List<Long> couples = ring(1, 6);
+        Edges calls = clique(ring(0, 9));
+        for (int i = 0; i < couples.size(); i++) {
+            calls.addAll(star(couples.get(i), List.of(couples.get(i ^ 1), members.get(i), members.get(i + 1))));
+        }
+
+        save(calls);
+        world.runFor(SCANNED_MILLIS);
+
+        Alerts.Alert alert = ask("c-1", alerts -> alerts.get(1)).alert();
+        assertThat(alert.state()).isEqualTo(State.NEW);
+        assertThat(alert.members()).isEqualTo(ring(0, 9));
+    }
+
+    @Test
+    void thoseWhoJoinAFullRingWithAVerdictGetAnAlert() {
+        start(20);
+        List<Long> all = LongStream.range(1_000_000_000, 1_000_000_130).boxed().toList();
+        save(clique(all.subList(0, 100)));
+        world.runFor(SCANNED_MILLIS);
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
+
+        save(clique(all));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("b-2"))
+                .filteredOn(alert -> alert.state() == State.NEW)
+                .singleElement()
+                .satisfies(alert -> assertThat(alert.members()).containsAll(all.subList(100, 130)));
+    }
+
+    @Test
+    @KnownBug(page = "first-calls-that-come-last-raise-nothing", failsWith = "the alert of the first calls")
+    void firstCallsThatComeAfterLaterOnesRaiseTheirAlert() {
+        start(20);
+        long first = save(Edges.wrap(1, 2)) - 43_200_000;
+        Edges ring = clique(ring(0, 6));
+        for (int i = 0; i < ring.size(); i++) {
+            Ingest.Batch later = new Ingest.Batch(null, 0, Edges.wrap(ring.first(i), ring.second(i)));
+            world.await(send(later.withCalledAt(first + (i + 1) * 1_100_000L)));
+        }
+        world.runFor(2 * SCANNED_MILLIS);
+        assertThat(list("b-2")).isEmpty();
+
+        world.await(send(new Ingest.Batch(null, 0, ring).withCalledAt(first)));
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(list("b-2")).as("the alert of the first calls").hasSize(1);
+    }
+
+    @Test
     void aRingThatFormsWhileASiteIsAwayIsRaisedWhenItReturns() {
         start(3);
         world.cutSite(0);

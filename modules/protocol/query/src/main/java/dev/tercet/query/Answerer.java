@@ -77,7 +77,14 @@ public final class Answerer implements Answers {
     public Subscribers subscribers(List<Long> numbers, Moment moment) {
         requireWithin("the number of subscribers", numbers.size(), 0, MAX_SUBSCRIBERS);
         numbers.forEach(number -> requireWithin("a subscriber", number, 1, Numbers.MAX));
+        requireHistory(moment);
         return freshness.lookUp(moment, () -> manySubscribers(numbers, moment), Subscribers::watermark);
+    }
+
+    private void requireHistory(Moment moment) {
+        if (moment.at() != null) {
+            watermarks.requireHistory(moment.at());
+        }
     }
 
     /** By subscriber, at the latest T that this site knows. */
@@ -118,7 +125,7 @@ public final class Answerer implements Answers {
                 .sum();
     }
 
-    /** Like {@link #subscribers}, without the limit that clients have. One call reads the tallies' history only once. */
+    /** Like {@link #subscribers}, without the limits that clients have. One call reads the tallies' history only once. */
     public Subscribers manySubscribers(List<Long> numbers, Moment moment) {
         Map<Integer, List<Long>> byRegion = numbers.stream()
                 .distinct()
@@ -161,10 +168,11 @@ public final class Answerer implements Answers {
     public Surges surges(int windowS, int limit, Moment moment) {
         requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
         requireWithin("limit", limit, 1, MAX_RANKED);
+        requireHistory(moment);
         return freshness.search(moment, () -> topSurges(windowS, limit, moment), Surges::watermark);
     }
 
-    /** Like {@link #surges}, without the limit that clients have. */
+    /** Like {@link #surges}, without the limits that clients have. */
     public Surges topSurges(int windowS, int limit, Moment moment) {
         long length = state.record().epochs(windowS * 1000L);
         Gather.Result<List<Rank>> result = gather.at(

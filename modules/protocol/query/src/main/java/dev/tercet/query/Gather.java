@@ -56,9 +56,6 @@ final class Gather {
                         .toList()
                 : List.of();
         Mark mark = watermarks.resolve(moment);
-        if (moment.at() != null) {
-            watermarks.requireHistory(mark.stamp());
-        }
         long index = mark.epoch() - known;
         boolean useEarly = guess && index >= 0 && index < GUESSED_EPOCHS;
         List<T> found = fanOut.each(IntStream.range(0, shares.size()).boxed().toList(), i -> {

@@ -1,0 +1,13 @@
+# A verdict went on covering a ring that had grown
+
+A closed alert stayed `benign` although a newcomer was linked to all its members. That happened if the ring was loose, if its members also called some couples, if it had 100 members, or if 25 other groups formed at that moment.
+
+**Found by** a tester, on real processes.
+
+**Cause.** Only a ring that the detector found could reopen an alert. So the grown ring had to be sudden, whole and among a scan's best suspects all over again.
+
+**Fix.** Each scan also asks which members of the last day's closed alerts have closed triangles, and reads those rings (`Joiners`). A number that has just been linked to a member, and is linked to three quarters of them, has joined. Hubs, allowed numbers and backfills do not count. If the alert has no room, the joiners get one of their own.
+
+**Tests.** `AlertsTest.aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut` and `thoseWhoJoinAFullRingWithAVerdictGetAnAlert`.
+
+**Cost.** Each scan looks up the members of those alerts, as it does the watched numbers.

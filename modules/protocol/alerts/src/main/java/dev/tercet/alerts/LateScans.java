@@ -1,0 +1,62 @@
+package dev.tercet.alerts;
+
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Membership;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+
+/**
+ * Lets the scans go back further than the history, over which T leaps at the end of a long outage. The logs are held for
+ * them as for an export. New rings wait meanwhile, so that lasts only while the scans are gaining ground.
+ */
+final class LateScans {
+    /** Scans beyond the history must cover time at least this many times as fast as it passes. */
+    private static final int LEAST_SPEED = 2;
+
+    private final Scheduler scheduler;
+    private final ClusterState state;
+    private final Network network;
+    private final Timetable timetable;
+    private final long graceMillis;
+    private long through;
+    private long giveUpMillis;
+
+    LateScans(Platform platform, Membership membership, Timetable timetable) {
+        this.scheduler = platform.scheduler();
+        this.state = membership.state();
+        this.network = membership.network();
+        this.timetable = timetable;
+        this.graceMillis = platform.tuning().alerts().lateMillis;
+        this.giveUpMillis = scheduler.monotonicMillis() + graceMillis;
+    }
+
+    /** To be called at least once in every step, also while T stands still. */
+    void note(long scannedThrough, long newest) {
+        long now = scheduler.monotonicMillis();
+        long behindMillis = newest - scannedThrough;
+        giveUpMillis = behindMillis <= timetable.wayBackMillis()
+                ? now + graceMillis
+                : Math.min(now + graceMillis, giveUpMillis + (scannedThrough - through) / LEAST_SPEED);
+        through = scannedThrough;
+        long dueMillis = behindMillis + state.watermarkStillMillis();
+        if (through > 0
+                && now < giveUpMillis
+                && dueMillis > Math.max(timetable.wayBackMillis() / 2, 2 * timetable.stepMillis())) {
+            state.exportHolds().renewEverywhere(network, neededEpoch());
+        }
+    }
+
+    boolean mayGoOn() {
+        return scheduler.monotonicMillis() < giveUpMillis && state.exportHolds().oldest() <= neededEpoch();
+    }
+
+    /** For when no replica has kept what they need. */
+    void giveUp() {
+        giveUpMillis = scheduler.monotonicMillis();
+    }
+
+    private long neededEpoch() {
+        return state.record().settings().epochAt(through - timetable.windowS() * 1000L);
+    }
+}
