@@ -20,6 +20,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.RetryingDisk;
 import dev.tercet.platform.Scrubber;
 import dev.tercet.query.Answerer;
+import dev.tercet.query.Contacts;
 import dev.tercet.reads.GraphReads;
 import dev.tercet.store.Stores;
 import dev.tercet.tally.Tallies;
@@ -83,8 +84,8 @@ public final class Engine {
         tallies.start();
         answerer = new Answerer(platform, membership);
         lanes.weighWith(answerer::contactCounts);
-        lanes.findEdgesWith(
-                numbers -> answerer.contacts().among(numbers, state.progress().watermark()));
+        Contacts contacts = answerer.contacts();
+        lanes.findEdgesWith(numbers -> contacts.among(numbers, state.progress().watermark()));
         Disks disks = new Disks(membership.peers(), platform.tuning().engine().spareDiskBytes);
         lanes.findRoomWith(new LaneRoom(state, disks, platform.tuning().admission().minFreeDiskBytes)::bytesPerLane);
         alerting = new Alerting(platform, membership, answerer);
