@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -188,15 +187,15 @@ class MembersTest {
                         .toList());
     }
 
-    @Test
-    @KnownBug(page = "slow-disk-during-a-replacement", failsWith = "the age of T")
-    void aSlowDiskLeavesTFreshWhileItsMachineIsBeingReplaced() {
+    @ParameterizedTest
+    @ValueSource(strings = {"a-1", "b-1", "c-1"})
+    void aSlowDiskLeavesTFreshWhileAMachineIsBeingReplaced(String slow) {
         try (Cluster cluster = new Cluster(5, topology.withoutNodes(List.of("a-2", "b-2", "c-2"))).startAll()) {
             cluster.fill(5);
             cluster.world.addMachine("b-2", 1).boot();
             cluster.operate(operations -> operations.replan(topology.withoutNodes(List.of("a-2", "b-1", "c-2"))));
             cluster.world.runFor(10_000);
-            cluster.world.machine("b-1").disk().slowSyncs(12_000);
+            cluster.world.machine(slow).disk().slowSyncs(12_000);
             for (int second = 0; second < 90; second++) {
                 cluster.world.runFor(1_000);
                 assertThat(cluster.world.nowMillis() - cluster.status().watermark())

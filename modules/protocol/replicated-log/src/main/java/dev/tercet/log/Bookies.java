@@ -58,13 +58,12 @@ final class Bookies {
     /**
      * One bookie here, a <i>spare</i> on a second node here if there is one, and one at another site. Any of them can
      * tell where the log ends, so a death beside a restart stops nothing. It is empty if no other site is within reach.
-     * The partner is a node that is leaving only if no other site has one that is staying.
+     * The partner is a node that is leaving only if no other site has an equally sound one that is staying.
      *
      * @param suspects nodes that may have died unnoticed, and so get no spare
      */
     Optional<List<Copy>> best(List<String> suspects) {
-        List<Partner> staying = partners(false);
-        List<Partner> partners = staying.isEmpty() ? partners(true) : staying;
+        List<Partner> partners = partners();
         return partners.stream().findFirst().map(partner -> {
             List<Copy> local = localCopies(suspects);
             List<Copy> first = standIn(local, partners).map(List::of).orElse(local);
@@ -78,7 +77,7 @@ final class Bookies {
         // A site whose disks are full does not lag. It needs an operator, and ingest is refused meanwhile.
         boolean lags = local.size() == 1
                 && failedAgain.contains(local.getFirst())
-                && !withRoom(state.site(), false).isEmpty();
+                && !withRoom(state.site()).isEmpty();
         return partners.stream()
                 .skip(1)
                 .filter(_ -> lags)
@@ -87,12 +86,14 @@ final class Bookies {
                 .map(partner -> copyAt(partner.node));
     }
 
-    private List<Partner> partners(boolean isLeaving) {
+    /** One for each other site, best first. */
+    private List<Partner> partners() {
         return partnerSites().stream()
                 .filter(site -> links.isLinkUp(state.site(), site))
-                .flatMap(site -> partnerAt(site, isLeaving).stream())
+                .flatMap(site -> partnerAt(site, false).or(() -> partnerAt(site, true)).stream())
                 .sorted(Comparator.comparing((Partner partner) -> links.needsRelay(partner.node))
-                        .thenComparingLong(partner -> links.suspectSinceMillis(partner.site)))
+                        .thenComparingLong(partner -> links.suspectSinceMillis(partner.site))
+                        .thenComparing(partner -> isLeaving(partner.node)))
                 .toList();
     }
 
@@ -229,7 +230,10 @@ final class Bookies {
     }
 
     private boolean canDoWithoutLeavingNodes() {
-        return !isLeaving(localNode()) && !partners(false).isEmpty();
+        return !isLeaving(localNode())
+                && best(List.of())
+                        .filter(copies -> copies.stream().map(Copy::node).noneMatch(this::isLeaving))
+                        .isPresent();
     }
 
     /** Asks the registry, because the end of a log rests on the answer and gossip may be out of date. */
@@ -299,7 +303,10 @@ final class Bookies {
 
     /** The site's live nodes with disk space. Those that are hard to reach or about to stop are left out, unless that would leave none. */
     private List<String> usable(int site, boolean isLeaving) {
-        return avoiding(avoiding(withRoom(site, isLeaving), links::isHardToReach), this::isStopping);
+        List<String> nodes = withRoom(site).stream()
+                .filter(node -> isLeaving(node) == isLeaving)
+                .toList();
+        return avoiding(avoiding(nodes, links::isHardToReach), this::isStopping);
     }
 
     private static List<String> avoiding(List<String> nodes, Predicate<String> isWorse) {
@@ -311,9 +318,8 @@ final class Bookies {
         return !node.equals(state.self()) && peers.fitness(node) == Fitness.STOPPING;
     }
 
-    private List<String> withRoom(int site, boolean isLeaving) {
+    private List<String> withRoom(int site) {
         return peers.liveNodes(site).stream()
-                .filter(node -> isLeaving(node) == isLeaving)
                 .filter(node -> peers.report(node)
                         .filter(report -> report.diskFreeBytes() >= tuning.minFreeBytes)
                         .isPresent())
