@@ -5,6 +5,7 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
@@ -20,16 +21,28 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It copies every page to nodes that stay, and then writes the manifest again as it is. A change that began before
  * that write must start again, and one that begins after it finds out from the registry who is leaving.
+ *
+ * <p>Until two sites have nodes that stay, changes are saved on leaving ones. A {@link Notice} ends that just before the
+ * manifest is written.
  */
 final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
     private static final int NONE = -1;
+
+    /** A node of an earlier format hands the alerts over without a notice. */
+    private static final int NOTICES_FROM_FORMAT = 10;
+
+    /** The registry's document that bars new pages from the nodes that are leaving as of this order. */
+    record Notice(int order) {
+        static final String KEY = "alerts-handover";
+    }
 
     private final Platform platform;
     private final ClusterState state;
     private final Peers peers;
     private final PageFiles files;
     private final Document<Manifest> manifest;
+    private final Document<Notice> notice;
     private final Set<PageName> copied = new HashSet<>();
 
     /** Only an operator's order makes a node leave, so the work is done once for each. */
@@ -43,6 +56,7 @@ final class Handover {
         this.peers = membership.peers();
         this.files = files;
         this.manifest = new Document<>(platform, Manifest.KEY, Manifest.class, Manifest.EMPTY);
+        this.notice = new Document<>(platform, Notice.KEY, Notice.class, new Notice(NONE));
     }
 
     boolean isDone(ClusterRecord record) {
@@ -72,13 +86,21 @@ final class Handover {
     boolean replicate(Draft.Next next) {
         int knownOrder = state.record().lastOrder();
         CompletableFuture<Registry.Document> read = platform.registry().read(ClusterRecord.KEY);
-        next.copies().forEach(files::replicate);
+        next.copies().forEach(copy -> files.replicate(copy, () -> mayUseLeavingNodes(knownOrder)));
         ClusterRecord latest = Json.read(platform.scheduler().await(read).bytes(), ClusterRecord.class);
         state.learn(latest);
         return latest.lastOrder() <= knownOrder;
     }
 
+    private boolean mayUseLeavingNodes(int order) {
+        return state.record().format() >= NOTICES_FROM_FORMAT
+                && notice.read().value().order() < order;
+    }
+
     private void attempt(int order) {
+        if (!files.canDoWithoutLeavingNodes()) {
+            throw new TercetException(ErrorCode.NO_SECOND_SITE, "no two sites have a live node that stays");
+        }
         if (order != begunOrder) {
             copied.clear();
             begunOrder = order;
@@ -91,6 +113,7 @@ final class Handover {
                 copied.add(name);
             }
         }
+        notice.change(last -> new Notice(Math.max(last.order(), order)));
         if (manifest.write(found.value(), found.version())) {
             doneOrder = order;
             copied.clear();

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -59,9 +60,27 @@ final class PageFiles {
         membership.network().serve(FETCH, wanted -> readOwn(wanted.name));
     }
 
-    /** Sends a page to one node of every site, and returns once two sites have it on disk. */
-    void replicate(Copy copy) {
-        List<String> nodes = keepers();
+    /**
+     * Sends a page to one node of every site, and returns once two sites have it on disk.
+     *
+     * @param mayUseLeavingNodes is asked only if those that stay are not enough
+     */
+    void replicate(Copy copy, BooleanSupplier mayUseLeavingNodes) {
+        List<String> staying = keepers(false);
+        if (saveAtTwoSites(copy, staying)) {
+            return;
+        }
+        List<String> any = keepers(true);
+        if (staying.containsAll(any) || !mayUseLeavingNodes.getAsBoolean() || !saveAtTwoSites(copy, any)) {
+            throw new TercetException(ErrorCode.NO_SECOND_SITE, "the change could not be saved at two sites");
+        }
+    }
+
+    boolean canDoWithoutLeavingNodes() {
+        return keepers(false).size() >= SITES_NEEDED;
+    }
+
+    private boolean saveAtTwoSites(Copy copy, List<String> nodes) {
         Signal replied = new Signal(scheduler);
         List<Boolean> saved = new ArrayList<>();
         for (String node : nodes) {
@@ -71,9 +90,7 @@ final class PageFiles {
             });
         }
         replied.await(() -> successes(saved) >= SITES_NEEDED || saved.size() == nodes.size());
-        if (successes(saved) < SITES_NEEDED) {
-            throw new TercetException(ErrorCode.NO_SECOND_SITE, "the change could not be saved at two sites");
-        }
+        return successes(saved) >= SITES_NEEDED;
     }
 
     /** Returns once two sites have a stored page on nodes that stay, or if it is lost whoever goes. */
@@ -89,7 +106,7 @@ final class PageFiles {
             throw e;
         }
         int saved = 0;
-        for (String node : keepers()) {
+        for (String node : keepers(false)) {
             if (copyTo(node, copy) && ++saved == SITES_NEEDED) {
                 return;
             }
@@ -138,11 +155,12 @@ final class PageFiles {
         }));
     }
 
-    /** One live node of each site, nearest first. A copy on a node that is leaving would go with it. */
-    private List<String> keepers() {
+    /** One live node of each site, nearest first. A node that is leaving is its site's last choice. */
+    private List<String> keepers(boolean mayBeLeaving) {
         return sites().flatMap(site -> peers.liveNodes(site).stream()
-                        .filter(node -> !state.record().isLeaving(node))
-                        .sorted(Comparator.comparing(node -> !node.equals(state.self())))
+                        .filter(node -> mayBeLeaving || !state.record().isLeaving(node))
+                        .sorted(Comparator.comparing(state.record()::isLeaving)
+                                .thenComparing(node -> !node.equals(state.self())))
                         .limit(1))
                 .toList();
     }

@@ -3,7 +3,6 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Alerts.ListName;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Topology;
@@ -42,7 +41,6 @@ class AlertHandoverTest {
     }
 
     @Test
-    @KnownBug(page = "leaving-nodes-keep-no-alerts", failsWith = "could not be saved at two sites")
     void aListCanBeChangedBeforeTheSuccessorsOfTwoSitesAreUp() {
         Topology both = Topologies.of(3, 2, Cluster.FEW_SHARDS);
         try (Cluster cluster = new Cluster(5, both.withoutNodes(List.of("b-2", "c-2"))).startAll()) {
@@ -56,6 +54,17 @@ class AlertHandoverTest {
 
             assertThat(cluster.call("b-1", engine -> engine.alerts().numbers(ListName.WATCH))
                             .numbers())
+                    .hasSize(1);
+
+            cluster.start(cluster.world.machine("b-2"));
+            cluster.start(cluster.world.machine("c-2"));
+            cluster.world.runFor(120_000);
+            assertThat(cluster.record().topology().nodeNames()).doesNotContain("b-1", "c-1");
+            cluster.world.machines(0).forEach(Machine::kill);
+            cluster.world.runFor(10_000);
+            assertThat(cluster.call("c-2", engine -> engine.alerts().numbers(ListName.WATCH))
+                            .numbers())
+                    .as("the list, once every node that first had it is gone")
                     .hasSize(1);
         }
     }
