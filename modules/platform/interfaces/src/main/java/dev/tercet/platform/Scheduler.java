@@ -24,6 +24,14 @@ public interface Scheduler {
     /** Never jumps, and has a meaning only together with {@link #bootId}. */
     long monotonicMillis();
 
+    /**
+     * {@link #monotonicMillis} as of the start of the calling task's turn. What is judged by it, such as whether a peer is
+     * alive, stays the same until the task yields, even if the process is paused meanwhile.
+     */
+    default long turnMillis() {
+        return monotonicMillis();
+    }
+
     /** Names this start of the machine. Processes that have the same one share their monotonic clock. */
     String bootId();
 

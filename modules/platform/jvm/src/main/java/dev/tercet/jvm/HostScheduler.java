@@ -85,6 +85,11 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
         return System.nanoTime() / 1_000_000;
     }
 
+    @Override
+    public long turnMillis() {
+        return turn.isHeldByCurrentThread() ? turnTakenMillis : monotonicMillis();
+    }
+
     /** On Linux, {@link System#nanoTime} counts from the machine's start. */
     @Override
     public String bootId() {

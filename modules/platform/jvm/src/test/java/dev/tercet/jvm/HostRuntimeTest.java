@@ -121,6 +121,21 @@ class HostRuntimeTest extends RuntimeContract {
     }
 
     @Test
+    void theTimeOfATurnMovesOnlyWhenItsTaskYields() {
+        List<Long> readings = finish(near().scope().async(() -> {
+            long first = scheduler().turnMillis();
+            while (scheduler().monotonicMillis() < first + 20) {
+                Thread.onSpinWait();
+            }
+            long second = scheduler().turnMillis();
+            scheduler().sleep(1);
+            return List.of(first, second, scheduler().turnMillis());
+        }));
+        assertThat(readings.get(1)).isEqualTo(readings.getFirst());
+        assertThat(readings.getLast()).isGreaterThanOrEqualTo(readings.getFirst() + 20);
+    }
+
+    @Test
     void aRequestThatIsCancelledOrHasNoHandlerGivesItsRoomBack() {
         far.network().limitRequests(8 << 20);
         Blob large = new Blob(0, new byte[3 << 20]);

@@ -154,6 +154,6 @@ final class ClockReadings {
     }
 
     private boolean counts(Sample sample) {
-        return scheduler.monotonicMillis() - sample.heardMillis < tuning.clockReadingLifeMillis;
+        return scheduler.turnMillis() - sample.heardMillis < tuning.clockReadingLifeMillis;
     }
 }

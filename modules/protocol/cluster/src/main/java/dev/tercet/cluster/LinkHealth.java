@@ -138,7 +138,7 @@ public final class LinkHealth {
     /** Whether enough nodes at either end say so. */
     public boolean isSlow(int one, int other) {
         return Math.max(reportedSlowUntilMillis[one][other], reportedSlowUntilMillis[other][one])
-                > scheduler.monotonicMillis();
+                > scheduler.turnMillis();
     }
 
     /**

@@ -140,7 +140,7 @@ final class Paths {
     }
 
     private long ageMillis(long atMillis) {
-        return scheduler.monotonicMillis() - atMillis;
+        return scheduler.turnMillis() - atMillis;
     }
 
     private static boolean succeeded(@Nullable CompletableFuture<?> reply) {
@@ -175,7 +175,7 @@ final class Paths {
 
         /** A relayed ping can reach a restarted node while the last direct one, sent when it was down, is still failing. */
         boolean hasJustReturned() {
-            return scheduler.monotonicMillis() < returningUntilMillis;
+            return scheduler.turnMillis() < returningUntilMillis;
         }
 
         void tend() {

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 /**
  * The failure detector, and the latest {@link Report} of every node, this one included. {@link Gossip} keeps it fresh.
  *
- * <p>Liveness is a guess, and only steers where work goes. The epochs in a report are lower bounds of what the node had
+ * <p>Liveness is a guess, and only steers where work goes. It does not change within a turn.
+ * The epochs in a report are lower bounds of what the node had
  * computed, so they stay true however old the report is.
  */
 public final class Peers {
@@ -249,7 +250,7 @@ public final class Peers {
         if (last == null) {
             return Optional.empty();
         }
-        boolean isHeard = !state.record().isRetired(site) && ageMillis(last.atMillis) < deadlines.siteSilenceMillis;
+        boolean isHeard = !state.record().isRetired(site) && silenceMillis(last.atMillis) < deadlines.siteSilenceMillis;
         return site == state.site() || isHeard ? Optional.of(last.summary) : Optional.empty();
     }
 
@@ -334,7 +335,11 @@ public final class Peers {
     }
 
     private boolean isRecent(Heard last) {
-        return ageMillis(last.atMillis) < deadlines.nodeSilenceMillis;
+        return silenceMillis(last.atMillis) < deadlines.nodeSilenceMillis;
+    }
+
+    private long silenceMillis(long heardMillis) {
+        return scheduler.turnMillis() - heardMillis;
     }
 
     private long ageMillis(long atMillis) {

@@ -42,6 +42,6 @@ final class SiteContact {
 
     /** Negative while the direct link is down. */
     int roundTripMillis() {
-        return scheduler.monotonicMillis() - repliedMillis < tuning.linkSilenceMillis ? roundTripMillis : -1;
+        return scheduler.turnMillis() - repliedMillis < tuning.linkSilenceMillis ? roundTripMillis : -1;
     }
 }

@@ -11,35 +11,44 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A real clock moves within a task's turn, so a site that was alive a line ago may now count as silent. */
+/** A real clock moves within a task's turn, as when the process is paused. */
 class BookiesTest {
     private long readingsBeforePause = Long.MAX_VALUE;
 
     @Test
     void aPauseAtAnyMomentOfTheChoiceGivesBookiesOrNone() {
+        assertThat(choicesBesideAPauseOf("monotonicMillis", "turnMillis"))
+                .startsWith(false)
+                .endsWith(true);
+    }
+
+    @Test
+    void peersStayAliveUntilTheTurnEnds() {
+        assertThat(choicesBesideAPauseOf("monotonicMillis")).containsOnly(true);
+    }
+
+    private List<Boolean> choicesBesideAPauseOf(String... clocks) {
         try (Writers writers = new Writers(1, Topologies.of(3, 2))) {
             Machine machine = writers.world.machines().getFirst();
-            writers.interceptBoot = platform -> platform.withScheduler(pausing(platform.scheduler()));
+            writers.interceptBoot = platform -> platform.withScheduler(pausing(platform.scheduler(), List.of(clocks)));
             machine.kill();
             writers.boot(machine);
             writers.world.runFor(3_000);
             Bookies bookies = writers.bookiesOf(machine);
 
-            List<Boolean> found = LongStream.range(0, 1_000)
+            return LongStream.range(0, 1_000)
                     .mapToObj(readings -> {
                         readingsBeforePause = readings;
                         return bookies.best(List.of()).isPresent();
                     })
                     .toList();
-
-            assertThat(found).startsWith(false).endsWith(true);
         }
     }
 
-    private Scheduler pausing(Scheduler scheduler) {
+    private Scheduler pausing(Scheduler scheduler, List<String> clocks) {
         return (Scheduler) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Scheduler.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("monotonicMillis") && readingsBeforePause-- <= 0) {
+                    if (clocks.contains(method.getName()) && readingsBeforePause-- <= 0) {
                         return scheduler.monotonicMillis() + 60_000;
                     }
                     try {
