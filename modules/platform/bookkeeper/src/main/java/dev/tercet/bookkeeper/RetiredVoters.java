@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * keeps it in step with the cluster's record.
  *
  * @param ignored no leader that has this document counts their acknowledgements
- * @param settled those of them without which a write has been committed since, so that all earlier writes are on a
- *     quorum of the others too. {@link ColdStart} need not hear from them.
+ * @param settled those beside which every write is on a majority of the others, so that {@link ColdStart} need not
+ *     hear from them
  * @param vacant those of the settled ones whose seats are gone. A quorum is a majority of the other seats. Formats before
  *     8 have none.
  */
@@ -73,10 +73,37 @@ record RetiredVoters(List<Long> ignored, List<Long> settled, List<Long> vacant) 
                 .distinct()
                 .sorted()
                 .toList();
-        return Optional.of(stepTowards(voters, without))
-                .filter(next -> !next.equals(this) && next.isQuorum(voters, present))
-                // A start needs as many voters as ever.
-                .filter(next -> voters - next.ignored.size() > voters / 2);
+        return stepFromEvenSeats(voters, without, present)
+                .or(() -> Optional.of(stepTowards(voters, without))
+                        .filter(next -> !next.equals(this) && next.works(voters, present)));
+    }
+
+    /** A start needs as many voters as ever. */
+    private boolean works(int voters, Set<Long> present) {
+        return isQuorum(voters, present) && voters - ignored.size() > voters / 2;
+    }
+
+    /**
+     * A majority of an even number of seats always includes a majority of all but one. So that one is settled while it still
+     * counts, and loses its vote only together with its seat. Neither step makes a quorum harder to reach.
+     */
+    private Optional<RetiredVoters> stepFromEvenSeats(int voters, List<Long> retired, Set<Long> present) {
+        if ((voters - vacant.size()) % 2 == 1 || !vacant.containsAll(ignored) || !retired.containsAll(settled)) {
+            return Optional.empty();
+        }
+        List<Long> gone = withOneMoreSeatOf(retired).stream().sorted().toList();
+        if (gone.size() == vacant.size()
+                || !gone.containsAll(settled)
+                || !new RetiredVoters(retired, settled, vacant).works(voters, present)) {
+            return Optional.empty();
+        }
+        return Optional.of(settled.containsAll(gone) ? gone(gone) : new RetiredVoters(ignored, gone, vacant));
+    }
+
+    private List<Long> withOneMoreSeatOf(List<Long> retired) {
+        Stream<Long> oneMore =
+                only(retired, voter -> !vacant.contains(voter)).stream().limit(1);
+        return Stream.concat(vacant.stream(), oneMore).toList();
     }
 
     private RetiredVoters stepTowards(int voters, List<Long> retired) {
@@ -94,10 +121,7 @@ record RetiredVoters(List<Long> ignored, List<Long> settled, List<Long> vacant) 
         if (!ignored.equals(retired)) {
             return new RetiredVoters(retired, only(settled, retired::contains), vacant);
         }
-        Stream<Long> oneMore =
-                only(retired, voter -> !vacant.contains(voter)).stream().limit(1);
-        return new RetiredVoters(
-                retired, retired, Stream.concat(vacant.stream(), oneMore).toList());
+        return new RetiredVoters(retired, retired, withOneMoreSeatOf(retired));
     }
 
     RetiredVoters without(List<Long> restored) {

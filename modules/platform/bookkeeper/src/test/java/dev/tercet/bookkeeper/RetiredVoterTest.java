@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
@@ -140,9 +139,7 @@ class RetiredVoterTest {
         assertThat(read(2, "key").bytes()).containsExactly(7);
     }
 
-    /** The tests beside this one wait until the leader has missed the voter, since they would meet this bug by chance. */
     @Test
-    @KnownBug(page = "retired-site-took-a-needed-vote", failsWith = "a read beside the silent voter")
     void itAlsoStaysIfTheLeaderHasNotYetMissedAVoter(@TempDir Path root) throws Exception {
         cluster = new TestCluster(4, root, null);
         cluster.start(0, 1, 2, 3);
@@ -314,7 +311,8 @@ class RetiredVoterTest {
                 "the voters have settled it",
                 () -> registry.read(RetiredVoters.KEY)
                         .handle((found, _) -> found != null
-                                && RetiredVoters.of(found).settled().size() == sites.size())
+                                && RetiredVoters.of(found).settled().size() == sites.size()
+                                && RetiredVoters.of(found).ignored().size() == sites.size())
                         .join());
     }
 

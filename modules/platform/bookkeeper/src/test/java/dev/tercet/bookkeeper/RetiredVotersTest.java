@@ -3,7 +3,6 @@ package dev.tercet.bookkeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.platform.Registry;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,14 +47,15 @@ class RetiredVotersTest {
 
     /** Voter 3 is retired. Voter 2 has just fallen silent, and the leader still takes it to be in step. */
     @Test
-    @KnownBug(page = "retired-site-took-a-needed-vote", failsWith = "a quorum without the silent voter")
     void aVoterThatFallsSilentAsAnotherIsRetiredLeavesAQuorum() {
-        RetiredVoters next = RetiredVoters.NONE
-                .towards(4, List.of(3L), Set.of(0L, 1L, 2L, 3L))
-                .orElseThrow();
-        assertThat(next.isQuorum(4, Set.of(0L, 1L, 3L)))
-                .as("a quorum without the silent voter")
-                .isTrue();
+        RetiredVoters next = RetiredVoters.NONE;
+        for (int step = 0; step < 2; step++) {
+            next = next.towards(4, List.of(3L), Set.of(0L, 1L, 2L, 3L)).orElseThrow();
+            assertThat(next.isQuorum(4, Set.of(0L, 1L, 3L)))
+                    .as("a quorum without the silent voter")
+                    .isTrue();
+        }
+        assertThat(next).isEqualTo(RetiredVoters.gone(List.of(3L)));
     }
 
     /** Voter 3 has been restored, but is still down. */
@@ -74,8 +74,10 @@ class RetiredVotersTest {
         Set<Long> present = Set.of(1L, 2L, 3L, 4L);
         assertThat(RetiredVoters.gone(List.of(0L, 1L)).towards(5, List.of(), present))
                 .hasValueSatisfying(next -> assertThat(next.vacant()).containsExactly(0L));
-        assertThat(RetiredVoters.gone(List.of(0L)).towards(5, List.of(1L), present))
-                .hasValueSatisfying(next -> assertThat(next.ignored()).containsExactly(0L, 1L));
+        assertThat(RetiredVoters.gone(List.of(0L))
+                        .towards(5, List.of(1L), present)
+                        .flatMap(next -> next.towards(5, List.of(1L), present)))
+                .contains(RetiredVoters.gone(List.of(0L, 1L)));
     }
 
     @Test
