@@ -2,7 +2,6 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -24,7 +23,6 @@ class SlowTakeoverTest {
     }
 
     @Test
-    @KnownBug(page = "slow-neighbours-fenced-each-other", failsWith = "acknowledged a batch within 15 s")
     void aSlowTakeoverEndsWithinThePromisedTime() {
         assertEveryLaneAcknowledges(2, 15);
     }

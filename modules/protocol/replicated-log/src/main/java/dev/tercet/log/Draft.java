@@ -5,6 +5,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -87,9 +88,21 @@ final class Draft {
         platform.ledgers().delete(writer.id());
     }
 
+    /** A bookie lags only behind another. While none has answered, the machines are all slow, and others would be no faster. */
+    private void awaitFirstBookie(Sent sent) {
+        Scheduler scheduler = platform.scheduler();
+        long untilMillis = scheduler.monotonicMillis() + platform.tuning().deadlines().lateMillis;
+        while (!sent.confirmed().isDone()
+                && scheduler.monotonicMillis() < untilMillis
+                && writer.laggards().stream().filter(bookies::isReachable).count() == copies.size()) {
+            Futures.succeeds(scheduler, sent.confirmed(), platform.tuning().deadlines().pollMillis);
+        }
+    }
+
     private void awaitOldest(long timeoutMillis) {
         Sent oldest = inFlight.removeFirst();
         inFlightBytes -= oldest.bytes();
+        awaitFirstBookie(oldest);
         if (!Futures.succeeds(platform.scheduler(), oldest.confirmed(), timeoutMillis)) {
             bookies.reportFailure(copies, writer.laggards());
             throw new TercetException(ErrorCode.NO_REPLY, "the bookies " + copies + " do not confirm");
