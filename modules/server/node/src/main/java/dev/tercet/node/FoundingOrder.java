@@ -10,14 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The word without which empty nodes found no cluster, since they cannot tell a first start from volumes that are not
  * mounted. It is a lock on a file in one node's data folder, so it ends with the command that gives it, and cannot be left
- * behind. Only a <i>trial</i>, whose nodes are all on loopback, needs none the first time that its file is used. See
+ * behind. Only a <i>trial</i>, whose nodes are all on loopback, needs none the first time that its file and its folders are used. See
  * journal/finding-the-cluster.md.
  */
 public final class FoundingOrder {
@@ -27,17 +27,22 @@ public final class FoundingOrder {
 
     private final Path order;
 
-    /** Lies beside the file of a trial, and is null for any other. */
-    private final @Nullable Path usedMark;
+    /** A trial has one beside its file, and one beside the data folder, since either may be renamed. Any other has none. */
+    private final List<Path> usedMarks;
 
     FoundingOrder(Path data, Path config, Topology file) {
         this.order = data.resolve(FILE);
         boolean isTrial = file.sites().stream()
                 .flatMap(site -> site.nodes().stream())
                 .allMatch(node -> Secrets.isLoopback(node.host()));
-        this.usedMark = isTrial && Files.isWritable(config.toAbsolutePath().resolveSibling("."))
-                ? Path.of(config + ".founded")
-                : null;
+        Path folder = data.toAbsolutePath().normalize();
+        this.usedMarks = isTrial && mayWriteBeside(config)
+                ? List.of(Path.of(config + ".founded"), folder.resolveSibling("." + folder.getFileName() + ".founded"))
+                : List.of();
+    }
+
+    private static boolean mayWriteBeside(Path path) {
+        return Files.isWritable(path.toAbsolutePath().resolveSibling("."));
     }
 
     /** Holds the order until the node that runs on this folder is in a cluster. */
@@ -69,7 +74,7 @@ public final class FoundingOrder {
     }
 
     synchronized boolean isGiven() {
-        if (usedMark != null && Files.notExists(usedMark)) {
+        if (!usedMarks.isEmpty() && usedMarks.stream().allMatch(Files::notExists)) {
             return true;
         }
         try (FileChannel file = FileChannel.open(order)) {
@@ -81,11 +86,15 @@ public final class FoundingOrder {
 
     /** For a node that has joined, before it serves anybody. */
     void useUp() {
+        usedMarks.stream().filter(FoundingOrder::mayWriteBeside).forEach(FoundingOrder::leave);
+    }
+
+    private static void leave(Path usedMark) {
         try {
-            if (usedMark != null && Files.notExists(usedMark)) {
+            if (Files.notExists(usedMark)) {
                 Files.writeString(
                         usedMark,
-                        "The file beside this one has a cluster. To found another, run `tercet found`.\n",
+                        "What this file is named after has had a cluster. To found another, run `tercet found`.\n",
                         StandardOpenOption.CREATE,
                         StandardOpenOption.SYNC);
             }

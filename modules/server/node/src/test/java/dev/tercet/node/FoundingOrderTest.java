@@ -19,8 +19,8 @@ class FoundingOrderTest {
         FoundingOrder order = orderForANodeAt("192.0.2.1");
         assertThat(order.isGiven()).isFalse();
 
-        try (DataFolder _ = new DataFolder(folder)) {
-            assertThatThrownBy(() -> FoundingOrder.give(folder, Duration.ZERO))
+        try (DataFolder _ = new DataFolder(folder.resolve("data"))) {
+            assertThatThrownBy(() -> FoundingOrder.give(folder.resolve("data"), Duration.ZERO))
                     .hasMessageContaining("must be up and empty");
         }
 
@@ -36,10 +36,23 @@ class FoundingOrderTest {
         assertThat(orderForANodeAt("127.0.0.2").isGiven()).isFalse();
     }
 
+    @Test
+    void aTrialIsNotFoundedAgainUnderAnotherFileOrOnOtherFolders() throws Exception {
+        order("127.0.0.1", "data", "cluster.json").useUp();
+
+        assertThat(order("127.0.0.1", "data", "renamed.json").isGiven()).isFalse();
+        assertThat(order("127.0.0.1", "mistyped", "cluster.json").isGiven()).isFalse();
+        assertThat(order("127.0.0.1", "second", "second.json").isGiven()).isTrue();
+    }
+
     private FoundingOrder orderForANodeAt(String host) throws Exception {
+        return order(host, "data", "cluster.json");
+    }
+
+    private FoundingOrder order(String host, String data, String config) throws Exception {
         Topology.Site site = WarmUp.topology().sites().getFirst();
         Topology file = new Topology(
                 List.of(site.withNodes(List.of(new Topology.Node("a-1", host, 7000, 7100)))), List.of(), null);
-        return new FoundingOrder(folder, folder.resolve("cluster.json"), file);
+        return new FoundingOrder(folder.resolve(data), folder.resolve(config), file);
     }
 }
