@@ -106,6 +106,32 @@ public final class ColdStart {
         return (isOnlyQuorum && enoughStayOut(self, others, intact)) || mayStartWithOneOldDisk(voters, self, intact);
     }
 
+    /**
+     * For a voter that has stayed out, while those that have started cannot elect a leader, as when one's disk is full. It
+     * may vote in any quorum that has one of these, the most advanced, since the leader then has every committed write.
+     * Empty if too few have been heard to know who they are.
+     */
+    static List<Long> guarantors(int voters, Report self, List<Report> others) {
+        List<Report> intact = Stream.concat(Stream.of(self), others.stream())
+                .filter(report -> report.holdsStateOf(self.cluster()))
+                .toList();
+        if (!intact.contains(self)
+                || intact.size() < enoughToHear(voters)
+                || haveALeader(others)
+                || !retired(self, others).isEmpty()) {
+            return List.of();
+        }
+        return intact.stream()
+                .filter(report -> report.state() == State.LEADERLESS && countAhead(report, intact, PROGRESS) == 0)
+                .map(Report::voter)
+                .toList();
+    }
+
+    /** So many share two voters with every quorum. */
+    private static int enoughToHear(int voters) {
+        return Math.min(voters, voters - (voters / 2 + 1) + 2);
+    }
+
     /** Whether none of these voters has ever been in a cluster. */
     static boolean wouldFound(Report self, List<Report> others) {
         return self.cluster() == ClusterId.NONE && others.stream().allMatch(other -> other.cluster() == ClusterId.NONE);
@@ -174,8 +200,7 @@ public final class ColdStart {
     private static boolean mayStartWithOneOldDisk(int voters, Report self, List<Report> others) {
         int quorum = voters / 2 + 1;
         int silent = voters - 1 - others.size();
-        if (others.size() + 1 < Math.min(voters, voters - quorum + 2)
-                || others.stream().anyMatch(other -> other.state() == State.LED)) {
+        if (others.size() + 1 < enoughToHear(voters) || others.stream().anyMatch(other -> other.state() == State.LED)) {
             return false;
         }
         // With an even number, any two quorums share two voters, and one of those has a good disk.

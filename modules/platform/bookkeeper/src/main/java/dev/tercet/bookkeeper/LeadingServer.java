@@ -2,6 +2,7 @@ package dev.tercet.bookkeeper;
 
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
+import java.io.File;
 import java.io.IOException;
 import java.util.List;
 import org.apache.zookeeper.ZooDefs.OpCode;
@@ -13,6 +14,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * ZooKeeper's server for one epoch of a leader. The epoch's first write adds a beat to the {@link Lineage}, and notes
@@ -31,6 +33,21 @@ final class LeadingServer extends LeaderZooKeeperServer {
         super(log, peer, database);
         this.token = token;
         this.inheritedZxid = database.getDataTreeLastProcessedZxid();
+    }
+
+    /** A new leader can do without its first snapshot. So one whose disk is full still passes on the writes that only it has. */
+    @Override
+    public @Nullable File takeSnapshot() throws IOException {
+        if (isRunning()) {
+            return super.takeSnapshot();
+        }
+        try {
+            return getTxnLogFactory()
+                    .save(getZKDatabase().getDataTree(), getZKDatabase().getSessionWithTimeOuts(), false);
+        } catch (IOException full) {
+            LOG.warn("The voters' new leader cannot write a snapshot: {}", full.toString());
+            return null;
+        }
     }
 
     @Override

@@ -33,6 +33,7 @@ final class RemainingMajority extends QuorumMaj {
     private volatile List<Long> restoredElsewhere = List.of();
     private volatile List<Long> retiredElsewhere = List.of();
     private volatile List<Long> restoredSinceItJoined = List.of();
+    private volatile List<Long> guarantors = List.of();
     private volatile Lineage pastAsItJoined = Lineage.NONE;
     private volatile boolean isTrusted;
     private volatile @Nullable RetiredVoters whenItJoined;
@@ -52,6 +53,15 @@ final class RemainingMajority extends QuorumMaj {
     /** For a cold start. This also holds in elections. */
     void ignoreUntilCaughtUp(List<Long> voters) {
         ignoredUntilCaughtUp = voters;
+    }
+
+    /** Until it has caught up, this voter counts itself only beside one of these {@link ColdStart#guarantors}. */
+    void voteOnlyWith(List<Long> voters) {
+        guarantors = voters;
+    }
+
+    boolean needsGuarantor() {
+        return !guarantors.isEmpty();
     }
 
     /**
@@ -128,6 +138,10 @@ final class RemainingMajority extends QuorumMaj {
     public boolean containsQuorum(Set<Long> acknowledged) {
         Set<Long> counted = new HashSet<>(acknowledged);
         ignoredUntilCaughtUp.forEach(counted::remove);
+        List<Long> needed = guarantors;
+        if (!needed.isEmpty() && needed.stream().noneMatch(acknowledged::contains)) {
+            counted.remove(peer.getMyId());
+        }
         int voters = getVotingMembers().size();
         RetiredVoters stored = RetiredVoters.in(database.getDataTree());
         RetiredVoters joined = whenItJoined;
@@ -164,6 +178,7 @@ final class RemainingMajority extends QuorumMaj {
         boolean mayHaveWidened = !isTrusted || !ignoredUntilCaughtUp.isEmpty();
         isTrusted = true;
         whenItJoined = null;
+        guarantors = List.of();
         retiredElsewhere = List.of();
         ignoredUntilCaughtUp = List.of();
         restoredElsewhere = List.of();

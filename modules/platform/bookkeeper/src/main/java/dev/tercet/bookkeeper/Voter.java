@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.base.Ticker;
 import dev.tercet.bookkeeper.ColdStart.Report;
@@ -15,6 +16,7 @@ import dev.tercet.platform.Registry;
 import dev.tercet.platform.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,10 +82,19 @@ final class Voter implements AutoCloseable {
         RESUME
     }
 
-    /** The last two are only for JOIN, as the running quorum has them. */
-    private record Permission(Way way, List<Report> others, RetiredVoters retired, Lineage past) {
+    /**
+     * The last two are only for JOIN, as the running quorum has them.
+     *
+     * @param guarantors empty unless the voter needs {@link ColdStart#guarantors}
+     */
+    private record Permission(
+            Way way, List<Report> others, List<Long> guarantors, RetiredVoters retired, Lineage past) {
         Permission(Way way, List<Report> others) {
-            this(way, others, RetiredVoters.NONE, Lineage.NONE);
+            this(way, others, List.of());
+        }
+
+        Permission(Way way, List<Report> others, List<Long> guarantors) {
+            this(way, others, guarantors, RetiredVoters.NONE, Lineage.NONE);
         }
     }
 
@@ -98,6 +109,8 @@ final class Voter implements AutoCloseable {
     private static final long POLL_MILLIS = 200;
     /** Time for the others to elect a leader, since this voter would win again. */
     private static final long RESIGNED_MILLIS = 4000;
+    /** How long a voter that stays out leaves a cold start to the others. An election takes under a second. */
+    private static final Duration STAYING_OUT = Duration.ofSeconds(3);
 
     private static final String ROLLED_BACK = "This voter waits, because the registry has been rolled back: the voters'"
             + " machines remember writes that none of these disks has. Start the other voters, or stop every node and"
@@ -291,6 +304,7 @@ final class Voter implements AutoCloseable {
         } else {
             server.promise(ColdStart.highestPromise(own, permission.others));
             server.ignoreUntilCaughtUp(ColdStart.retired(own, permission.others));
+            server.voteOnlyWith(permission.guarantors);
         }
         return server;
     }
@@ -330,6 +344,7 @@ final class Voter implements AutoCloseable {
         }
         CompletableFuture<Written> write = write(memory);
         CompletableFuture<Void> recognised = new CompletableFuture<>();
+        Stopwatch stayedOut = Stopwatch.createUnstarted();
         for (int round = 1; ; round++) {
             if (!voters.includes(self.name())) {
                 throw new TercetException(ErrorCode.CONFLICT, "the registry names another node as this site's voter");
@@ -348,7 +363,7 @@ final class Voter implements AutoCloseable {
                     && recognised.isDone()
                     && stopWaiting(own, write.resultNow().restartsBefore)) {
                 LOG.info("Voter {} joins a running quorum", self.name());
-                return new Permission(Way.JOIN, others, write.resultNow().retired, write.resultNow().past);
+                return new Permission(Way.JOIN, others, List.of(), write.resultNow().retired, write.resultNow().past);
             }
             boolean isRemembered = isRemembered(memory, replies, ColdStart.retired(own, others));
             if (mayResume && isRemembered && !forks.holdBack(own) && !ColdStart.haveALeader(others)) {
@@ -363,12 +378,8 @@ final class Voter implements AutoCloseable {
             }
             boolean mayElect = voters.id(self.name()) == question.voter()
                     && (!ColdStart.wouldFound(own, others) || bearings.mayFound());
-            if (mayElect
-                    && !mayResume
-                    && !isRolledBack(own, replies)
-                    && !forks.holdBack(own)
-                    && ColdStart.mayStart(voters.all().size(), own, others)
-                    && stopWaiting(own, asked)) {
+            boolean mayStartCold = mayElect && !mayResume && !isRolledBack(own, replies) && !forks.holdBack(own);
+            if (mayStartCold && ColdStart.mayStart(voters.all().size(), own, others) && stopWaiting(own, asked)) {
                 LOG.info("Voter {} starts without a leader, having heard from {} others", self.name(), others.size());
                 return new Permission(Way.COLD_START, others);
             }
@@ -381,6 +392,15 @@ final class Voter implements AutoCloseable {
                         self.name(),
                         others.size());
                 return new Permission(Way.RESUME, others);
+            }
+            List<Long> guarantors = ColdStart.guarantors(voters.all().size(), own, others);
+            if (mayStartCold && !guarantors.isEmpty()) {
+                if (!stayedOut.isRunning()) {
+                    stayedOut.start();
+                } else if (stayedOut.elapsed().compareTo(STAYING_OUT) >= 0 && stopWaiting(own, asked)) {
+                    LOG.info("Voter {} starts too, since the more advanced ones have no leader yet", self.name());
+                    return new Permission(Way.COLD_START, others, guarantors);
+                }
             }
             if (round % 50 == 0) {
                 LOG.warn(

@@ -42,7 +42,7 @@ final class VoterFiles extends FileTxnSnapLog {
 
     private final List<Long> unsynced = new ArrayList<>();
     private long snapshotZxid;
-    private VoterManifest manifest;
+    private volatile VoterManifest manifest;
     private @Nullable RandomAccessFile manifestFile;
     private @Nullable VoterMemory memory;
     private volatile boolean failedToLoad;
@@ -90,7 +90,19 @@ final class VoterFiles extends FileTxnSnapLog {
     private static void restoreEpoch(Path state, String name, long epoch) throws IOException {
         byte[] bytes = Long.toString(epoch).getBytes(US_ASCII);
         if (!Folders.names(state).contains(name) || !Arrays.equals(Files.readAllBytes(state.resolve(name)), bytes)) {
-            Folders.replace(state.resolve(name), bytes);
+            try {
+                Folders.replace(state.resolve(name), bytes);
+            } catch (IOException full) {
+                overwriteEpoch(state, name, epoch);
+            }
+        }
+    }
+
+    /** In place, so that it works on a full disk. ZooKeeper reads the file only as it loads, just after it has been checked. */
+    private static void overwriteEpoch(Path state, String name, long epoch) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(state.resolve(name).toFile(), "rw")) {
+            file.writeBytes(Long.toString(epoch));
+            file.setLength(file.getFilePointer());
         }
     }
 
@@ -196,12 +208,18 @@ final class VoterFiles extends FileTxnSnapLog {
         return file;
     }
 
+    VoterManifest manifest() {
+        return manifest;
+    }
+
     synchronized void recordCurrentEpoch(long epoch) throws IOException {
         write(manifest.withEpochs(epoch, manifest.acceptedEpoch()), true);
+        overwriteEpoch(state, QuorumPeer.CURRENT_EPOCH_FILENAME, epoch);
     }
 
     synchronized void recordAcceptedEpoch(long epoch) throws IOException {
         write(manifest.withEpochs(manifest.currentEpoch(), epoch), true);
+        overwriteEpoch(state, QuorumPeer.ACCEPTED_EPOCH_FILENAME, epoch);
     }
 
     /** From now on, the memory has each manifest before the voter acknowledges what that lists. */

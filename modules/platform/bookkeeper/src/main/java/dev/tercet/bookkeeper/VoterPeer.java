@@ -8,7 +8,7 @@ import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 
-/** ZooKeeper's member of a quorum, with its epochs copied to the manifest before ZooKeeper stores them. */
+/** ZooKeeper's member of a quorum, with its epochs kept by {@link VoterFiles}, which needs no free space for them. */
 final class VoterPeer extends QuorumPeer {
     private static final long HEAD_START_MILLIS = 300;
 
@@ -25,13 +25,21 @@ final class VoterPeer extends QuorumPeer {
     @Override
     public void setCurrentEpoch(long epoch) throws IOException {
         files.recordCurrentEpoch(epoch);
-        super.setCurrentEpoch(epoch);
+    }
+
+    @Override
+    public long getCurrentEpoch() {
+        return files.manifest().currentEpoch();
     }
 
     @Override
     public void setAcceptedEpoch(long epoch) throws IOException {
         files.recordAcceptedEpoch(epoch);
-        super.setAcceptedEpoch(epoch);
+    }
+
+    @Override
+    public long getAcceptedEpoch() {
+        return files.manifest().acceptedEpoch();
     }
 
     @Override

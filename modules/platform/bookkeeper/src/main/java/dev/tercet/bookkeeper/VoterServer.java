@@ -144,6 +144,10 @@ final class VoterServer implements AutoCloseable {
         majority.ignoreUntilCaughtUp(retired);
     }
 
+    void voteOnlyWith(List<Long> guarantors) {
+        majority.voteOnlyWith(guarantors);
+    }
+
     private void configure() {
         peer.setZKDatabase(database);
         peer.setMyid(id);
@@ -260,6 +264,10 @@ final class VoterServer implements AutoCloseable {
             }
             leaderlessTicks = isLed() ? 0 : leaderlessTicks + 1;
             if (leaderlessTicks == REDIAL_TICKS) {
+                if (majority.needsGuarantor()) {
+                    // It waits again, since others may be the most advanced by now.
+                    throw new TercetException(ErrorCode.NO_QUORUM, "none of the most advanced voters has voted");
+                }
                 // Election connections have no timeout, and after an outage TCP may not resend for a minute.
                 peer.getQuorumCnxManager().softHalt();
                 majority.catchUpWith(others.get());

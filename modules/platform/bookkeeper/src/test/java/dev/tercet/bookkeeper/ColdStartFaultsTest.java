@@ -4,7 +4,6 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -189,7 +188,6 @@ class ColdStartFaultsTest {
     }
 
     @Test
-    @KnownBug(page = "full-voter-holds-up-a-cold-start", failsWith = "a start beside the full disk")
     void twoVotersStartBesideOneThatCannotWrite() throws Exception {
         cluster.start(0, 1, 2);
         assertNothingIsLost("the start");
@@ -210,6 +208,65 @@ class ColdStartFaultsTest {
         Files.deleteIfExists(obstacle);
         assertNothingIsLost("space was freed");
         assertThat(hasStarted).as("a start beside the full disk").isTrue();
+    }
+
+    @Test
+    void theLaggingVoterTakesThePlaceOfOneThatReportsButNeverVotes() throws Exception {
+        leaveAWriteOnTwoDisks();
+        standInAsRunning(1, diskOf(0));
+
+        cluster.start(0, 2);
+
+        Registry registry = cluster.node(2).registry();
+        assertThat(answer(() -> registry.read("only on two disks")).bytes()).hasSize(1);
+    }
+
+    @Test
+    void butNotIfOnlyThatOneHasTheLastWrite() throws Exception {
+        leaveAWriteOnTwoDisks();
+        cluster.rollBack(0);
+        standInAsRunning(1, diskOf(1));
+
+        cluster.launch(0, 2);
+        Thread.sleep(12_000);
+
+        assertThat(List.of(0, 2)).noneMatch(cluster::hasStarted);
+    }
+
+    /** Node 2 lacks it, and so does the backup of node 0. */
+    private void leaveAWriteOnTwoDisks() throws Exception {
+        cluster.start(0, 1, 2);
+        assertNothingIsLost("the start");
+        cluster.stop(2);
+        Registry withoutIt = cluster.node(0).registry();
+        answer(() -> withoutIt.read("only on two disks"));
+        cluster.backUp(0);
+        answer(() -> withoutIt.write("only on two disks", new byte[1], Registry.ABSENT));
+        cluster.stop(0, 1);
+        for (int node = 0; node < 3; node++) {
+            cluster.reboot(node);
+        }
+    }
+
+    private ColdStart.Report diskOf(int node) throws Exception {
+        cluster.launch(node);
+        cluster.awaitVoter(node);
+        ColdStart.Report report = cluster.reportOf(node);
+        cluster.stop(node);
+        return report;
+    }
+
+    private void standInAsRunning(int node, ColdStart.Report disk) {
+        ColdStart.Report report = new ColdStart.Report(
+                new Voters(cluster.topology).id(TestCluster.name(node)),
+                ColdStart.State.LEADERLESS,
+                disk.epoch(),
+                disk.zxid(),
+                disk.acceptedEpoch(),
+                disk.cluster(),
+                disk.retired(),
+                disk.lineage());
+        cluster.standIn(node, new Voter.Reply(report, Map.of(), VoterMemory.NO_TOKEN, 0));
     }
 
     @Test
