@@ -56,7 +56,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Two nodes that swapped addresses got each other's copies](swapped-addresses.md)
 - [A removal left a node that could not start again](removal-leaves-too-small-a-heap.md)
 - [T freezes while a site's only live node is one that is leaving](leaving-node-takes-no-lane.md)
-- [Alerts cannot change while only one site has a node that is staying](leaving-nodes-keep-no-alerts.md) (**open**)
+- [Alerts cannot change while only one site has a node that is staying](leaving-nodes-keep-no-alerts.md)
 
 ## Voters and the registry
 
@@ -64,7 +64,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [ZooKeeper's election did not settle behind a proxy](election-behind-a-proxy.md)
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
-- [A voter with a full disk holds up a cold start](full-voter-holds-up-a-cold-start.md) (**open**)
+- [A voter with a full disk holds up a cold start](full-voter-holds-up-a-cold-start.md)
 - [With a site retired and two more faults, sites went up to 48 s without an answer](gaps-with-a-site-retired.md) (**open**)
 - [A voter logged a wrong password when its caller had only hung up](hang-up-logged-as-a-wrong-password.md)
 - [After a retirement, a joining voter and one other made no quorum](joiner-counted-vacant-seats.md)
@@ -89,7 +89,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A site that was restored beside a dead voter did no work](restored-node-only-votes.md)
 - [A site that was restored before its nodes had started cost the quorum its slack](restored-seat-without-its-voter.md)
 - [A needed voter exited when another node of its restored site joined](restored-voter-exits-while-needed.md)
-- [Retiring a live site beside a dead voter stopped the cluster](retired-site-took-a-needed-vote.md) (**open**)
+- [Retiring a live site beside a dead voter stopped the cluster](retired-site-took-a-needed-vote.md)
 - [With retired sites, one voter's death stopped the cluster](retired-sites-keep-their-seats.md)
 - [T goes back while only machines that were rolled back are running](rollback-that-no-running-node-has-seen.md) (**open**)
 - [Bookies trusted a registry that had been rolled back](rolled-back-registry.md)
@@ -358,7 +358,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One open watch ended everybody's local answers when links flapped](one-watch-ended-local-answers.md)
 - [A provider's change of keys made renewals fail without a reason](withdrawn-key-gave-503.md)
 - [An interrupted resend left an alert out of Kafka](interrupted-resend-leaves-an-alert-out.md)
-- [One slow disk freezes T while a machine is being replaced](slow-disk-during-a-replacement.md) (**open**)
+- [One slow disk freezes T while a machine is being replaced](slow-disk-during-a-replacement.md)
 - [A status just after a cut ended that client's local answers](status-ends-local-answers.md)
 
 ## Clients, files and Kafka

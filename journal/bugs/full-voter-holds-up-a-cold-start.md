@@ -7,10 +7,13 @@ All three voters stop, as in a loss of power, and one of the two most advanced h
 **Cause.** A cold start is made by the two most advanced voters, and the third stays out until they have a leader (`ColdStart`). Each of the two first records the highest epoch that any has promised to follow, for which ZooKeeper writes a new file.
 On a full disk that fails, and the voter tries again every second.
 
-**Still open.** No fix has been tried. The third voter cannot simply take its place: it lags, and if the other one's disk were an old copy, those two would lose a committed write.
-Free some space at the voter whose disk is full. The voters then start by themselves.
+**Fix.** The third voter cannot simply take its place: it lags, and if the other one's disk were an old copy, those two would lose a committed write. So there are two parts.
 
-Two ways are left to try. The third voter could start safely if the other two are equally advanced, since every quorum then has one of them; but after a loss of power they often differ by a write.
-Or each voter could keep a few megabytes in reserve, and free them when a start fails. That would help on a disk that is really full, though not in the test below, which blocks the file in another way.
+- After 3 s without a leader, a voter that has stayed out starts too. Until it has caught up, it counts itself only in a quorum that has one of the most advanced voters (`ColdStart.guarantors`). If none forms, it waits again.
+- The full voter may be the only most advanced one. It now needs no free space to be elected: its epochs are written in place, and a new leader can do without its first snapshot. So it passes its writes on before it fails at the first new one.
 
-**Test.** `ColdStartFaultsTest.twoVotersStartBesideOneThatCannotWrite`, with real voters, is expected to fail. Before it does, it checks that remedy.
+A reserve of a few megabytes was considered instead. Whatever has filled the disk could take them as soon as they were freed.
+
+**Cost.** Such a start takes several elections. The full voter still counts as one that is down, so there is no quorum if another of three is down or empty.
+
+**Test.** In `ColdStartFaultsTest`, with real voters: `twoVotersStartBesideOneThatCannotWrite`, `theLaggingVoterTakesThePlaceOfOneThatReportsButNeverVotes` and `butNotIfOnlyThatOneHasTheLastWrite`.

@@ -14,6 +14,11 @@ A tester broke the first version in three ways. It counted only edges, and so dr
 **A second fix.** The empty cluster still answered until the replan. Worse, nodes whose volumes had all failed to mount founded one too, and no replan ever came. An option, `--join`, prevented both, but was off by default.
 Empty nodes now found nothing until an operator runs `tercet found`, and the option is gone. Only a trial on loopback founds itself, once for each file.
 
+**A third fix.** A trial was founded again if its folders were empty and its file had a new name, or had lost the mark beside it. Each node now leaves a second mark beside its data folder, and either mark prevents that.
+
+**Still open** if both marks are gone, as when the folder that held them all was emptied. Every byte that the nodes can see is then as at a first start, which on loopback must work without an order.
+A mark in a place of the machine's own would stop the next trial on the same ports. `FoundingOrderTest.norOnceEveryMarkIsGone` is expected to fail.
+
 **Cost.** A new deployment takes one more command.
 
 **Tests.** `FoundingTest.nodesWhoseVolumesAreAllMissingFoundAClusterOnlyOnAnOrder`, `allMachinesAreReplacedInOneChange` and `newMachinesThatHaveAcknowledgedABatchAreNotTakenOver`, `FoundingOrderTest` and `DiscoveryTest`.

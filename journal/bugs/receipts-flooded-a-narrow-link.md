@@ -18,8 +18,8 @@ As a trial, every reader of a log was limited to 128 KB ahead. In the simulated 
 **The second fix.** A reader of receipts begins with 128 KB on its way. It asks for more at once while replies take under 500 ms, and for less when they take longer. A fixed limit would have cost a wide link 8 s for these 4 MB, at a round trip of 250 ms.
 In one run on real processes, with 100,000 receipts, T then stayed under 2.3 s old once it had caught up. The site took its first named batch 27 s later.
 
-**What is left.** A lane takes no named batch until it has its receipts, or it could not recognise a resend. Over 2 Mbit/s, 4 MB take at least 16 s. Those refusals are explicit.
+**Still open.** A lane takes no named batch until it has its receipts, or it could not recognise a resend. Over 2 Mbit/s, 4 MB take at least 16 s. Those refusals are explicit.
 
-**Test.** `GentleRepairTest` and `ReceiptsOverNarrowLinksTest.soAreFourMegabytesOfThem`.
+**Test.** `GentleRepairTest` and `ReceiptsOverNarrowLinksTest.soAreFourMegabytesOfThem`. `aNamedBatchIsTakenMeanwhile` is expected to fail.
 
 **Cost.** Receipts are copied at roughly 128 KB for each round trip, so `redundant` returns later for a lane that has many.

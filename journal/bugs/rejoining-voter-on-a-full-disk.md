@@ -14,4 +14,4 @@ A voter that is about to join now clears its memory before it moves anything on 
 
 **Cost.** Such a voter makes a small folder in `/dev/shm` for a moment, which stays until the machine restarts if the process is killed just then. A voter that fails as it begins to join can no longer vote at once after that.
 
-A full disk can [still hold up a cold start](full-voter-holds-up-a-cold-start.md) if its voter is one of those that must start.
+A full disk could [also hold up a cold start](full-voter-holds-up-a-cold-start.md) if its voter was one of those that had to start.

@@ -12,13 +12,15 @@ Of four sites, one had a dead voter. Another, which was alive, was retired, and 
 - A voter may have died too recently for that. So a retired node stops all its work at once, but keeps its voter running until the registry counts it no more (`Storage.awaitRestore`). Its log says so.
 - If the retired site is switched off before that, status names the voter to start.
 
-Taking the seat away without the third voter would be unsafe. That voter would not know of it, and could form a quorum with the retired one and an old disk.
+**A second cause.** A retired voter first lost its vote, and only then its seat. In between, three of four seats had to agree, and only three counted. A voter that fell silent within about two seconds of a retirement had already been counted on, so there was no quorum until it was back.
 
-**Still open.** A voter that falls silent within about two seconds of a retirement may already have been counted on. There is then no quorum until it is back, just as if it had died beside a lost site.
-`RetiredVotersTest.aVoterThatFallsSilentAsAnotherIsRetiredLeavesAQuorum` shows this in the leader's rule, without real voters. `RetiredVoterTest.itAlsoStaysIfTheLeaderHasNotYetMissedAVoter` shows it with real ones.
-There a voter falls silent with its connection open, and its leader is given 30 s to miss it, so that the retirement falls into that window every time. Both tests are expected to fail.
+**The second fix.** With an even number of seats, the steps now come in another order. Three of four always include two of the remaining three, so the retired voter is *settled* while it still counts. From then on, a cold start needs all of the remaining three.
+It then loses its vote and its seat in one write. Neither step makes a quorum harder to reach. With an odd number, the quorum is as large after the retirement as during it, so nothing changes there.
+
+One step would not be safe. Two voters that had only logged it could go on by themselves, while the other two formed a quorum with an old disk of one of those.
+
+`RetiredVotersTest.aVoterThatFallsSilentAsAnotherIsRetiredLeavesAQuorum` shows this in the leader's rule, and `RetiredVoterTest.itAlsoStaysIfTheLeaderHasNotYetMissedAVoter` with real voters.
 
 **Test.** `MissingVotersTest.aLiveSiteIsNotRetiredWhileItsVoteIsNeeded` and `statusNamesAVoterThatDiesBeforeARetirementIsThrough`, and `RetiredVoterTest.itStaysUntilTheOthersHaveAQuorumWithoutIt` with real voters.
-That test and two others of its class stop a voter, and wait until the leader has missed it before they retire a site. Without the wait, a busy machine could make them meet the open bug by chance.
 
 **Cost.** A live site cannot be retired while the quorum needs its voter. That voter's process exits up to a second later, or only once the others can do without it.

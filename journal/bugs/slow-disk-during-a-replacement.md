@@ -1,11 +1,13 @@
 # One slow disk freezes T while a machine is being replaced
 
-**This bug is open.** There are three sites of one node. One machine is being replaced, its successor is not up yet, and one node's syncs take 6 s. T stood still for as long as that lasted, and up to two sites acknowledged nothing. Nothing was lost.
+There are three sites of one node. One machine is being replaced, its successor is not up yet, and one node's syncs take 6 s. T stood still for as long as that lasted, and up to two sites acknowledged nothing. Nothing was lost.
 
 **Found by** a tester, on real processes, who attacked [the stand-in for a slow disk](slow-disk-blamed-on-the-partner.md).
 
-**Cause,** from reading. `Bookies.standIn` takes a site whose only node is leaving for one whose disks are full. And `Bookies.best` uses a leaving partner only if no staying one is up, however that one lags.
+**Cause.** `Bookies.standIn` took a site whose only node is leaving for one whose disks are full. And `Bookies.best` used a leaving partner only if no staying one was up, however that one lagged.
 
-**What is left to try.** Count leaving nodes when judging whether a site has room, and rank them after sound partners but before lagging ones. Nothing has been tried yet.
+**Fix.** Leaving nodes count when a site's room is judged. As partners and stand-ins they come after sound nodes that stay, but before lagging ones. Copies are moved off a leaving node only once a new ledger would have none.
 
-**Test.** `MembersTest.aSlowDiskLeavesTFreshWhileItsMachineIsBeingReplaced`, which is marked `@KnownBug`, shows the first cause.
+**Cost.** A node does not leave while it is the only sound place for a copy.
+
+**Test.** `MembersTest.aSlowDiskLeavesTFreshWhileAMachineIsBeingReplaced` slows each of the three disks in turn. All three cases fail without the fix.

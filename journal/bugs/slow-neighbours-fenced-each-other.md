@@ -11,22 +11,25 @@ All nodes started at once on very busy cores. The two nodes of a site fenced eac
 **A second cause.** The 10 s began as soon as a node saw that the lane had no leader, even if no takeover could start yet. After a start, the first candidate really had as little as 6 s. If its site had been out of reach for 10 s, it had none.
 The 10 s now begin when the second candidate could first have started a takeover itself. Neither fix was tried on real processes that are as starved.
 
-**Still open.** With syncs of up to 2 s, the lanes still miss the promised 15 s. These are the seconds until every lane had acknowledged a batch, over 24 seeds:
+**A third cause.** A takeover left bookies that were silent for 1.5 s, three times over, before it grew more patient. It did so even if all of them were equally slow.
+
+**The third fix.** The wait for a new ledger's bookies now begins when the first of them has answered, or after 3 s. A failover past a dead bookie is at most 0.1 s slower, since the others answer at once. Simply waiting longer would have slowed every such failover.
+With syncs of up to 2 s, these are the seconds until every lane had acknowledged a batch, over 24 seeds:
 
 | | Least | Median | Most |
 |---|--:|--:|--:|
 | Before the second fix | 19 | 24 | 27 |
 | With it | 16 | 18 | 25 |
-| If the second candidate never starts | 16 | 18 | 21 |
+| With it, if the second candidate never starts | 16 | 18 | 21 |
+| With the third fix | 10 | 11 | 12 |
 
-So most of what is left is not the rival's doing. A takeover leaves bookies that are silent for 1.5 s, three times over, before it grows more patient, and the lane then has to read its receipts. More patience would slow down every failover past a dead bookie.
+**Still open.** With syncs of 1.5 to 3 s on every disk, the same runs take 20 to 49 s. With 2 to 4 s, some lane had acknowledged nothing after a minute.
+Fencing, the copies of the lane's end and of its receipts, and the batch itself each wait for a sync or two, one after the other. The second candidate also fences a first that takes over 10 s, since a stuck one must be overtaken in time.
+In the run that was traced, the lane then left its slow bookies three more times before every lane had acknowledged a batch.
 
-The second candidate still fences a first that takes over 10 s, or 8 s if that node has started later. A first that keeps changing its bookies looks just like one that is stuck, and a stuck one must be overtaken in time to keep the promise.
-With syncs of up to 3 s, most runs took over 40 s, and about 30 s without a second candidate.
-
-A later check of the promises saw it once on real processes, with both fixes. All nodes had started on saturated cores, and takeovers took 5 to 6 s. A neighbour fenced one of them, and the lane acknowledged nothing for 15.01 s.
+A later check of the promises saw it once on real processes, with the first two fixes. All nodes had started on saturated cores, and takeovers took 5 to 6 s. A neighbour fenced one of them, and the lane acknowledged nothing for 15.01 s.
 A takeover in progress is in no report, so a neighbour also begins its own when the first candidate is silent for a moment. Reporting it was not tried.
 
-**Test.** `NextCandidateTest` has a slow and a stuck first candidate. In `SlowTakeoverTest`, `aSlowTakeoverEndsWithinThePromisedTime` is expected to fail.
+**Test.** `NextCandidateTest` has a slow and a stuck first candidate. In `SlowTakeoverTest`, `aSlowTakeoverEndsWithinThePromisedTime` fails without the third fix, and `alsoIfSyncsTakeUpToThreeSeconds` is expected to fail.
 
 **Cost.** If the rival dies in the middle of its takeover, the lane waits that much longer. Just after a start or a cut, a stuck first candidate keeps the lane waiting for the whole 10 s, as it does at other times.

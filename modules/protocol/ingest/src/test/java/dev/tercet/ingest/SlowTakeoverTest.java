@@ -2,6 +2,7 @@ package dev.tercet.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -19,21 +20,27 @@ class SlowTakeoverTest {
     @ValueSource(ints = {2, 3, 4})
     void neighboursDoNotKeepFencingEachOther(int seed) {
         // There is time for two takeovers, one after the other.
-        assertEveryLaneAcknowledges(seed, 30);
+        assertEveryLaneAcknowledges(seed, 2_000, 30);
     }
 
     @Test
     void aSlowTakeoverEndsWithinThePromisedTime() {
-        assertEveryLaneAcknowledges(2, 15);
+        assertEveryLaneAcknowledges(2, 2_000, 15);
     }
 
-    private static void assertEveryLaneAcknowledges(int seed, int seconds) {
+    @Test
+    @KnownBug(page = "slow-neighbours-fenced-each-other", failsWith = "acknowledged a batch within 15 s")
+    void alsoIfSyncsTakeUpToThreeSeconds() {
+        assertEveryLaneAcknowledges(2, 3_000, 15);
+    }
+
+    private static void assertEveryLaneAcknowledges(int seed, long syncMillis, int seconds) {
         try (Cluster cluster = new Cluster(seed, Topologies.of(3, 2))) {
             World world = cluster.world;
             world.machines().forEach(Machine::kill);
             world.runFor(3_000);
             for (Machine machine : world.machines()) {
-                machine.disk().slowSyncs(2_000);
+                machine.disk().slowSyncs(syncMillis);
                 world.scope().spawn("start", () -> {
                     world.scheduler().sleep(world.random().nextLong(3_000));
                     cluster.boot(machine);

@@ -3,6 +3,8 @@ package dev.tercet.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Topology;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +45,18 @@ class FoundingOrderTest {
         assertThat(order("127.0.0.1", "data", "renamed.json").isGiven()).isFalse();
         assertThat(order("127.0.0.1", "mistyped", "cluster.json").isGiven()).isFalse();
         assertThat(order("127.0.0.1", "second", "second.json").isGiven()).isTrue();
+    }
+
+    @Test
+    @KnownBug(page = "new-machines-found-their-own-cluster", failsWith = "an order that nobody gave")
+    void norOnceEveryMarkIsGone() throws Exception {
+        orderForANodeAt("127.0.0.1").useUp();
+
+        MoreFiles.deleteDirectoryContents(folder);
+
+        assertThat(orderForANodeAt("127.0.0.1").isGiven())
+                .as("an order that nobody gave")
+                .isFalse();
     }
 
     private FoundingOrder orderForANodeAt(String host) throws Exception {
