@@ -108,7 +108,11 @@ public final class TercetClient extends Requests {
     /** The site that takes this client's batches. */
     public String homeSite() {
         Status status = new TercetClient(homeNodes.all(), timeout, highest, limits).status();
-        limits.heard(status.now());
+        // A node that knows no agreed time gives its own, and a time that is ahead would never be corrected.
+        if (status.heldBackBy() == null
+                || status.heldBackBy().stream().noneMatch(cause -> cause.kind().equals("clock"))) {
+            limits.heard(status.now());
+        }
         return status.site();
     }
 

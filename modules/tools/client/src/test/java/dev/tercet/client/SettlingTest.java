@@ -164,6 +164,16 @@ class SettlingTest {
         }
     }
 
+    @Test
+    void aStatusGivesTheClustersTimeUnlessTheClocksAreInDoubt() throws IOException {
+        Reply unsure = ok("{\"site\": \"oslo\", \"now\": 9900000000000, \"held_back_by\": [{\"kind\": \"clock\"}]}");
+        try (ScriptedNode node = new ScriptedNode(unsure, OSLO)) {
+            TercetClient client = new TercetClient(List.of(node.at("oslo")));
+            assertThat(List.of(client.homeSite(), client.homeSite())).containsOnly("oslo");
+            assertThat(client.now()).isBetween(9_000_000_000_000L, 9_100_000_000_000L);
+        }
+    }
+
     private static Reply denied(long through) {
         return new Reply(404, "{\"code\": \"not_found\", \"through\": " + through + "}");
     }
