@@ -128,7 +128,7 @@ final class ClusterDestination implements Destination {
     }
 
     @Override
-    public Map<Long, Long> erasedAmong(List<Long> numbers, long sinceMillis) {
+    public Map<Long, Long> erasedAmong(Supplier<List<Long>> numbers, long sinceMillis) {
         return erased.among(numbers, sinceMillis);
     }
 

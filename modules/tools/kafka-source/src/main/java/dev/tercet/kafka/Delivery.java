@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
@@ -69,6 +70,7 @@ final class Delivery {
         long records = 0;
         // One such slice can make its whole bundle go under other names.
         boolean mayBeRestamped = cuts.stream().anyMatch(cut -> cut.mayBeRestampedAt(destination.now()));
+        Map<Long, Long> erased = mayBeRestamped ? erasedNumbers() : Map.of();
         for (Partition.Cut cut : cuts) {
             boolean isNew = !cut.slice().wasAcknowledged();
             if (!isNew && cut.slice().isReadDifferently()) {
@@ -76,7 +78,6 @@ final class Delivery {
                 // them anew.
                 continue;
             }
-            Map<Long, Long> erased = mayBeRestamped ? erasedAmong(cut) : Map.of();
             SortedMap<Long, Edges> byMinute = new TreeMap<>();
             for (Message message : cut.messages()) {
                 if (message instanceof Message.Good good) {
@@ -109,15 +110,20 @@ final class Delivery {
         return new Totals(records, reasons, saved);
     }
 
-    private Map<Long, Long> erasedAmong(Partition.Cut cut) {
-        List<Long> numbers = cut.messages().stream()
+    private Map<Long, Long> erasedNumbers() {
+        OptionalLong since = cuts.stream()
+                .flatMapToLong(cut -> cut.messages().stream().mapToLong(cut.lead()::writtenAt))
+                .min();
+        return since.isEmpty() ? Map.of() : destination.erasedAmong(this::numbers, since.getAsLong());
+    }
+
+    private List<Long> numbers() {
+        return cuts.stream()
+                .flatMap(cut -> cut.messages().stream())
                 .flatMapToLong(message -> message instanceof Message.Good good ? good.numbers() : LongStream.empty())
                 .distinct()
                 .boxed()
                 .toList();
-        long since =
-                cut.messages().stream().mapToLong(cut.lead()::writtenAt).min().orElse(0);
-        return numbers.isEmpty() ? Map.of() : destination.erasedAmong(numbers, since);
     }
 
     private static void awaitAll(List<DeadLetters.Sent> letters) throws InterruptedException {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Where the source's records go. */
 interface Destination {
@@ -56,7 +57,7 @@ interface Destination {
     Saved saveBundle(List<Share> shares, boolean isWhole, Consumer<String> onRetry);
 
     /** When each of these numbers was last erased. Those that have not been since the given time may be left out. */
-    Map<Long, Long> erasedAmong(List<Long> numbers, long sinceMillis);
+    Map<Long, Long> erasedAmong(Supplier<List<Long>> numbers, long sinceMillis);
 
     /** The cluster's time, in which erasures are dated and receipts expire. */
     long now();

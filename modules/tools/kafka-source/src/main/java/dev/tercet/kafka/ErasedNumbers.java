@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +25,27 @@ final class ErasedNumbers {
         this.client = client;
     }
 
+    /** Only an operator's token may ask about numbers. */
+    static boolean mayBeAskedBy(TercetClient client) {
+        try {
+            var _ = client.erasuresAmong(List.of(1L), null);
+            return true;
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.FORBIDDEN && e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
     /** See {@link Destination#erasedAmong}. */
-    Map<Long, Long> among(List<Long> numbers, long sinceMillis) {
+    Map<Long, Long> among(Supplier<List<Long>> numbers, long sinceMillis) {
         Map<Long, Long> erased = new HashMap<>();
         String cursor = null;
         do {
             Privacy.Matches page = outlineOf(cursor);
             if (page.last() >= Math.max(sinceMillis, 1)) {
-                for (Privacy.Matches some : ask(numbers, cursor)) {
+                for (Privacy.Matches some : ask(numbers.get(), cursor)) {
                     some.erased().forEach((number, done) -> erased.merge(number, done, Math::max));
                 }
             }

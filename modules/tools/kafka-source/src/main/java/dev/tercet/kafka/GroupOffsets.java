@@ -50,7 +50,12 @@ final class GroupOffsets {
      * @param repeatsBefore messages before this offset may have been saved under names that the site will not recognise
      * @param lead that of the timestamps of all messages after the offset that may have been saved
      */
-    record Position(OffsetAndMetadata next, List<Slice> slices, long repeatsBefore, ClockLead lead) {}
+    record Position(OffsetAndMetadata next, List<Slice> slices, long repeatsBefore, ClockLead lead) {
+        /** Only for a position that was read from the brokers. */
+        boolean wasSetByHand() {
+            return !next.metadata().contains(MARK);
+        }
+    }
 
     private final Consumer<?, ?> consumer;
     private final TopicIds topics;
@@ -186,7 +191,7 @@ final class GroupOffsets {
                 String problem =
                         "the group has no offset in " + partition + ", which has dropped its messages before " + offset;
                 if (!mayBeginLate) {
-                    throw lost(problem);
+                    throw lost(problem, Set.of(partition));
                 }
                 LOG.warn("Beginning late, as auto.offset.reset allows: {}", problem);
             }
@@ -206,12 +211,22 @@ final class GroupOffsets {
         }
     }
 
-    static TercetException lost(String problem) {
+    /** A reset of the other partitions would send their messages again. */
+    static TercetException lost(String problem, Set<TopicPartition> partitions) {
+        return lost(
+                problem,
+                partitions.stream()
+                        .map(one -> one.topic() + ":" + one.partition())
+                        .sorted()
+                        .collect(Collectors.joining(" --topic ")));
+    }
+
+    static TercetException lost(String problem, String topic) {
         return new TercetException(
                 ErrorCode.HISTORY_GONE,
                 problem + ". Load those records from elsewhere if you can. To go on without them, stop the group's"
-                        + " sources and run kafka-consumer-groups.sh --reset-offsets --to-earliest --execute for the group"
-                        + " and the topic");
+                        + " sources and run kafka-consumer-groups.sh --reset-offsets --to-earliest --execute --topic "
+                        + topic + " for the group");
     }
 
     static TercetException truncated(LogTruncationException cut) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -79,7 +80,8 @@ public final class KafkaSource {
 
     /** Runs until it is stopped, or meets an error that retrying cannot fix, such as a revoked token. */
     public void run() {
-        String cluster = clusterName();
+        String cluster = awaitAnswer(TercetClient::identity).name();
+        boolean checksBacklogs = awaitAnswer(ErasedNumbers::mayBeAskedBy);
         Destination destination = new ClusterDestination(client, LOG::warn);
         try (DeadLetters deadLetters = DeadLetters.connect(options.kafka, options.deadLetterTopic);
                 Admin admin = Admin.create(adminSettings());
@@ -96,7 +98,8 @@ public final class KafkaSource {
                                 System::nanoTime),
                         new MessageReader(options.format, options.allowsMostlyBad, System::nanoTime),
                         destination,
-                        deadLetters)) {
+                        deadLetters,
+                        checksBacklogs)) {
             consumer.subscribe(options.topics, loop);
             while (!stopping) {
                 progress = loop.step();
@@ -110,12 +113,12 @@ public final class KafkaSource {
         }
     }
 
-    private String clusterName() {
+    private <T> T awaitAnswer(Function<TercetClient, T> question) {
         try {
-            return client.withPatience(Duration.ZERO).identity().name();
+            return question.apply(client.withPatience(Duration.ZERO));
         } catch (TercetException e) {
             progress = new Progress(0, 0, Map.of(), true);
-            return client.identity().name();
+            return question.apply(client);
         }
     }
 

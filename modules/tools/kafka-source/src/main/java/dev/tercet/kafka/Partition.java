@@ -124,11 +124,18 @@ final class Partition {
         return inherited != null;
     }
 
-    /** @param committed nothing if the group has no offset here */
-    void inherit(Optional<GroupOffsets.Position> committed) {
+    /**
+     * @param committed nothing if the group has no offset here
+     * @param checksBacklog whether all that the log now holds counts as repeats, as it does anyway after a reset
+     */
+    void inherit(Optional<GroupOffsets.Position> committed, boolean checksBacklog) {
         inherited =
                 new ArrayDeque<>(committed.map(GroupOffsets.Position::slices).orElse(List.of()));
         repeatsBefore = committed.map(GroupOffsets.Position::repeatsBefore).orElse(0L);
+        if (checksBacklog
+                || committed.filter(GroupOffsets.Position::wasSetByHand).isPresent()) {
+            repeatsBefore = Math.max(repeatsBefore, read.offset() + lag.get().orElse(0));
+        }
         inheritedLead = committed.map(GroupOffsets.Position::lead).orElse(ClockLead.NONE);
         inherited.removeIf(slice -> slice.end() <= confirmed.offset());
         confirmed = committed

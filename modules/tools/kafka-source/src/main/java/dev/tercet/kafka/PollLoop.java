@@ -60,6 +60,10 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private final MessageReader reader;
     private final Destination destination;
     private final DeadLetters deadLetters;
+
+    /** Brokers can lose commits, so whatever a partition holds when it is taken over may have been saved already. */
+    private final boolean checksBacklogs;
+
     private final Deque<Delivery> deliveries = new ArrayDeque<>();
     private final Map<String, Long> reasons = new HashMap<>();
 
@@ -89,7 +93,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             GroupOffsets group,
             MessageReader reader,
             Destination destination,
-            DeadLetters deadLetters) {
+            DeadLetters deadLetters,
+            boolean checksBacklogs) {
+        this.checksBacklogs = checksBacklogs;
         this.consumer = consumer;
         this.group = group;
         this.reader = reader;
@@ -181,7 +187,8 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             throw GroupOffsets.truncated(e);
         } catch (OffsetOutOfRangeException e) {
             throw GroupOffsets.lost(
-                    "the topic no longer has the group's next messages, at " + e.offsetOutOfRangePartitions());
+                    "the topic no longer has the group's next messages, at " + e.offsetOutOfRangePartitions(),
+                    e.partitions());
         } catch (KafkaException e) {
             // A poll reads the group's offsets too, for each partition that is new to it.
             GroupOffsets.throwUnlessPassing(e);
@@ -236,7 +243,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             return;
         }
         past.forEach(
-                (name, position) -> Objects.requireNonNull(partitions.get(name)).inherit(position));
+                (name, position) -> Objects.requireNonNull(partitions.get(name)).inherit(position, checksBacklogs));
         for (Partition partition : partitions.values()) {
             partition.holdBadEnd(reader.doubtsTheEndOf(partition.name));
             if (partition.lacksInheritedMessages()

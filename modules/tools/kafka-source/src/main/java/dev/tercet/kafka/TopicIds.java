@@ -77,8 +77,10 @@ final class TopicIds {
             // Old brokers give no ids.
             if (!id.get().equals(Uuid.ZERO_UUID)
                     && !firstSeen.computeIfAbsent(topic, _ -> id.get()).equals(id.get())) {
-                throw GroupOffsets.lost("the topic " + topic
-                        + " has been deleted and created again, so any messages after the last commit are gone");
+                throw GroupOffsets.lost(
+                        "the topic " + topic
+                                + " has been deleted and created again, so any messages after the last commit are gone",
+                        topic);
             }
         }
         return true;
@@ -95,7 +97,8 @@ final class TopicIds {
                 return Optional.empty();
             } else if (firstSeen.containsKey(topic)) {
                 throw GroupOffsets.lost(
-                        "the topic " + topic + " has been deleted, so any messages after the last commit are gone");
+                        "the topic " + topic + " has been deleted, so any messages after the last commit are gone",
+                        topic);
             }
             throw new TercetException(ErrorCode.NOT_FOUND, "the brokers have no topic " + topic);
         }

@@ -104,11 +104,11 @@ class ClusterDestinationTest {
 
     @Test
     void anErasureSinceTheMessagesWereWrittenIsNamedToAnOperatorAndStopsAnyOtherSource() {
-        assertThat(newSource().erasedAmong(List.of(1L, 2L), 901)).isEmpty();
-        assertThatThrownBy(() -> newSource().erasedAmong(List.of(1L, 2L), 900))
+        assertThat(newSource().erasedAmong(() -> List.of(1L, 2L), 901)).isEmpty();
+        assertThatThrownBy(() -> newSource().erasedAmong(() -> List.of(1L, 2L), 900))
                 .hasMessageContaining("operator's token");
         isOperator = true;
-        assertThat(newSource().erasedAmong(List.of(1L, 2L), 900)).isEqualTo(Map.of(2L, 900L));
+        assertThat(newSource().erasedAmong(() -> List.of(1L, 2L), 900)).isEqualTo(Map.of(2L, 900L));
     }
 
     @Test

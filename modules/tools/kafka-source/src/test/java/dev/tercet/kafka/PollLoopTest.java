@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.CsvRecords;
 import dev.tercet.client.TercetClient;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -92,6 +94,7 @@ class PollLoopTest {
     private LongSupplier nanos = System::nanoTime;
     private volatile LongSupplier clusterMillis = System::currentTimeMillis;
     private long timestamp = ConsumerRecord.NO_TIMESTAMP;
+    private boolean isOperator;
     private boolean commitsFail;
     private KafkaException fetchFailure;
     private Optional<Uuid> topicId = Optional.of(new Uuid(1, 1));
@@ -265,7 +268,8 @@ class PollLoopTest {
         stepUntil(progress -> progress.records() == 1);
         nextOffset = 50;
         consumer.updateBeginningOffsets(Map.of(CALLS, nextOffset));
-        assertThatThrownBy(() -> poll("3,4")).hasMessageContaining("no longer has", "calls-0=1", "--reset-offsets");
+        assertThatThrownBy(() -> poll("3,4"))
+                .hasMessageContainingAll("no longer has", "calls-0=1", "--reset-offsets", "--topic calls:0 ");
         assertThat(committed()).isEqualTo(1);
 
         consumer.seek(CALLS, 50);
@@ -576,6 +580,37 @@ class PollLoopTest {
         stepUntil(_ -> committed() == 3);
         assertThat(saved).as("what the replay saved").contains("1,2", "6,7").doesNotContain("5,6");
         assertThat(consumer.committed(Set.of(CALLS)).get(CALLS).metadata()).isEqualTo("tercet cluster production");
+    }
+
+    @Test
+    void anOffsetThatWasResetByHandUndoesNoErasure() throws InterruptedException {
+        eraseAndGoBackTo(new OffsetAndMetadata(0));
+    }
+
+    @Test
+    void norDoCommitsThatTheBrokersHaveLost() throws InterruptedException {
+        isOperator = true;
+        eraseAndGoBackTo(new OffsetAndMetadata(0, "tercet cluster production"));
+    }
+
+    @Test
+    @KnownBug(page = "offsets-that-went-back-undid-an-erasure", failsWith = "what was saved again")
+    void evenIfTheSourceMayNotAskWhoWasErased() throws InterruptedException {
+        eraseAndGoBackTo(new OffsetAndMetadata(0, "tercet cluster production"));
+    }
+
+    private void eraseAndGoBackTo(OffsetAndMetadata offset) throws InterruptedException {
+        poll("1,2", "5,6");
+        stepUntil(_ -> committed() == 2);
+        erased.put(6L, STAMP);
+        saved.clear();
+        crashAfterSending();
+        consumer.commitSync(Map.of(CALLS, offset));
+        consumer.updateEndOffsets(Map.of(CALLS, 2L));
+        poll("1,2");
+        poll("5,6");
+        stepUntil(_ -> committed() == 2);
+        assertThat(saved).as("what was saved again").containsExactly("1,2");
     }
 
     @Test
@@ -929,9 +964,9 @@ class PollLoopTest {
                     }
 
                     @Override
-                    public Map<Long, Long> erasedAmong(List<Long> numbers, long sinceMillis) {
+                    public Map<Long, Long> erasedAmong(Supplier<List<Long>> numbers, long sinceMillis) {
                         return erased.entrySet().stream()
-                                .filter(one -> numbers.contains(one.getKey()) && one.getValue() >= sinceMillis)
+                                .filter(one -> numbers.get().contains(one.getKey()) && one.getValue() >= sinceMillis)
                                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
                     }
 
@@ -945,7 +980,8 @@ class PollLoopTest {
                         confirmed.complete(null);
                     }
                 },
-                new DeadLetters(dead, "calls.dead"));
+                new DeadLetters(dead, "calls.dead"),
+                isOperator);
     }
 
     private TopicIds topicIds() {
