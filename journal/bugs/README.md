@@ -349,7 +349,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Letters that were typed while a note was saving closed other alerts](typing-closed-other-alerts.md)
 - [A verdict with `if_edges` covered a member that its author never saw](verdict-covered-an-unseen-member.md)
 - [The webhook never got some verdicts](webhook-lost-a-verdict.md)
-- [A full store drops alerts before their 90 days](full-store-drops-alerts.md) (**open**)
+- [A full store drops alerts before their 90 days](full-store-drops-alerts.md)
 - [An export failed as soon as the cluster gave its T up](export-gave-up-with-its-t.md)
 - [A full alert swallowed a watched number](full-alert-swallowed-a-watched-number.md)
 - [An alert that had left the list still took a verdict by its tick](hidden-tick-took-a-verdict.md)

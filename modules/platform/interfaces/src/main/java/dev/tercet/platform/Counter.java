@@ -97,7 +97,6 @@ public enum Counter {
     ALERT_SCANS_CUT_SHORT("Scans for rings that left out some suspects or edges, because they cost too much"),
     ALERT_SCAN_TAKEOVERS("Times that this node took over the scans for rings, because they stood still"),
     ALERT_PAGES_FETCHED("Pages of alerts that this node lacked or found damaged, and fetched from another"),
-    ALERTS_DROPPED("Alerts that were deleted early, or not raised, because the store was full"),
     INTERRUPTED_ERASURES("Erasures that a lane had saved, but that the node which took them did not finish in time"),
     OVERDUE_ERASURE_CHECKS("Checks which found that an erasure was not known to have left the disks within erasure_s"),
     WEBHOOK_RETRIES("Attempts to deliver an alert to the webhook that failed, and will be repeated"),

@@ -1,19 +1,19 @@
 package dev.tercet.alerts;
 
-import dev.tercet.api.Alerts;
 import dev.tercet.cluster.Document;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
-import dev.tercet.platform.Wire;
 import dev.tercet.platform.tuning.AlertTuning;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -31,15 +31,26 @@ final class AlertStore {
     private final Document<Manifest> manifest;
     private final Turns loading;
     private final Turns writing;
-    private final Map<PageName, Page.Outline> outlines = new HashMap<>();
-    private Index index =
-            Index.of(new Document.Versioned<>(Registry.ABSENT, Manifest.EMPTY), Lists.EMPTY, new LinkedHashMap<>());
+    private final Shelves shelves;
+    private final Outlines outlines;
+    private final Map<PageName, Extent> extents = new HashMap<>();
+    private final Map<PageName, Page.Outline> held = new HashMap<>();
+    private Index index;
     private int pagesChecked;
 
-    AlertStore(Platform platform, PageFiles files, Handover handover) {
+    AlertStore(Platform platform, PageFiles files, Shelves shelves, Handover handover) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().alerts();
         this.files = files;
+        this.shelves = shelves;
+        this.outlines = new Outlines(platform, files);
+        this.index = new Index(
+                new Document.Versioned<>(Registry.ABSENT, Manifest.EMPTY),
+                List.of(),
+                Lists.EMPTY,
+                List.of(),
+                Map.of(),
+                outlines);
         this.handover = handover;
         this.manifest = new Document<>(platform, Manifest.KEY, Manifest.class, Manifest.EMPTY);
         this.loading = new Turns(platform);
@@ -49,14 +60,6 @@ final class AlertStore {
     /** Sees every change that was complete before the call. */
     Index index() {
         return read(Draft::base);
-    }
-
-    List<Alerts.Event> events(long after, int limit) {
-        return events(index(), after, limit);
-    }
-
-    List<Alerts.Event> events(Index latest, long after, int limit) {
-        return latest.lastPosition() <= after ? List.of() : scheduler.offload(() -> latest.events(after, limit));
     }
 
     /** The question may be asked more than once, if a page is replaced while it is being read. */
@@ -93,7 +96,7 @@ final class AlertStore {
     /** @param keepsAll whether this node is the one that holds every page for its site */
     void tidy(boolean keepsAll) {
         if (keepsAll) {
-            List<PageName> pages = index().manifest().value().pages();
+            List<PageName> pages = index().names();
             if (!pages.isEmpty()) {
                 // Reading a page repairs it, so this is the scrub.
                 files.read(pages.get(Math.floorMod(pagesChecked++, pages.size())));
@@ -105,13 +108,14 @@ final class AlertStore {
     }
 
     void deleteReplaced() {
-        files.deleteReplaced(manifest.read());
+        Document.Versioned<Manifest> found = manifest.read();
+        files.deleteReplaced(found.version(), shelves.filesOf(found.value()));
     }
 
     private boolean commit(Draft draft) {
-        Draft.Next next = scheduler.offload(draft::next);
-        return handover.replicate(next)
-                && manifest.write(next.manifest(), draft.base().manifest().version());
+        Document.Versioned<Manifest> before = draft.base().manifest();
+        Draft.Next next = shelves.shelve(scheduler.offload(draft::next), before.value(), before.version() + 1);
+        return handover.replicate(next) && manifest.write(next.manifest(), before.version());
     }
 
     private Index indexAtLeast(Document.Versioned<Manifest> wanted) {
@@ -128,29 +132,40 @@ final class AlertStore {
 
     /** Outlines are kept as they are read, so a load that fails halfway is not wasted. */
     private Index load(Document.Versioned<Manifest> wanted) {
-        SequencedMap<PageName, Page.Outline> pages = new LinkedHashMap<>();
-        List<PageName> names = wanted.value().pages();
-        for (PageName name : names) {
-            if (name.page() != PageName.LISTS && !name.holdsStages()) {
-                pages.put(name, outlines.computeIfAbsent(name, _ -> page(name).outline()));
-            }
+        List<PageName> names = shelves.pagesOf(wanted.value());
+        List<PageName> ofAlerts = names.stream()
+                .filter(name -> name.page() != PageName.LISTS && !name.holdsStages())
+                .toList();
+        Set<PageName> current = new HashSet<>(ofAlerts);
+        extents.keySet().retainAll(current);
+        held.keySet().retainAll(current);
+        List<Extent> pages = new ArrayList<>();
+        for (PageName name : ofAlerts) {
+            pages.add(extentOf(name, ofAlerts.size() - pages.size() <= tuning.pagesInMemory));
         }
-        outlines.keySet().retainAll(pages.keySet());
         Lists lists = names.stream()
                 .filter(name -> name.page() == PageName.LISTS)
                 .findFirst()
-                .map(name ->
-                        index.manifest().value().pages().contains(name) ? index.lists() : decode(name, Lists.class))
+                .map(name -> index.names().contains(name) ? index.lists() : files.decode(name, Lists.class))
                 .orElse(Lists.EMPTY);
-        return scheduler.offload(() -> Index.of(wanted, lists, pages));
+        return new Index(wanted, names, lists, pages, Map.copyOf(held), outlines);
+    }
+
+    /** It also moves the page's outline into memory or out of it. */
+    private Extent extentOf(PageName name, boolean isHeld) {
+        Page.Outline outline = isHeld ? held.computeIfAbsent(name, outlines::fromPage) : held.remove(name);
+        if (outline != null && !isHeld) {
+            outlines.saved(name, outline);
+        }
+        return extents.computeIfAbsent(
+                name,
+                _ -> Extent.of(
+                        name,
+                        Objects.requireNonNull(
+                                outline == null ? outlines.read(List.of(name)).get(name) : outline)));
     }
 
     Page page(PageName name) {
-        return decode(name, Page.class);
-    }
-
-    <T> T decode(PageName name, Class<T> type) {
-        byte[] bytes = files.read(name);
-        return scheduler.offload(() -> Wire.decode(bytes, type));
+        return files.decode(name, Page.class);
     }
 }

@@ -20,6 +20,7 @@ public final class Alerting {
     private final Platform platform;
     private final Membership membership;
     private final PageFiles files;
+    private final Shelves shelves;
     private final Handover handover;
     private final AlertStore store;
     private final Deliveries deliveries;
@@ -34,8 +35,9 @@ public final class Alerting {
         this.platform = platform;
         this.membership = membership;
         files = new PageFiles(platform, membership);
-        handover = new Handover(platform, membership, files);
-        store = new AlertStore(platform, files, handover);
+        shelves = new Shelves(platform, files, () -> membership.state().record().format());
+        handover = new Handover(platform, membership, files, shelves);
+        store = new AlertStore(platform, files, shelves, handover);
         deliveries = new Deliveries(platform, store);
         lifecycle = new Lifecycle(platform, store);
 
@@ -79,7 +81,7 @@ public final class Alerting {
     }
 
     public void start(Poster poster) {
-        membership.scrubber().register(platform.scope(), "alerts", new PageScrub(platform, files));
+        membership.scrubber().register(platform.scope(), "alerts", new PageScrub(platform, files, shelves));
         platform.scope().spawn("ring scans", () -> scanner.run(this::isInCharge));
         platform.scope().spawn("webhook", () -> deliveries.run(poster, this::isInCharge));
         platform.scope().spawn("alert upkeep", this::keepTidy);

@@ -39,7 +39,7 @@ final class CountedGraph implements Graph {
         this.membership = membership;
         this.state = membership.state();
         this.answerer = answerer;
-        this.inherited = new InheritedDates(scheduler, store);
+        this.inherited = new InheritedDates(store);
     }
 
     @Override

@@ -64,7 +64,7 @@ final class Deliveries {
                 ? new Alerts.WebhookStatus(null, 0)
                 : new Alerts.WebhookStatus(
                         now.webhook.url().replaceFirst("^\\w+://([^/?#]*@)?([^/?#]*).*", "$2"),
-                        store.events(now.deliveredId, Integer.MAX_VALUE).size());
+                        store.read(draft -> draft.base().countEvents(now.deliveredId)));
     }
 
     void run(Poster poster, BooleanSupplier isInCharge) {
@@ -88,7 +88,7 @@ final class Deliveries {
         if (now.webhook == null) {
             return false;
         }
-        List<Alerts.Event> next = store.events(now.deliveredId, 1);
+        List<Alerts.Event> next = store.read(draft -> draft.base().events(now.deliveredId, 1));
         if (next.isEmpty()) {
             return false;
         }

@@ -3,13 +3,12 @@ package dev.tercet.alerts;
 import dev.tercet.api.Alerts;
 import dev.tercet.platform.Wire;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -22,7 +21,6 @@ final class Draft {
     private final Index base;
     private final Function<PageName, Page> reader;
     private final int alertsPerPage;
-    private final NavigableMap<Long, PageName> names = new TreeMap<>();
     private final NavigableMap<Long, List<StoredAlert>> loaded = new TreeMap<>();
     private final NavigableMap<Long, List<StoredAlert>> changed = new TreeMap<>();
 
@@ -35,9 +33,6 @@ final class Draft {
         this.base = base;
         this.reader = reader;
         this.alertsPerPage = alertsPerPage;
-        base.manifest().value().pages().stream()
-                .filter(name -> !name.holdsStages())
-                .forEach(name -> names.put(name.page(), name));
         this.lists = base.lists();
         this.lastId = base.lastId();
         this.lastPosition = base.lastPosition();
@@ -66,14 +61,6 @@ final class Draft {
                 .findFirst();
     }
 
-    /** How many alerts there are. */
-    int size() {
-        return base.ranked().size()
-                + changed.keySet().stream()
-                        .mapToInt(page -> sizeOf(page) - sizeInBase(page))
-                        .sum();
-    }
-
     StoredAlert add(Ring ring) {
         StoredAlert alert =
                 StoredAlert.raise(++lastId, ring).with(List.of(new Change(++lastPosition, Alerts.Happening.RAISED)));
@@ -93,20 +80,6 @@ final class Draft {
                 .orElse(before.changes()));
     }
 
-    /** Merges its page with a neighbour if they fit into one, so that pages are half full on average. */
-    void remove(long id) {
-        long page = pageOf(id);
-        rewrite(page, alerts -> alerts.filter(alert -> alert.summary().id() != id));
-        NavigableSet<Long> pages = pages();
-        pages.add(page);
-        Long earlier = pages.lower(page);
-        Long later = pages.higher(page);
-        long merged = earlier != null && merge(earlier, page) ? earlier : page;
-        if (later != null) {
-            merge(merged, later);
-        }
-    }
-
     /** A page that is left empty goes. */
     void rewrite(long page, UnaryOperator<Stream<StoredAlert>> change) {
         List<StoredAlert> before = alertsOf(page);
@@ -120,14 +93,15 @@ final class Draft {
 
     boolean hasChanges() {
         return !changed.isEmpty()
-                || names.size() < base.manifest().value().pages().size()
+                || base.manifest().value().pages().stream().anyMatch(PageName::holdsStages)
                 || !lists.equals(base.lists())
                 || erasedThrough != base.manifest().value().erasedThrough();
     }
 
     Next next() {
         int version = base.manifest().version() + 1;
-        NavigableMap<Long, PageName> pages = new TreeMap<>(names);
+        NavigableMap<Long, PageName> pages = new TreeMap<>();
+        base.names().stream().filter(name -> !name.holdsStages()).forEach(name -> pages.put(name.page(), name));
         List<PageFiles.Copy> copies = new ArrayList<>();
         changed.forEach((page, alerts) -> {
             pages.remove(page);
@@ -147,47 +121,29 @@ final class Draft {
 
     private List<StoredAlert> alertsOf(long page) {
         List<StoredAlert> alerts = changed.get(page);
-        PageName name = names.get(page);
+        PageName name = nameAtMost(page).filter(found -> found.page() == page).orElse(null);
         if (alerts != null || name == null) {
             return alerts == null ? List.of() : alerts;
         }
         return loaded.computeIfAbsent(page, _ -> reader.apply(name).alerts());
     }
 
-    /** The page that new alerts go to stays where they will look for it. */
-    private boolean merge(long earlier, long later) {
-        if (sizeOf(earlier) + sizeOf(later) > alertsPerPage || later == PageName.pageOf(lastId + 1, alertsPerPage)) {
-            return false;
-        }
-        List<StoredAlert> moved = alertsOf(later);
-        rewrite(later, _ -> Stream.empty());
-        rewrite(earlier, alerts -> Stream.concat(alerts, moved.stream()));
-        return true;
-    }
-
-    /** The page that an alert was put on, or else the earlier one into which that was merged. */
+    /** The page that an alert was put on, or else the earlier one into which an older release has merged that. */
     private long pageOf(long id) {
         long first = PageName.pageOf(id, alertsPerPage);
-        return sizeOf(first) > 0 ? first : Objects.requireNonNullElse(pages().floor(first), first);
+        return changed.containsKey(first)
+                ? first
+                : nameAtMost(first)
+                        .map(PageName::page)
+                        .filter(page -> page != PageName.LISTS)
+                        .orElse(first);
     }
 
-    /** Those that hold alerts. */
-    private NavigableSet<Long> pages() {
-        NavigableSet<Long> pages =
-                new TreeSet<>(names.tailMap(PageName.LISTS, false).navigableKeySet());
-        pages.addAll(changed.keySet());
-        changed.keySet().stream().filter(page -> sizeOf(page) == 0).forEach(pages::remove);
-        return pages;
-    }
-
-    private int sizeOf(long page) {
-        List<StoredAlert> alerts = changed.get(page);
-        return alerts == null ? sizeInBase(page) : alerts.size();
-    }
-
-    private int sizeInBase(long page) {
-        Page.Outline outline = base.pages().get(names.get(page));
-        return outline == null ? 0 : outline.alerts().size();
+    private Optional<PageName> nameAtMost(long page) {
+        int found = Collections.binarySearch(
+                base.names(), new PageName(page, 0, ""), Comparator.comparingLong(PageName::page));
+        int place = found >= 0 ? found : -found - 2;
+        return place < 0 ? Optional.empty() : Optional.of(base.names().get(place));
     }
 
     static PageFiles.Copy encode(long page, int version, Object content) {

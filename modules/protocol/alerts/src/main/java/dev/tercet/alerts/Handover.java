@@ -10,7 +10,9 @@ import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ final class Handover {
     private final ClusterState state;
     private final Peers peers;
     private final PageFiles files;
+    private final Shelves shelves;
     private final Document<Manifest> manifest;
     private final Document<Notice> notice;
     private final Set<PageName> copied = new HashSet<>();
@@ -50,11 +53,12 @@ final class Handover {
 
     private int doneOrder = NONE;
 
-    Handover(Platform platform, Membership membership, PageFiles files) {
+    Handover(Platform platform, Membership membership, PageFiles files, Shelves shelves) {
         this.platform = platform;
         this.state = membership.state();
         this.peers = membership.peers();
         this.files = files;
+        this.shelves = shelves;
         this.manifest = new Document<>(platform, Manifest.KEY, Manifest.class, Manifest.EMPTY);
         this.notice = new Document<>(platform, Notice.KEY, Notice.class, new Notice(NONE));
     }
@@ -106,8 +110,16 @@ final class Handover {
             begunOrder = order;
         }
         Document.Versioned<Manifest> found = manifest.read();
-        copied.retainAll(Set.copyOf(found.value().pages()));
-        for (PageName name : found.value().pages()) {
+        List<PageName> pages = new ArrayList<>(found.value().pages());
+        for (PageName shelf : found.value().shelves()) {
+            if (copied.contains(shelf) || files.handOver(shelf)) {
+                copied.add(shelf);
+                pages.add(shelf);
+                pages.addAll(shelves.pagesOn(shelf));
+            }
+        }
+        copied.retainAll(Set.copyOf(pages));
+        for (PageName name : pages) {
             if (!copied.contains(name)) {
                 files.handOver(name);
                 copied.add(name);

@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,26 +69,25 @@ final class Inbox implements Alerts {
     public Alerts.Page list(Filter filter, int limit, @Nullable String cursor) {
         Predicate<Summary> follows = cursor == null ? _ -> true : after(cursor);
         long watermark = confirmedWatermark.getAsLong();
-        Index index = store.index();
-        return scheduler.offload(() -> {
-            List<Summary> listed = index.listed();
-            List<Summary> found = listed.stream()
-                    .filter(follows.and(alert -> matches(filter, alert)))
-                    .limit(limit + 1L)
-                    .toList();
+        return store.read(draft -> {
+            Index index = draft.base();
+            var found = index.highest(
+                    follows.and(alert -> matches(filter, alert)),
+                    filter.since(),
+                    Math.clamp(limit + 1L, 1, Integer.MAX_VALUE));
+            boolean hasMore = found.size() > limit;
+            if (hasMore) {
+                found.pollLastEntry();
+            }
             Map<String, Long> counts = new LinkedHashMap<>();
-            Stream.of(State.values()).forEach(state -> counts.put(state.id(), 0L));
-            listed.forEach(alert -> counts.merge(alert.state().id(), 1L, Long::sum));
-            Set<Long> ids = found.stream().limit(limit).map(Summary::id).collect(Collectors.toSet());
+            Stream.of(State.values()).forEach(state -> counts.put(state.id(), index.listedAs(state)));
             Map<String, State> verdicts = new TreeMap<>();
-            index.pages().values().stream()
-                    .flatMap(page -> page.outgrown().entrySet().stream())
-                    .filter(verdict -> ids.contains(verdict.getKey()))
-                    .forEach(verdict -> verdicts.put(verdict.getKey().toString(), verdict.getValue()));
+            found.forEach(
+                    (alert, outgrown) -> outgrown.ifPresent(state -> verdicts.put(Long.toString(alert.id()), state)));
             return new Alerts.Page(
                     watermark,
-                    shown(found.stream().limit(limit).toList(), index),
-                    found.size() > limit ? cursorAt(found.get(limit - 1)) : null,
+                    shown(List.copyOf(found.keySet()), index),
+                    hasMore ? cursorAt(found.lastKey()) : null,
                     counts,
                     verdicts);
         });
@@ -98,20 +96,22 @@ final class Inbox implements Alerts {
     @Override
     public Feed feed(long after, int limit) {
         long scanned = scannedThrough.getAsLong();
-        Index index = store.index();
-        requireOwnPosition(after, index.lastId());
-        List<Summary> found = index.after(after, limit);
-        return new Feed(
-                shown(found, index),
-                Long.toString(found.isEmpty() ? after : found.getLast().id()),
-                scanned);
+        return store.read(draft -> {
+            requireOwnPosition(after, draft.base().lastId());
+            List<Summary> found = draft.base().after(after, limit);
+            return new Feed(
+                    shown(found, draft.base()),
+                    Long.toString(found.isEmpty() ? after : found.getLast().id()),
+                    scanned);
+        });
     }
 
     @Override
     public Events events(long after, int limit) {
-        Index index = store.index();
-        requireOwnPosition(after, index.lastPosition());
-        return new Events(store.events(index, after, limit));
+        return store.read(draft -> {
+            requireOwnPosition(after, draft.base().lastPosition());
+            return new Events(draft.base().events(after, limit));
+        });
     }
 
     /** A restored cluster's positions lie far above the original's, which would skip every alert for such a reader. */

@@ -1,49 +1,83 @@
 package dev.tercet.alerts;
 
-import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.cluster.Document;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
- * One version of the store, as it is held in memory. It never changes.
+ * One version of the store. It never changes. Its questions may read files, and so belong in {@link AlertStore#read}.
  *
- * @param pages the pages of alerts, oldest first
- * @param ranked every alert, highest score first
+ * @param names of all pages, in ascending order
+ * @param pages those of alerts, oldest first
+ * @param held the outlines of the newest ones
  */
 record Index(
         Document.Versioned<Manifest> manifest,
+        List<PageName> names,
         Lists lists,
-        SequencedMap<PageName, Page.Outline> pages,
-        List<Summary> ranked) {
-    static Index of(Document.Versioned<Manifest> manifest, Lists lists, SequencedMap<PageName, Page.Outline> pages) {
-        return new Index(
-                manifest,
-                lists,
-                pages,
-                pages.values().stream()
-                        .flatMap(page -> page.alerts().stream())
-                        .sorted(Summary.HIGHEST_FIRST)
-                        .toList());
+        List<Extent> pages,
+        Map<PageName, Page.Outline> held,
+        Outlines outlines) {
+    /**
+     * Goes through the outlines of some pages, oldest first, and a few at a time. The visitor runs off the turn. What it
+     * has found so far may decide which of the later pages are wanted.
+     */
+    void visit(Predicate<Extent> isWanted, BiConsumer<PageName, Page.Outline> visitor) {
+        List<PageName> some = new ArrayList<>();
+        for (Extent page : pages) {
+            if (isWanted.test(page)) {
+                some.add(page.name());
+            }
+            if (some.size() == outlines.platform().tuning().alerts().outlinesAtOnce) {
+                visitAll(some, visitor);
+                some.clear();
+            }
+        }
+        if (!some.isEmpty()) {
+            visitAll(some, visitor);
+        }
     }
 
-    /** Those that lists show, highest score first. A part of another alert is among them once an analyst has worked on it. */
-    List<Summary> listed() {
-        Set<Long> hidden = pages.values().stream()
-                .flatMap(page -> page.alerts().stream()
-                        .filter(alert -> !alert.isListed())
-                        .map(Summary::id)
-                        .filter(page.untouched()::contains))
-                .collect(Collectors.toSet());
-        return ranked.stream().filter(alert -> !hidden.contains(alert.id())).toList();
+    private void visitAll(List<PageName> some, BiConsumer<PageName, Page.Outline> visitor) {
+        Map<PageName, Page.Outline> read = outlines.read(
+                some.stream().filter(name -> !held.containsKey(name)).toList());
+        outlines.platform()
+                .scheduler()
+                .offload(() -> some.forEach(
+                        name -> visitor.accept(name, Objects.requireNonNull(held.getOrDefault(name, read.get(name))))));
+    }
+
+    /** The highest scores among those that lists show, each with the verdict that it has outgrown. */
+    NavigableMap<Summary, Optional<Alerts.State>> highest(Predicate<Summary> isWanted, long formedSince, int limit) {
+        NavigableMap<Summary, Optional<Alerts.State>> found = new TreeMap<>(Summary.HIGHEST_FIRST);
+        visit(
+                page -> page.formed().last() >= formedSince
+                        && (found.size() < limit
+                                || page.topScore() >= found.lastKey().score()),
+                (_, page) -> {
+                    page.listed()
+                            .filter(isWanted)
+                            .forEach(alert -> found.put(
+                                    alert, Optional.ofNullable(page.outgrown().get(alert.id()))));
+                    keepFirst(found, limit);
+                });
+        return found;
+    }
+
+    long listedAs(Alerts.State state) {
+        return pages.stream()
+                .mapToLong(page -> page.listed().getOrDefault(state, 0L))
+                .sum();
     }
 
     long lastId() {
@@ -57,18 +91,38 @@ record Index(
 
     List<Alerts.Event> events(long after, int limit) {
         record Found(Change change, Summary alert) {}
-        Set<Long> watched = lists.numbers(Alerts.ListName.WATCH);
-        return pages.values().stream()
-                .flatMap(page -> IntStream.range(0, page.alerts().size())
-                        .boxed()
-                        .flatMap(i -> page.changes().get(i).stream()
-                                .filter(change -> change.position() > after)
-                                .map(change -> new Found(change, page.alerts().get(i)))))
-                .sorted(Comparator.comparingLong(found -> found.change.position()))
-                .limit(limit)
-                .map(found ->
-                        new Alerts.Event(found.change.what(), found.change.position(), found.alert.shown(watched)))
+        NavigableMap<Long, Found> found = new TreeMap<>();
+        visit(
+                page -> page.positions().last() > after
+                        && (found.size() < limit
+                                || found.ceilingKey(page.positions().first()) != null),
+                (_, page) -> {
+                    for (int i = 0; i < page.alerts().size(); i++) {
+                        for (Change change : page.changes().get(i)) {
+                            if (change.position() > after) {
+                                found.put(
+                                        change.position(),
+                                        new Found(change, page.alerts().get(i)));
+                            }
+                        }
+                    }
+                    keepFirst(found, limit);
+                });
+        Set<Long> watched = found.isEmpty() ? Set.of() : lists.numbers(Alerts.ListName.WATCH);
+        return found.values().stream()
+                .map(one -> new Alerts.Event(one.change.what(), one.change.position(), one.alert.shown(watched)))
                 .toList();
+    }
+
+    int countEvents(long after) {
+        AtomicInteger count = new AtomicInteger();
+        visit(
+                page -> page.positions().last() > after,
+                (_, page) -> page.changes().stream()
+                        .flatMap(List::stream)
+                        .filter(change -> change.position() > after)
+                        .forEach(_ -> count.incrementAndGet()));
+        return count.get();
     }
 
     /** The stamp of the latest erasure that has reached the store, or 0. */
@@ -78,30 +132,19 @@ record Index(
                 .reduce(manifest.value().erasedThrough(), Math::max);
     }
 
-    /** Every number that the lists and the outlines may name, some more than once. */
-    LongStream mentions() {
-        return LongStream.concat(
-                new AlertArchive(List.of(), lists.allow(), lists.watch()).mentions(),
-                pages.values().stream()
-                        .flatMapToLong(page ->
-                                AlertArchive.mentions(page.members().toList(), Stream.ofNullable(page.skeleton()))));
-    }
-
-    /** The pages whose text has too many digits for an outline. */
-    List<PageName> withoutSkeleton() {
-        return pages.entrySet().stream()
-                .filter(page -> page.getValue().skeleton() == null)
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
     /** In the order in which they were raised. */
     List<Summary> after(long id, int limit) {
-        return pages.values().stream()
-                .filter(page -> page.alerts().getLast().id() > id)
-                .flatMap(page -> page.alerts().stream())
-                .filter(alert -> alert.id() > id)
-                .limit(limit)
-                .toList();
+        NavigableMap<Long, Summary> found = new TreeMap<>();
+        visit(page -> page.ids().last() > id && found.size() < limit, (_, page) -> {
+            page.alerts().stream().filter(alert -> alert.id() > id).forEach(alert -> found.put(alert.id(), alert));
+            keepFirst(found, limit);
+        });
+        return List.copyOf(found.values());
+    }
+
+    private static void keepFirst(NavigableMap<?, ?> found, int limit) {
+        while (found.size() > limit) {
+            found.pollLastEntry();
+        }
     }
 }

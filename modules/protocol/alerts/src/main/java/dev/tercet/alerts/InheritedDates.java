@@ -1,7 +1,7 @@
 package dev.tercet.alerts;
 
 import dev.tercet.model.Dates;
-import dev.tercet.platform.Scheduler;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,14 +14,12 @@ import java.util.stream.Stream;
  * evidence still does. Without it, the members of a ring that goes on growing would pass for old friends.
  */
 final class InheritedDates {
-    private final Scheduler scheduler;
     private final AlertStore store;
 
     /** Inherited alerts come before all others, so none has this id or a higher one. */
     private long firstOwnId = Long.MAX_VALUE;
 
-    InheritedDates(Scheduler scheduler, AlertStore store) {
-        this.scheduler = scheduler;
+    InheritedDates(AlertStore store) {
         this.store = store;
     }
 
@@ -44,11 +42,13 @@ final class InheritedDates {
 
     private Map<Link.Ends, Integer> evidenceOf(Set<Long> numbers, Draft draft, Dates kept) {
         long end = firstOwnId;
-        List<Summary> recent = scheduler.offload(() -> draft.base().pages().values().stream()
-                .flatMap(page -> page.alerts().stream())
-                .takeWhile(alert -> alert.id() < end)
-                .filter(alert -> Dates.of(alert.updated()) >= kept.minutesFrom())
-                .toList());
+        List<Summary> recent = new ArrayList<>();
+        draft.base()
+                .visit(
+                        page -> page.ids().first() < end && Dates.of(page.updated()) >= kept.minutesFrom(),
+                        (_, page) -> page.alerts().stream()
+                                .filter(alert -> alert.id() < end && Dates.of(alert.updated()) >= kept.minutesFrom())
+                                .forEach(recent::add));
         if (recent.isEmpty()) {
             firstOwnId = 0;
         }

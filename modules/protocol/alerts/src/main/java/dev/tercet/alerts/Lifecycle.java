@@ -1,17 +1,18 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,7 +43,7 @@ final class Lifecycle {
         store.change(draft -> {
             requireNoErasureMissed(draft, rings, scannedAt);
 
-            NavigableMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
+            NavigableMap<Long, Summary> known = overlapping(draft.base(), rings);
             Set<Long> watched = draft.lists().numbers(Alerts.ListName.WATCH);
             for (Ring ring : rings) {
                 List<StoredAlert> related = known.values().stream()
@@ -50,17 +51,13 @@ final class Lifecycle {
                         .flatMap(alert -> draft.get(alert.id()).stream())
                         .filter(alert -> takesIn(alert, ring, watched))
                         .toList();
-                for (StoredAlert alert : related.isEmpty() ? raised(draft, ring) : Growth.of(related, ring)) {
+                for (StoredAlert alert : related.isEmpty() ? List.of(draft.add(ring)) : Growth.of(related, ring)) {
                     draft.put(alert);
                     known.put(alert.summary().id(), alert.summary());
                 }
             }
             return true;
         });
-    }
-
-    private List<StoredAlert> raised(Draft draft, Ring ring) {
-        return makeRoom(draft) ? List.of(draft.add(ring)) : List.of();
     }
 
     /**
@@ -77,9 +74,15 @@ final class Lifecycle {
             return;
         }
         Erasures erased = platform.scheduler().offload(() -> new Erasures(erasures, reachMillis));
+        // A large store takes seconds to go through, so a second attempt looks only at the pages that are new.
+        Map<PageName, Boolean> touched = new HashMap<>();
         store.change(draft -> {
             check.run();
-            forget(draft, erased);
+            draft.base()
+                    .visit(
+                            page -> !touched.containsKey(page.name()),
+                            (name, page) -> touched.put(name, erased.touch(page)));
+            forget(draft, erased, touched);
             return true;
         });
     }
@@ -92,8 +95,19 @@ final class Lifecycle {
             return true;
         });
         Set<Long> erased = store.change(draft -> {
-            Set<Long> found = new TreeSet<>(erasedAmong(draft.base()::mentions, erasedAt));
-            for (PageName name : draft.base().withoutSkeleton()) {
+            Lists lists = draft.lists();
+            Set<Long> found = new TreeSet<>(
+                    erasedAmong(new AlertArchive(List.of(), lists.allow(), lists.watch())::mentions, erasedAt));
+            List<PageName> withoutSkeleton = new ArrayList<>();
+            draft.base().visit(_ -> true, (name, page) -> {
+                AlertArchive.mentions(page.members().toList(), Stream.ofNullable(page.skeleton()))
+                        .filter(number -> erasedAt.applyAsLong(number) != 0)
+                        .forEach(found::add);
+                if (page.skeleton() == null) {
+                    withoutSkeleton.add(name);
+                }
+            });
+            for (PageName name : withoutSkeleton) {
                 found.addAll(erasedAmong(store.page(name)::mentions, erasedAt));
             }
 
@@ -116,14 +130,13 @@ final class Lifecycle {
                         .toList());
     }
 
-    private void forget(Draft draft, Erasures erased) {
+    private void forget(Draft draft, Erasures erased, Map<PageName, Boolean> touched) {
         Scheduler scheduler = platform.scheduler();
         Index base = draft.base();
         draft.setLists(scheduler.offload(() -> base.lists().without(erased)));
-        for (PageName name : scheduler.offload(() -> base.pages().entrySet().stream()
-                .filter(page -> erased.touch(page.getValue()))
-                .map(Map.Entry::getKey)
-                .toList())) {
+        for (PageName name : base.names().stream()
+                .filter(page -> touched.getOrDefault(page, false))
+                .toList()) {
             draft.rewrite(
                     name.page(),
                     alerts -> scheduler
@@ -137,15 +150,15 @@ final class Lifecycle {
     void expire(long watermark, long scannedThrough) {
         long formedAfter = ages.keptFrom(
                 watermark,
-                () -> store.index().ranked().stream()
-                        .mapToLong(Summary::formed)
+                () -> store.index().pages().stream()
+                        .mapToLong(page -> page.formed().last())
                         .max()
                         .orElse(watermark));
         store.change(draft -> {
-            draft.base().pages().forEach((name, page) -> {
-                if (page.alerts().stream().anyMatch(alert -> alert.formed() < formedAfter)) {
+            draft.base().pages().forEach(page -> {
+                if (page.formed().first() < formedAfter) {
                     draft.rewrite(
-                            name.page(),
+                            page.name().page(),
                             alerts -> alerts.filter(alert -> alert.summary().formed() >= formedAfter));
                 }
             });
@@ -174,13 +187,16 @@ final class Lifecycle {
         }
     }
 
-    private static NavigableMap<Long, Summary> overlapping(Index index, List<Ring> rings) {
+    private NavigableMap<Long, Summary> overlapping(Index index, List<Ring> rings) {
         Set<Long> members = new HashSet<>();
         rings.stream().flatMap(Ring::reach).forEach(members::add);
         NavigableMap<Long, Summary> found = new TreeMap<>();
-        index.ranked().stream()
-                .filter(alert -> alert.members().stream().anyMatch(members::contains))
-                .forEach(alert -> found.put(alert.id(), alert));
+        long activeSince = rings.stream().mapToLong(Ring::formed).min().orElse(0) - tuning.quietMillis;
+        index.visit(
+                page -> page.active() >= activeSince,
+                (_, page) -> page.alerts().stream()
+                        .filter(alert -> alert.members().stream().anyMatch(members::contains))
+                        .forEach(alert -> found.put(alert.id(), alert)));
         return found;
     }
 
@@ -200,19 +216,5 @@ final class Lifecycle {
         return alert.lastActive() >= ring.formed() - tuning.quietMillis
                 && summary.formed() >= ring.formed() - tuning.keepMillis / 2
                 && !(needsRoom && members > Ring.MAX_MEMBERS);
-    }
-
-    /** A full store drops its oldest alert on which no analyst has worked. If there is none, the new alert is dropped. */
-    private boolean makeRoom(Draft draft) {
-        if (draft.size() < tuning.maxAlerts) {
-            return true;
-        }
-        Optional<Long> oldest = draft.base().pages().values().stream()
-                .flatMap(page -> page.untouched().stream())
-                .filter(id -> draft.get(id).isPresent())
-                .findFirst();
-        oldest.ifPresent(draft::remove);
-        platform.counters().increment(Counter.ALERTS_DROPPED);
-        return oldest.isPresent();
     }
 }

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A few alerts in the order of their ids, as they are stored in one file. */
 record Page(List<StoredAlert> alerts) {
-    /** This keeps the skeletons of a full store within 32 MB. */
+    /** This keeps the skeletons in memory within 32 MB. */
     private static final int MAX_SKELETON_LENGTH = 4_000;
 
     /**
-     * What is held in memory of a page.
+     * What lists and feeds need of a page.
      *
      * @param skeleton the digits in its free text, so that an erasure reads only pages that name its number; null if
      *     there are too many to be held, so that every erasure reads the page
@@ -29,7 +29,13 @@ record Page(List<StoredAlert> alerts) {
             @Nullable String skeleton,
             List<Long> untouched,
             List<List<Change>> changes,
-            Map<Long, Alerts.State> outgrown) {
+            Map<Long, Alerts.State> outgrown,
+            long lastActive) {
+        /** Those that lists show. A part of another alert is among them once an analyst has worked on it. */
+        Stream<Summary> listed() {
+            return alerts.stream().filter(alert -> alert.isListed() || !untouched.contains(alert.id()));
+        }
+
         Stream<Long> members() {
             return alerts.stream().flatMap(alert -> alert.members().stream());
         }
@@ -59,6 +65,7 @@ record Page(List<StoredAlert> alerts) {
                                 !alert.verdicts().isEmpty() && !alert.summary().isClosed())
                         .collect(Collectors.toMap(
                                 alert -> alert.summary().id(),
-                                alert -> alert.verdicts().getLast().state())));
+                                alert -> alert.verdicts().getLast().state())),
+                alerts.stream().mapToLong(StoredAlert::lastActive).max().orElse(0));
     }
 }

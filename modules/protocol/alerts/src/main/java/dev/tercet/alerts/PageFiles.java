@@ -2,7 +2,6 @@ package dev.tercet.alerts;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
@@ -13,6 +12,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -93,22 +93,22 @@ final class PageFiles {
         return successes(saved) >= SITES_NEEDED;
     }
 
-    /** Returns once two sites have a stored page on nodes that stay, or if it is lost whoever goes. */
-    void handOver(PageName name) {
+    /** Returns true once two sites have a stored page on nodes that stay, or false if it is lost whoever goes. */
+    boolean handOver(PageName name) {
         Copy copy;
         try {
             copy = new Copy(name, read(name));
         } catch (TercetException e) {
             if (isLost(name)) {
                 LOG.warn("No node has page {} of the alerts, so it cannot be handed over", name.page());
-                return;
+                return false;
             }
             throw e;
         }
         int saved = 0;
         for (String node : keepers(false)) {
             if (copyTo(node, copy) && ++saved == SITES_NEEDED) {
-                return;
+                return true;
             }
         }
         throw new TercetException(ErrorCode.NO_SECOND_SITE, "a page could not be saved at two sites");
@@ -127,6 +127,29 @@ final class PageFiles {
         }
     }
 
+    <T> T decode(PageName name, Class<T> type) {
+        byte[] bytes = read(name);
+        return scheduler.offload(() -> Wire.decode(bytes, type));
+    }
+
+    /** Files beside a page are this node's own, and are deleted with it. Each is empty if it cannot be read. */
+    List<byte[]> readBeside(List<PageName> names, String ending) {
+        return diskTurns.take(() -> scheduler.offload(() ->
+                names.stream().map(name -> readIfPossible(path(name) + ending)).toList()));
+    }
+
+    private byte[] readIfPossible(String path) {
+        try {
+            return disk.readAll(path);
+        } catch (TercetException unreadable) {
+            return new byte[0];
+        }
+    }
+
+    void saveBeside(PageName name, String ending, byte[] bytes) {
+        diskTurns.run(() -> scheduler.offload(() -> disk.replace(path(name) + ending, bytes)));
+    }
+
     /** Like {@link #read}, but fails unless the page is then on this node's disk. Returns its size. */
     int keep(PageName name) {
         try {
@@ -140,14 +163,14 @@ final class PageFiles {
     }
 
     /** Deletes what the manifest has replaced. A file of a later version stays, since its write may yet succeed. */
-    void deleteReplaced(Document.Versioned<Manifest> manifest) {
-        Set<PageName> current = Set.copyOf(manifest.value().pages());
+    void deleteReplaced(int version, List<PageName> listed) {
+        Set<PageName> current = Set.copyOf(listed);
         diskTurns.run(() -> scheduler.offload(() -> {
             for (String file : disk.list(FOLDER)) {
                 String stem = file.split("\\.", -1)[0];
                 if (stem.matches(PageName.PATTERN)) {
                     PageName name = PageName.parse(stem);
-                    if (name.version() <= manifest.version() && !current.contains(name)) {
+                    if (name.version() <= version && !current.contains(name)) {
                         disk.delete(FOLDER + "/" + file);
                     }
                 }
@@ -232,7 +255,7 @@ final class PageFiles {
     }
 
     private void save(Copy copy) {
-        diskTurns.run(() -> scheduler.offload(() -> disk.replace(path(copy.name), copy.bytes)));
+        saveBeside(copy.name, "", copy.bytes);
     }
 
     private Copy readOwn(PageName name) {

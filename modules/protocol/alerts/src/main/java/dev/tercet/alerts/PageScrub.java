@@ -15,11 +15,13 @@ import java.util.function.LongConsumer;
 final class PageScrub implements Scrubber.Check {
     private final Platform platform;
     private final PageFiles files;
+    private final Shelves shelves;
     private final Document<Manifest> manifest;
 
-    PageScrub(Platform platform, PageFiles files) {
+    PageScrub(Platform platform, PageFiles files, Shelves shelves) {
         this.platform = platform;
         this.files = files;
+        this.shelves = shelves;
         this.manifest = new Document<>(platform, Manifest.KEY, Manifest.class, Manifest.EMPTY);
     }
 
@@ -39,11 +41,15 @@ final class PageScrub implements Scrubber.Check {
         }
     }
 
-    /** The lack of a quorum says nothing about this disk, so it waits. */
     private List<PageName> currentPages() {
+        return shelves.filesOf(currentManifest());
+    }
+
+    /** The lack of a quorum says nothing about this disk, so it waits. */
+    private Manifest currentManifest() {
         while (true) {
             try {
-                return manifest.read().value().pages();
+                return manifest.read().value();
             } catch (TercetException noQuorum) {
                 platform.scheduler().sleep(platform.tuning().disk().scrubRetryMillis);
             }

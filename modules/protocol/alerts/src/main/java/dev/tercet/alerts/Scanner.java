@@ -11,6 +11,8 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -173,7 +175,7 @@ final class Scanner {
         long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
         Index index = store.index();
         List<Ring> rings = detector.scan(scannedThrough, stamp, oldest, index.lists());
-        List<Ring> joined = detector.joiners(stamp, oldest, index.lists()).of(closedLately(index, stamp), rings);
+        List<Ring> joined = detector.joiners(stamp, oldest, index.lists()).of(closedLately(stamp), rings);
         if (detector.wasCutShort()) {
             LOG.debug("The scan for rings at {} left out what cost too much", stamp);
             platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);
@@ -187,11 +189,19 @@ final class Scanner {
         lifecycle.expire(state.watermarkMillis(), scannedThrough);
     }
 
-    private List<Summary> closedLately(Index index, long stamp) {
-        return index.ranked().stream()
-                .filter(alert ->
-                        alert.isClosed() && alert.partOf() == null && alert.updated() >= stamp - tuning.quietMillis)
-                .toList();
+    private List<Summary> closedLately(long stamp) {
+        long since = stamp - tuning.quietMillis;
+        return store.read(draft -> {
+            Set<Summary> found = new TreeSet<>(Summary.HIGHEST_FIRST);
+            draft.base()
+                    .visit(
+                            page -> page.updated() >= since,
+                            (_, page) -> page.alerts().stream()
+                                    .filter(alert ->
+                                            alert.isClosed() && alert.partOf() == null && alert.updated() >= since)
+                                    .forEach(found::add));
+            return List.copyOf(found);
+        });
     }
 
     /** Scans that have fallen behind stop overlapping, which doubles their speed. */

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An alert without its evidence and notes. This much of every alert is held in memory. */
+/** An alert without its evidence and notes. */
 record Summary(
         long id,
         List<Long> members,

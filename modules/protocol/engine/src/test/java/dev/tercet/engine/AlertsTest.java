@@ -1135,9 +1135,9 @@ class AlertsTest {
         assertThat(delivered).containsExactly("1", "1 grew", "1 benign", "2", "1 reopened", "1 fraud");
     }
 
-    /** With tiny sizes, the store holds eight alerts for three minutes. */
+    /** With tiny sizes, memory holds eight alerts, and each is kept for three minutes. */
     @Test
-    void aFullStoreDropsOnlyUntouchedAlertsAndAllExpireInTheEnd() {
+    void alertsBeyondMemoryAreListedAndAllExpireInTheEnd() {
         tuning = CRAMPED;
         start(11);
         raise(0);
@@ -1156,7 +1156,7 @@ class AlertsTest {
             page.alerts().forEach(alert -> ids.add(alert.id()));
             cursor = page.next();
         } while (cursor != null);
-        assertThat(ids).containsExactly("10", "9", "8", "7", "6", "5", "4", "1");
+        assertThat(ids).containsExactly("10", "9", "8", "7", "6", "5", "4", "3", "2", "1");
 
         world.runFor(tuning.alerts().keepMillis + SCANNED_MILLIS);
         assertThat(list("b-1")).isEmpty();
@@ -1164,11 +1164,10 @@ class AlertsTest {
     }
 
     @Test
-    @KnownBug(page = "full-store-drops-alerts", failsWith = "the alerts of all rings")
     void aFullStoreKeepsEveryAlertForItsTime() {
         tuning = CRAMPED;
         start(11);
-        int rings = tuning.alerts().maxAlerts + 1;
+        int rings = tuning.alerts().alertsInMemory + 1;
         for (int ring = 0; ring < rings; ring++) {
             save(clique(ring(ring, 8 + ring)));
             world.runFor(5_000);
@@ -1180,9 +1179,9 @@ class AlertsTest {
                 .hasSize(rings);
     }
 
-    /** The store holds four pages of two alerts, and an analyst has worked on one alert of each. */
+    /** Memory holds four pages of two alerts, so the oldest pages are on shelves, and their outlines in files. */
     @Test
-    void aFullStoreDropsOldUntouchedAlertsFromAmongTouchedOnes() {
+    void alertsBeyondMemoryCanBeEditedAndErasedFromAndOutlastALostDisk() {
         tuning = CRAMPED;
         start(11);
         for (int ring = 0; ring < 12; ring++) {
@@ -1199,14 +1198,29 @@ class AlertsTest {
 
         assertThat(ask("b-1", alerts -> alerts.feed(0, 100)).alerts())
                 .map(Alerts.Alert::id)
-                .containsExactly("2", "3", "6", "7", "9", "10", "11", "12");
+                .containsExactly("1", "2", "3", "4", "5", "6", "7", "8", "9", "10", "11", "12");
         for (long id : List.of(2L, 3L, 6L, 7L)) {
             assertThat(ask("c-2", alerts -> alerts.edit(id, note("Again."), "nils"))
                             .notes())
                     .hasSize(2);
         }
+        long member = ask("b-1", alerts -> alerts.get(1)).alert().members().getFirst();
+        world.machine("b-1").run(() -> engines.get("b-1").alerts().forget(List.of(member), world.nowMillis()));
         world.runFor(SCANNED_MILLIS);
-        assertThat(pages("a-1")).hasSize(4);
+        assertThat(pages("a-1"))
+                .as("six pages, the lists, three shelves and two outlines")
+                .hasSize(12);
+
+        world.machine("a-1").wipe();
+        world.machines().forEach(Machine::losePower);
+        world.machines().forEach(this::launch);
+        world.runFor(20_000);
+        assertThat(ask("a-1", alerts -> alerts.feed(0, 100)).alerts())
+                .hasSize(12)
+                .noneMatch(alert -> alert.members().contains(member));
+        assertThat(ask("a-1", alerts -> alerts.events(1, 3)).events())
+                .map(event -> event.alert().id())
+                .containsExactly("2", "3", "4");
     }
 
     /** With tiny sizes an alert is kept for three minutes, and it has had one of them when the clocks leap. */

@@ -81,6 +81,7 @@ class RestoreTest {
     private long watermark;
     private Moment moment = Moment.LATEST;
     private int pagesToFail;
+    private int clusterFormat = Build.FORMAT;
     private Runnable beforeAlerts = () -> {};
     private long chainMillis = Long.MAX_VALUE;
     private Function<Path, DiskRoom> disks = DiskRoom::of;
@@ -980,7 +981,7 @@ class RestoreTest {
 
             @Override
             public int format() {
-                return Build.FORMAT;
+                return clusterFormat;
             }
 
             @Override
@@ -1057,6 +1058,13 @@ class RestoreTest {
                 .satisfiesAnyOf(
                         failure -> assertThat(failure).isNull(),
                         failure -> assertThat(failure).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE));
+    }
+
+    @Test
+    @KnownBug(page = "restored-cluster-denies-a-batch", failsWith = "the look-up of a batch that is counted")
+    void norOneOfABackupFromBeforeFormatTen() {
+        clusterFormat = 9;
+        aRestoredClusterDoesNotDenyABatchOfItsBackup();
     }
 
     @Test
@@ -1245,8 +1253,17 @@ class RestoreTest {
         ingest(Edges.wrap(1, 2));
         world.runFor(15_000);
 
-        assertThat(askAlerts("b-1", alerts -> alerts.feed(0, 10)).alerts()).hasSize(isBackfill ? 0 : 1);
+        assertThat(askAlerts("b-1", alerts -> alerts.feed(0, 10)).alerts())
+                .as("the alerts after the restore")
+                .hasSize(isBackfill ? 0 : 1);
         assertThat(export(ExportTable.AGES)).allMatch(row -> row.getLast() % 60_000 == 0);
+    }
+
+    @Test
+    @KnownBug(page = "verdict-hid-a-ring-after-a-restore", failsWith = "the alerts after the restore")
+    void soDoesOneThatSpansARestoreFromBeforeFormatTen() {
+        clusterFormat = 9;
+        aRingThatSpansARestoreRaisesAnAlertUnlessItBeganInABackfill(false);
     }
 
     private Alerts.Alert alertOfRing(int members) {

@@ -85,8 +85,16 @@ public final class AlertTuning extends DerivedSection {
     /** A scan's rings are saved this many at a time, which fills about sixteen pages. */
     public final int ringsPerChange = 500;
 
-    /** The registry's list of pages then takes 130 to 260 kB, and a node's index of the alerts about 80 MB. */
-    public final int maxAlerts = shrink(128_000, 8);
+    /** Their outlines take about 80 MB of a node's heap, and their pages' names 130 kB in the registry. More go to files. */
+    public final int alertsInMemory = shrink(128_000, 8);
+
+    public final int pagesInMemory = Math.ceilDiv(alertsInMemory, alertsPerPage);
+
+    /** A change to an older alert copies a file with this many names of pages, which is 30 kB. */
+    public final int pagesPerShelf = Math.max(2, pagesInMemory / 4);
+
+    /** A question reads this many pages' outlines at a time, which is about 5 MB. */
+    public final int outlinesAtOnce = Math.max(2, pagesInMemory / 16);
 
     /** How often a node fetches the pages that it lacks, deletes replaced ones, and checks one for damage. */
     public final long upkeepMillis = 10_000;
