@@ -219,7 +219,8 @@ final class Scanner {
         if (graph.isLongAgo(next)) {
             // Each run of failures halves the way back.
             long wayBack = (newest - next) >> Math.min(costlyFailures / tuning.costlyAttempts, Integer.SIZE);
-            oldest = Math.max(oldest, newest - wayBack / timetable.stepMillis() * timetable.stepMillis());
+            long steps = Math.ceilDiv(wayBack, timetable.stepMillis());
+            oldest = Math.max(oldest, newest - steps * timetable.stepMillis());
         }
         if (next < oldest) {
             LOG.warn("The time from {} to {} is not scanned for rings", scannedThrough, oldest);
