@@ -39,7 +39,7 @@ A lane that is refusing now judges an unread batch by its announced size. It use
 **Still open.** A single batch that takes about 15 s to count makes T stale by itself, as do smaller ones of up to 10,000 records if one for each lane takes that long.
 A keeper that takes over in the first 7.5 s of a slow batch lets in a second one. A lane could refuse a large batch until smaller ones have shown the speed, but a producer that has only large ones would then never get in. A 413 for batches like one that has already taken too long was not built either: a pause of the machines would look the same, and a 413 is final. Send batches that the cluster counts within a second or so.
 
-**Test.** `UnweighedBatchesTest`, `UnpacedWorkTest.itStaysFreshIfTheFloodOfLargeBatchesGoesOn`, which must pass with each of twelve seeds, and `AdmissionTest.inAFloodOfLargeBatchesEveryLaneRefusesThemUnread`. `UnweighedBatchesTest.aSingleBatchThatTakesTooLongLeavesTFresh` is expected to fail.
+**Test.** `UnweighedBatchesTest`, `UnpacedWorkTest.itStaysFreshIfTheFloodOfLargeBatchesGoesOn`, which must pass with each of twelve seeds, `aLargeBatchThatTPassesEarlyIsNotTakenForCheap`, and `AdmissionTest.inAFloodOfLargeBatchesEveryLaneRefusesThemUnread`. `UnweighedBatchesTest.aSingleBatchThatTakesTooLongLeavesTFresh` is expected to fail.
 
 **Cost.** A sudden load of large batches [begins with few](idle-cluster-refused-large-batches.md), and grows with each round. Each waits for a round trip to the node that keeps the tickets. Batches that take over 3 s are counted one at a time, so the processors rest between them.
 During a failover and an outage's first 4.5 s, a sudden load of batches of over 20,000 records can be refused. In an outage, so is a slow batch at a site whose other producers go on.

@@ -286,6 +286,19 @@ class UnpacedWorkTest {
         }
     }
 
+    /** Here T often passes a batch before its leaders have logged it, which is what takes the time. */
+    @ParameterizedTest
+    @ValueSource(longs = {24, 28, 30, 31, 34})
+    void aLargeBatchThatTPassesEarlyIsNotTakenForCheap(long seed) {
+        cluster.close();
+        cluster = new Cluster(seed, cluster.topology);
+        world = cluster.world;
+        retireInAFloodAndAwaitFreshT(2);
+        assertThat(offerBesideATrickle(2, 90))
+                .as("the age of T as the flood goes on")
+                .isLessThan(FRESH_MILLIS);
+    }
+
     @Test
     void aSiteThatGetsOnlyLargeBatchesGoesOnAcknowledgingInAnOutage() {
         startWithSlowCounting();

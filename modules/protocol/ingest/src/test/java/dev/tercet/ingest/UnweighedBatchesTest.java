@@ -99,7 +99,8 @@ class UnweighedBatchesTest {
                 senders.send(distant.world.machines().get(batch % 3).name());
             }
             distant.world.runFor(6_000);
-            assertThat(senders.refused()).isZero();
+            assertThat(senders.saved("a-1") + senders.saved("b-1") + senders.saved("c-1"))
+                    .isEqualTo(batches);
         }
     }
 
@@ -139,7 +140,11 @@ class UnweighedBatchesTest {
             pairs.world.runFor(10_000);
             pairs.millisPerBatch = 5_000;
             pairs.world.machine(lost).losePower();
-            new Senders(pairs, 100_000, 1).offer(40, "b-1", 4, "c-1", 2);
+            Senders senders = new Senders(pairs, 100_000, 1);
+            senders.offer(40, "b-1", 4, "c-1", 2);
+            assertThat(senders.saved("b-1") + senders.saved("c-1"))
+                    .as("most of the eight that could be counted")
+                    .isGreaterThan(4);
             assertThat(pairs.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
         }
     }
@@ -161,6 +166,7 @@ class UnweighedBatchesTest {
             pairs.millisPerBatch = 50_000;
             Senders senders = new Senders(pairs, 200_000, 1);
             senders.offer(10, "b-1", 1, "c-1", 1);
+            assertThat(senders.saved("b-1") + senders.saved("c-1")).isOne();
             pairs.world.machine("a-1").losePower();
             senders.offer(35, "b-1", 1, "c-1", 1);
             assertThat(senders.saved("b-1") + senders.saved("c-1")).isZero();
