@@ -291,6 +291,10 @@ class StandInTest(unittest.TestCase):
         client = tercet.Client(self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"watermark": 600})))
         self.assertEqual([client.status()["watermark"], client.watermark, client.count()["watermark"], client.status()["watermark"]], [500, 500, 600, 600])
 
+    def test_a_status_does_not_bind_questions_to_more_than_its_site_has_counted(self):
+        client = tercet.Client(self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"watermark": 450})))
+        self.assertEqual([client.status()["watermark"], client.watermark], [450, 450])
+
     def test_a_client_whose_clock_is_behind_goes_by_the_time_of_the_cluster(self):
         def reply(path):
             is_late = int(path.rpartition("not_after=")[2]) < FAR_AHEAD

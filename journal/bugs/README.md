@@ -287,6 +287,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 ## Alerts and questions
 
 - [First calls that are loaded after later ones raise no alert](first-calls-that-come-last-raise-nothing.md) (**open**)
+- [The inbox showed "+undefined and -1 more"](inbox-showed-undefined.md)
 - [A node that had been paused said that the past was gone](late-rules-were-called-gone.md)
 - [Evidence gave the arrival of a record as the time of the call](arrival-shown-as-first-call.md)
 - [A loader that restarted hid other producers' rings](backfill-hid-rings.md)
@@ -304,8 +305,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An erasure that was finished late took notes that came after it](late-erasure-took-later-notes.md)
 - [A listing could show a triangle that closed after its watermark](listing-across-twins.md)
 - [A hub's listing crawled while T was frozen](listing-at-a-frozen-t.md)
+- [A local answer can be older than the default one before it](local-answer-behind-a-default-one.md) (**open**)
 - [One node that had lost the other sites stopped all alerts](lonely-node-stopped-alerts.md)
-- [Rings that formed early in a long outage raised no alert](long-outage-lost-alerts.md)
+- [What happened early in a long outage could raise no alert](long-outage-lost-alerts.md)
 - [Fifty look-ups of the past froze T](look-ups-froze-t.md)
 - [The remedy for a lost page of alerts gave up edges](lost-page-had-a-harmful-remedy.md)
 - [A closed alert stayed closed when its ring merged with another](merged-ring-stayed-closed.md)

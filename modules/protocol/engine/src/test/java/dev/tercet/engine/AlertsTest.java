@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import dev.tercet.platform.Counters;
+import dev.tercet.platform.Counter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -386,19 +388,26 @@ class AlertsTest {
     }
 
     @Test
-    void aRingThatFormsEarlyInAnOutageLongerThanTheHistoryIsRaised() {
+    void aWatchedNumberThatPassesItsThresholdEarlyInALongOutageIsRaised() {
         topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
         start(3);
+        long watched = 1_000_009_000;
+        List<Long> contacts = ring(0, 20);
+        world.await(send(new Ingest.Batch(null, 0, star(watched, contacts)).asBackfill()));
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, watched, "", "nils"));
         world.runFor(SCANNED_MILLIS);
+        Counters scanner = world.machine("a-1").platform().counters();
+        long gaps = scanner.get(Counter.ALERT_SCAN_GAPS);
         world.cutSite(2);
-        world.runFor(10_000);
-        save(clique(ring(0, 7)));
+        world.runFor(20_000);
+        save(Edges.wrap(contacts.stream().mapToLong(contact -> contact).toArray()));
         world.runFor(300_000);
 
         world.heal();
         world.runFor(60_000);
 
-        assertThat(list("b-2")).extracting(Alerts.Alert::members).containsExactly(ring(0, 7));
+        assertThat(list("b-2")).singleElement().satisfies(alert -> assertThat(alert.members()).contains(watched));
+        assertThat(scanner.get(Counter.ALERT_SCAN_GAPS)).isEqualTo(gaps);
     }
 
     @Test

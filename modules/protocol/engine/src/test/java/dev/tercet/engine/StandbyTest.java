@@ -78,6 +78,19 @@ class StandbyTest {
     }
 
     @Test
+    void answersAreExactAfterAFloodOfNewEdgesEndsTheCopying() {
+        cluster.startAll().grow(20);
+        repeatFor(15_000);
+        assertThat(countAtShadowOfB(Counter.GRAPH_STANDBYS)).isPositive();
+        repeatFor(20_000);
+
+        cluster.grow(60);
+        cluster.grow(30);
+
+        cluster.assertExact();
+    }
+
+    @Test
     void theShadowTakesOverFromAHomeThatIsStuckButStillGossips() {
         outgrowMemory();
         long starts = startsAtShadowOfB();

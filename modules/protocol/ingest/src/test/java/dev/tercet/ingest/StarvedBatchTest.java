@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /**
  * One producer sends small batches, and another a large one each second, which is also the pause that Retry-After
  * asks for. Counting stalls once, for eight seconds for each batch of an epoch, and afterwards costs nothing. Refusals
- * must end within a period after T has caught up.
+ * must end within five seconds after T has caught up.
  */
 @Tag("slow")
 class StarvedBatchTest {
@@ -60,7 +60,7 @@ class StarvedBatchTest {
         world.runFor(1_000);
         cluster.millisPerBatch = 0;
         cluster.awaitFresh();
-        world.runFor(machine.platform().tuning().admission().periodMillis);
+        world.runFor(5_000);
         largeSaved = 0;
         largeRefused = 0;
         cluster.worstLagMillis = 0;
@@ -68,6 +68,7 @@ class StarvedBatchTest {
         world.runFor(120_000);
 
         assertThat(cluster.worstLagMillis).isLessThan(1_500);
+        assertThat(largeSaved).isGreaterThanOrEqualTo(60);
         assertThat(largeRefused)
                 .as("refusals in two quiet minutes, beside %d large batches that were saved", largeSaved)
                 .isZero();

@@ -241,7 +241,7 @@ function row(alert) {
     element('strong', {}, `Ring of ${members.length}`, earlierBadge(listing.verdicts?.[id]), watched.length ? element('span', {className: 'badge watch'}, 'Watched') : ''),
     element('time', {title: dateTime(formed)}, ageMs < 120_000 ? 'just now' : `${age(ageMs)} ago`),
     element('span', {className: 'tick', role: 'checkbox', ariaChecked: isChosen(id), ariaLabel: `Tick alert ${id}`, onclick: tick}),
-    element('span', {className: 'numbers'}, `#${id} · ${phone(members[0])} and ${members.length - 1} more`),
+    element('span', {className: 'numbers'}, members.length ? `#${id} · ${phone(members[0])} and ${members.length - 1} more` : `#${id} · All members were erased`),
     owner && !FOLDERS[query.folder].byOwner ? person(owner) : '');
 }
 

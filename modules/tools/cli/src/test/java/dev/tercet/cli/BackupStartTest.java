@@ -1,5 +1,9 @@
 package dev.tercet.cli;
 
+import dev.tercet.client.TercetClient;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Moment;
@@ -52,6 +56,22 @@ class BackupStartTest {
         assertThat(choose(Status.State.FROZEN, _ -> BEGAN - 4_000).dueStamp()).isEqualTo(BEGAN - 4_000);
         lastDone = BEGAN - 3_000;
         assertThat(choose(Status.State.FROZEN, _ -> BEGAN - 4_000).dueStamp()).isEqualTo(lastDone);
+    }
+
+    @Test
+    void itWaitsForLanesThatCannotTellYet() throws IOException {
+        AtomicInteger asked = new AtomicInteger();
+        try (StandIn node = new StandIn(request -> {
+            if (!request.startsWith("/v1/batches-after")) {
+                return "{'erasures': [], 'lost': []}";
+            }
+            return asked.incrementAndGet() < 3
+                    ? "{'status': 503, 'code': 'not_ready', 'detail': 'no leader'}"
+                    : "{'possible': false}";
+        })) {
+            TercetClient client = TercetClient.of(List.of(node.url()), null, null).withPatience(Duration.ZERO);
+            assertThat(new BackupStart(Moment.LATEST, BEGAN).isLaterThan(BEGAN - 4_000, client)).isFalse();
+        }
     }
 
     private BackupStart choose(Status.State state, LongUnaryOperator watermarkAt) {

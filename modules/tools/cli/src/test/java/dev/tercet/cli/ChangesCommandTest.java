@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,33 +14,34 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class ChangesCommandTest {
-    @Test
-    void aRunningFeedWhoseHistoryIsGoneSaysWhoHasLeft(@TempDir Path folder) throws IOException {
-        Run run = follow(folder, "--after=0");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunningFeedWhoseHistoryIsGoneSaysWhoHasLeft(boolean losesASnapshot, @TempDir Path folder) throws IOException {
+        Run run = follow(folder, "--after=0", losesASnapshot);
         assertThat(run.out().split("Complete at .*\n")).as(run.err()).hasSize(3);
         assertThat(run.out().lines().skip(7).limit(3)).containsExactlyInAnyOrder("1,0,2", "2,0,0", "4,0,0");
     }
 
     @Test
     void aFeedThatWasResumedOutlastsItsHistory(@TempDir Path folder) throws IOException {
-        Run run = follow(folder, "--after=1@live");
+        Run run = follow(folder, "--after=1@live", true);
         assertThat(run.err()).doesNotContain("history_gone");
         assertThat(run.out().lines().skip(7).limit(3)).containsExactlyInAnyOrder("1,0,2", "2,0,0", "4,0,0");
     }
 
-    /** The third round finds its changes and its snapshot gone, and another cluster's answer ends the fifth. */
-    private static Run follow(Path folder, String after) throws IOException {
+    /** The third round finds its changes gone, and another cluster's answer ends the one after the snapshot. */
+    private static Run follow(Path folder, String after, boolean losesASnapshot) throws IOException {
         AtomicInteger rounds = new AtomicInteger();
         try (StandIn node = new StandIn(request -> {
             int round = request.matches(".*limit=1(&.*)?") ? rounds.incrementAndGet() : rounds.get();
             if (request.startsWith("/v1/cluster")) {
                 return "{'name': 'live'}";
-            } else if (round == 3 && request.contains("cursor=")) {
+            } else if (round == 3 && (losesASnapshot ? request.contains("cursor=") : !request.contains("since=0&"))) {
                 return "{'status': 410, 'code': 'history_gone', 'detail': 'too old'}";
             }
             String rows = round == 1 ? "[1,0,1],[2,0,1],[3,0,1]" : round == 2 ? "[3,0,0],[4,0,1]" : "[1,0,2]";
             return "{'watermark': %d, 'position': '%1$d@%s', 'rows': [%s]}"
-                    .formatted(round, round < 5 ? "live" : "other", rows);
+                    .formatted(round, round < (losesASnapshot ? 5 : 4) ? "live" : "other", rows);
         })) {
             Files.writeString(
                     folder.resolve("cluster.json"),

@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -9,6 +11,8 @@ import java.util.function.UnaryOperator;
 
 /** Stands in for a node. It answers each path and query with JSON, which is written with single quotes. */
 final class StandIn implements AutoCloseable {
+    private static final Pattern STATUS = Pattern.compile("\\{\"status\": (\\d+)");
+
     private final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
 
     StandIn(UnaryOperator<String> replies) throws IOException {
@@ -17,8 +21,9 @@ final class StandIn implements AutoCloseable {
                 byte[] body = replies.apply(exchange.getRequestURI().toString())
                         .replace('\'', '"')
                         .getBytes(StandardCharsets.UTF_8);
+                Matcher status = STATUS.matcher(new String(body, StandardCharsets.UTF_8));
                 exchange.sendResponseHeaders(
-                        new String(body, StandardCharsets.UTF_8).startsWith("{\"status\": 410") ? 410 : 200,
+                        status.lookingAt() ? Integer.parseInt(status.group(1)) : 200,
                         body.length);
                 exchange.getResponseBody().write(body);
             }

@@ -21,7 +21,7 @@ import org.openqa.selenium.Keys;
 /** The console changes only the alert that is meant, also while saves are slow or their replies are lost. */
 @EnabledIf(value = "dev.tercet.e2e.Browser#isInstalled", disabledReason = "chromium or chromedriver is not on the PATH")
 class ConsoleEditsTest {
-    private static final int RINGS = 21;
+    private static final int RINGS = 22;
     private static final long FIRST = 4_790_000_000L;
 
     @TempDir
@@ -58,6 +58,7 @@ class ConsoleEditsTest {
                     this::aNumberWithoutItsCountryIsAskedAbout,
                     this::aReasonIsNotReplacedUnasked,
                     this::timesSayHowExactTheyAre,
+                    this::anAlertWhoseMembersAreAllErasedSaysSo,
                     this::whatCannotBeReadIsNotCalledEmptyOrWell);
             assertThat(browser.errors()).isEmpty();
         }
@@ -185,6 +186,13 @@ class ConsoleEditsTest {
         mark(id, Alerts.State.FRAUD, "anna");
         browser.press("f");
         browser.awaitText("#toast", "Alert " + id + ":", "anna");
+    }
+
+    private void anAlertWhoseMembersAreAllErasedSaysSo() {
+        String id = unused();
+        client.erase(client.alert(id).alert().members());
+        browser.open(node + "/#alert=" + id);
+        browser.awaitText("#alerts .row[aria-current=true]", "All members were erased");
     }
 
     private void aNewcomerIsNotShownWithAnOldVerdict() {
