@@ -9,6 +9,7 @@ A site was cut off for longer than two thirds of `history_s`, which is 11 minute
 **Fix.** Once T has stood still for a while, the scanning node holds the logs as an export does, and the scans then go through the whole outage (`LateScans`). The limit of the history now applies where clients ask, and not to the scans.
 
 The first run on real processes still logged a gap. A frozen T is scanned where it stands, between two steps, and late scans rounded their way back down to whole steps. They now round it up.
+Then `scansGoOnAfterAnOutageThatOutlastsTheHistory` failed, since a new ring waited while the scans went through a stop in which nothing had happened. They now pass over such time.
 
 **Not chosen.** T could wait for the scans, but it must be fresh 30 s after a retirement. Scanning beyond T would need a second store for alerts that nobody may see yet.
 

@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.Answers;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
@@ -213,6 +214,7 @@ final class Scanner {
         long next = Math.min(newest, scannedThrough + timetable.windowS() * 1000L);
         long oldest = newest - timetable.wayBackMillis();
         if (next < oldest && late.mayGoOn()) {
+            next = quietThrough(next) < next ? next : Math.max(next, quietThrough(oldest));
             // A scan from before an erasure that the store has forgotten could bring its number back.
             oldest = Math.min(oldest, store.index().manifest().value().erasedThrough());
         }
@@ -227,6 +229,17 @@ final class Scanner {
             platform.counters().increment(Counter.ALERT_SCAN_GAPS);
         }
         return Math.max(next, oldest);
+    }
+
+    /** The last stamp up to this one before which the graph has not changed since the last scan, as in a stop. */
+    private long quietThrough(long stamp) {
+        List<Answers.Point> points = graph.growth(stamp, (int) Math.ceilDiv(stamp - scannedThrough, 1000));
+        Answers.Point first = points.getFirst();
+        return points.stream()
+                .takeWhile(point -> point.edges() == first.edges() && point.triangles() == first.triangles())
+                .toList()
+                .getLast()
+                .stamp();
     }
 
     private long historyMillis() {

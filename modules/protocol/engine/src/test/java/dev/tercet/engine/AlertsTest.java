@@ -1,7 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.platform.Counters;
-import dev.tercet.platform.Counter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +21,8 @@ import dev.tercet.model.Json;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Draw;
@@ -406,7 +406,9 @@ class AlertsTest {
         world.heal();
         world.runFor(60_000);
 
-        assertThat(list("b-2")).singleElement().satisfies(alert -> assertThat(alert.members()).contains(watched));
+        assertThat(list("b-2"))
+                .singleElement()
+                .satisfies(alert -> assertThat(alert.members()).contains(watched));
         assertThat(scanner.get(Counter.ALERT_SCAN_GAPS)).isEqualTo(gaps);
     }
 

@@ -126,9 +126,12 @@ class HealedCutTest {
             cluster.world.heal();
             cluster.await(status -> status.watermark() >= frozen + 15_000, 60_000);
 
-            long shown = cluster.call("b-1", engine -> engine.answers().count(Moment.LATEST)).watermark();
+            long shown = cluster.call("b-1", engine -> engine.answers().count(Moment.LATEST))
+                    .watermark();
 
-            assertThat(localWatermark(cluster)).as("the local answer after a default one").isGreaterThanOrEqualTo(shown);
+            assertThat(localWatermark(cluster))
+                    .as("the local answer after a default one")
+                    .isGreaterThanOrEqualTo(shown);
         }
     }
 
