@@ -1,15 +1,15 @@
 package dev.tercet.cli;
 
-import dev.tercet.client.TercetClient;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
+import dev.tercet.client.TercetClient;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -69,8 +69,10 @@ class BackupStartTest {
                     ? "{'status': 503, 'code': 'not_ready', 'detail': 'no leader'}"
                     : "{'possible': false}";
         })) {
-            TercetClient client = TercetClient.of(List.of(node.url()), null, null).withPatience(Duration.ZERO);
-            assertThat(new BackupStart(Moment.LATEST, BEGAN).isLaterThan(BEGAN - 4_000, client)).isFalse();
+            TercetClient client =
+                    TercetClient.of(List.of(node.url()), null, null).withPatience(Duration.ZERO);
+            assertThat(new BackupStart(Moment.LATEST, BEGAN).isLaterThan(BEGAN - 4_000, client))
+                    .isFalse();
         }
     }
 

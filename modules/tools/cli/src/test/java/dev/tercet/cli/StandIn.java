@@ -1,13 +1,13 @@
 package dev.tercet.cli;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Stands in for a node. It answers each path and query with JSON, which is written with single quotes. */
 final class StandIn implements AutoCloseable {
@@ -22,9 +22,7 @@ final class StandIn implements AutoCloseable {
                         .replace('\'', '"')
                         .getBytes(StandardCharsets.UTF_8);
                 Matcher status = STATUS.matcher(new String(body, StandardCharsets.UTF_8));
-                exchange.sendResponseHeaders(
-                        status.lookingAt() ? Integer.parseInt(status.group(1)) : 200,
-                        body.length);
+                exchange.sendResponseHeaders(status.lookingAt() ? Integer.parseInt(status.group(1)) : 200, body.length);
                 exchange.getResponseBody().write(body);
             }
         });
