@@ -38,7 +38,7 @@ One case is left: a registry that is simply the wrong one, and has a schema of t
 The source stops after 1,000 messages in doubt, or after 5 s if the lead is five or more. The 5 s are there because partitions are fetched in any order.
 
 So a topic that is misread from the start loses nothing, however often the source is started. After a change of format the good messages' lead has to be used up first, and a smaller cap would let
-a burst of messages from one short code stop a healthy source. So a run of five bad messages or more waits for the next good one, and is not committed if the source stops instead. The price is that up to four bad messages at the start of a run wait for a good one. Tombstones count for neither side.
+a burst of messages from one short code stop a healthy source. So a long run of bad messages goes to the dead letters, but [is not committed](bugs/kafka-threw-good-topics-away.md) before the next good one. The price is that up to four bad messages at the start of a run wait for a good one. Tombstones count for neither side.
 
 Messages used to be parsed after their slice had been named in the group's offsets. The verdict could have come there too, but a named slice that is read again hours later [ends the source](bugs/kafka-replay-undoes-an-erasure.md), since the site
 no longer knows whether it was saved. Mending an option on Monday would then have needed a reset of the offsets. So messages are now parsed as they are polled, in parallel, and what is already in flight is finished before the source stops.

@@ -94,3 +94,16 @@ tests:
           - exp_labels: {severity: ticket, instance: oslo-1}
             exp_annotations:
               summary: "oslo-1 fails requests unexpectedly; its log says why."
+
+  - name: a tool that keeps ending is down, and one that is restarted once is not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tercet-tools", instance="ending"}', values: 0x2 1 0x2 1 0x2 1 0x2 1 0x2 1 0x2 1}
+      - {series: 'up{job="tercet-tools", instance="restarted"}', values: 1x12 0 1x12}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: TercetToolDown
+        exp_alerts:
+          - exp_labels: {severity: page, job: tercet-tools, instance: ending}
+            exp_annotations:
+              summary: "The Kafka source, feed of changes or scheduled backup at ending is not running."

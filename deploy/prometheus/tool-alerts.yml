@@ -2,8 +2,9 @@
 groups:
   - name: tercet-tools
     rules:
+      # One that keeps being restarted answers a scrape now and then.
       - alert: TercetToolDown
-        expr: up{job="tercet-tools"} == 0
+        expr: up{job="tercet-tools"} == 0 or changes(up{job="tercet-tools"}[15m]) > 4
         for: 5m
         labels: {severity: page}
         annotations:

@@ -430,6 +430,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A running client never learned of a new authority](clients-kept-the-old-authority.md)
 - [The feed of changes ended after a long outage](feed-ended-after-a-long-outage.md)
 - [A batch that was retried for hours undid an erasure](long-retry-undid-an-erasure.md)
+- [Following the alerts ignored their filters](following-ignored-its-filters.md)
+- [A tool that kept ending raised no alarm](restarting-tool-raised-no-alarm.md)
 - [Kafka offsets that went back undid an erasure](offsets-that-went-back-undid-an-erasure.md) (**open**)
 - [Ordinary times were refused, and a date passed for a number](ordinary-times-were-refused.md)
 

@@ -16,8 +16,8 @@ The common cause is that nothing limited the share of dead letters. Besides, one
 
 **Fix.** All five are read, and so are decimals, arrays, names with dots and a byte order mark. For the kinds that nobody has thought of, the source [stops when most messages are bad](../kafka-topics-as-they-come.md#when-to-stop).
 
-**A change of format.** If a topic changed its format midway, about 1,000 messages still went to the dead letters before the source stopped. Now, once five in a row are bad in a topic or a partition, a slice ends at the partition's last good message. The rest waits until a good message follows or the source stops. A shorter run cannot be told from messages that really are bad, so those are dead letters, and are kept whole there.
+**A change of format.** If a topic changed its format midway, about 1,000 messages still went to the dead letters before the source stopped. Now, once five in a row are bad in a topic or a partition, they get slices of their own. These go to the dead letters at once, but stay unacknowledged, so a source with the right options saves them. They are committed once a good message follows, or after 5 s of quiet if they are fewer than 100. The first attempt held the dead letters back too, so a quiet topic that ended in six bad messages never showed them.
 
-**Cost.** A burst of bad messages at the end of a quiet partition shows as lag until its next good message. Over 2,000 bad messages in a row in one partition stop the source, even if the others are healthy.
+**Cost.** A hundred bad messages at the end of a quiet partition show as lag until its next good message, and a restart meanwhile repeats their dead letters. Over 2,000 bad messages in a row in one partition stop the source, even if the others are healthy.
 
-**Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted`, `theFirstMessagesOfANewFormatAreNeitherDeadLettersNorCommitted` and `aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted`.
+**Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted`, `theFirstMessagesOfANewFormatAreSavedOnceTheOptionsArePutRight` and `aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted`.

@@ -10,6 +10,8 @@ A number was erased after its group had committed past its last record. It came 
 
 **Still open.** A lost commit leaves no trace, and no other token may ask who was erased. Such a source could only stop at every start at which somebody has been erased since its oldest unread message, and we did not make it. Kafka's usual three copies of the offsets make such a loss rare.
 
+The check goes by the messages' timestamps, and a reset wipes [what was known of a fast clock](fast-clock-undoes-an-erasure.md). So a call that is dated after the erasure by mistake still comes back, and a later one that is dated before it is left out.
+
 **Tests.** `PollLoopTest.anOffsetThatWasResetByHandUndoesNoErasure` and the two after it, of which the last is marked `@KnownBug`.
 
 **Cost.** After a reset, a source needs an operator's token if anybody has been erased since those messages. A source with that token needs a quorum to start, and leaves a line in the audit log. If somebody has been erased since its backlog began, it makes a request for each thousand numbers in it.

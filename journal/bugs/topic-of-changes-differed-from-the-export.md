@@ -27,6 +27,6 @@
 
 **The topic of alerts** had the same fault in small: if it was created again or lost its tail while the command ran, it got only the later events. A tester saw that on real processes. The command now looks at the partitions' ends before each poll, and sends every event again if one has gone back. Each event also carries the sum of those ends, by which a restart notices that one partition has lost events which are older than another's last.
 
-**Test.** `ChangeTopicChecks`, which `OtherSystemsTest` runs against a real broker that compacts. The readers in the older tests and in the testers' scripts failed on a withdrawal, and now skip exactly that message. A reviewer found them as strict as before. `TopicAdminTest` covers the wait for a transaction's markers. `ChangeTopicLimitsTest` shows the late message and the race with the cleaner, each marked `@KnownBug`. For the race it joins what a real broker gave before and after a cleaning.
+**Test.** `ChangeTopicChecks`, which `OtherSystemsTest` runs against a real broker that compacts. The readers in the older tests and in the testers' scripts failed on a withdrawal, and now skip exactly that message. A reviewer found them as strict as before. `TopicAdminTest` covers the wait for a transaction's markers, though not that `ChangeTopic` calls it. `ChangeTopicLimitsTest` shows the late message and the race with the cleaner, each marked `@KnownBug`. For the race it joins what a real broker gave before and after a cleaning.
 
 **Cost.** Readers must skip a new kind of message under the key `watermark`. The command needs to describe the topic's configuration, and each round makes four more requests to the brokers. It also needs the right to use its transactional id, and each write waits for a commit.

@@ -6,6 +6,8 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Operations;
 import dev.tercet.client.TercetClient;
 import dev.tercet.kafka.AlertTopic;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,6 +78,12 @@ final class AlertsCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException, InterruptedException {
         kafka.requireWith(topic);
+        boolean selects = id != null || !states.isEmpty() || lastS != null || member != null || cursor != null;
+        if (selects && (follow || topic != null)) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "--follow and --to-kafka give every alert, so leave out an ID, --state, --last, --number and --cursor");
+        }
         if (topic != null) {
             Map<String, String> settings = kafka.settings();
             TercetClient client = target.client(FOR_EVER);

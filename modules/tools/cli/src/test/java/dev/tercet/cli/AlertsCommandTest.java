@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class AlertsCommandTest {
     @Test
@@ -17,6 +18,14 @@ class AlertsCommandTest {
                 "7", List.of(1L, 2L, 3L), 60_000, 90_000, 5, 1, "Sudden.", Alerts.State.NEW, null, List.of());
         assertThat(AlertsCommand.describe(new Alerts.Details(99_000, alert, List.of(), List.of(), List.of())))
                 .containsSubsequence("Sudden.", "1970-01-01T00:01:00Z");
+    }
+
+    @Test
+    @Timeout(60)
+    void aFilterThatFollowingWouldIgnoreIsRefused() {
+        for (String filter : List.of("--state=fraud", "--last=1h", "--number=4791234567")) {
+            assertThat(Run.tercet("alerts", "--follow", filter).err()).contains("give every alert");
+        }
     }
 
     /** A page may be short without being the last, and a restore leaves a gap in the ids. */

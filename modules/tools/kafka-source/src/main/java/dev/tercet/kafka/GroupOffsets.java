@@ -128,6 +128,10 @@ final class GroupOffsets {
         }
         needsClaim = false;
         TopicPartition any = consumer.assignment().iterator().next();
+        if (consumer.currentLag(any).orElse(1) > 0) {
+            // The name would hide that the offset before these messages was set by hand.
+            return;
+        }
         try {
             var unmoved = new OffsetAndMetadata(consumer.position(any, TIMEOUT));
             commit(Map.of(any, new Position(unmoved, List.of(), 0, ClockLead.NONE)), () -> {});

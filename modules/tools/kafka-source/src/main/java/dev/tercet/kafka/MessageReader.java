@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * letters are for. If most are bad, the options or the format are more likely at fault than the messages.
  *
  * <p>A topic is in doubt while it has given only bad messages, or its bad ones lead its good ones. Nothing of it is sent
- * or committed meanwhile. A change of format begins as a run of bad messages, so such a run waits for the next good
- * one. See journal/kafka-topics-as-they-come.md.
+ * or committed meanwhile. A change of format begins as a run of bad messages, so the commit of such a run waits
+ * for the next good one. See journal/kafka-topics-as-they-come.md.
  */
 final class MessageReader {
     private static final Logger LOG = LoggerFactory.getLogger(MessageReader.class);
@@ -30,6 +30,9 @@ final class MessageReader {
 
     /** A smaller lead of the bad messages may well be chance. */
     private static final int TELLING_LEAD = 5;
+
+    /** A shorter run of bad messages is committed once no more follow, so that a quiet topic's lag reaches 0. */
+    private static final int LONG_RUN = 100;
 
     /** Partitions are fetched in any order, so the good messages may be a moment behind. */
     private static final Duration DOUBT_FOR = Duration.ofSeconds(5);
@@ -71,8 +74,22 @@ final class MessageReader {
     /** Whether the partition's messages after its last good one may be the first of a new format. */
     boolean doubtsTheEndOf(TopicPartition partition) {
         Tally tally = byTopic.get(partition.topic());
-        return tally != null
-                && Math.max(tally.badRun, tally.badRuns.getOrDefault(partition.partition(), 0L)) >= TELLING_LEAD;
+        if (tally == null) {
+            return false;
+        }
+        long run = Math.max(tally.badRun, tally.badRuns.getOrDefault(partition.partition(), 0L));
+        boolean hasEnded = nanos.getAsLong() - tally.lastBadNanos >= DOUBT_FOR.toNanos();
+        return run >= (hasEnded ? LONG_RUN : TELLING_LEAD);
+    }
+
+    /** An earlier consumer trusted the topic and read it in the same way, so a restart does not stop where that one went on. */
+    void inheritTrust(String topic) {
+        Tally tally = byTopic.get(topic);
+        if (tally != null && !tally.hasInherited) {
+            tally.hasInherited = true;
+            tally.hasGood = true;
+            tally.goodLead = Math.min(tally.goodLead + RECENT_MESSAGES, RECENT_MESSAGES);
+        }
     }
 
     /** Its messages will be read again, here or elsewhere. */
@@ -100,8 +117,10 @@ final class MessageReader {
         /** The same, for the whole topic. */
         private long badRun;
 
+        private long lastBadNanos;
         private long goodLead;
         private boolean hasGood;
+        private boolean hasInherited;
         private long readInDoubt;
         private long doubtedSinceNanos;
 
@@ -119,6 +138,7 @@ final class MessageReader {
                     goodLead--;
                     reasons.merge(problem.reason(), 1L, Long::sum);
                     badRun++;
+                    lastBadNanos = nanos.getAsLong();
                     if (badRuns.merge(original.partition(), 1L, Long::sum) > 2 * RECENT_MESSAGES) {
                         throw mostlyBad();
                     }

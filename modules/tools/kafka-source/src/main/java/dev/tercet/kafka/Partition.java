@@ -61,6 +61,7 @@ final class Partition {
     final TopicPartition name;
     private final Deque<Message> waiting = new ArrayDeque<>();
     private final Deque<Slice> inFlight = new ArrayDeque<>();
+    private final Deque<Cut> withheld = new ArrayDeque<>();
     private final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>();
 
     /** The slices that an earlier consumer may have sent, or null until they are known. */
@@ -218,9 +219,19 @@ final class Partition {
         slices.clear();
     }
 
-    /** Whether new slices leave out the messages after the last good one. */
+    /**
+     * Whether the messages after the last good one get slices of their own, which stay unacknowledged once they are dead
+     * letters. A later consumer with other options then saves them.
+     */
     void holdBadEnd(boolean isHeld) {
         holdsBadEnd = isHeld;
+        if (!isHeld) {
+            releaseWithheld();
+        }
+    }
+
+    boolean holdsBadEnd() {
+        return holdsBadEnd;
     }
 
     boolean hasNewSlice() {
@@ -234,7 +245,7 @@ final class Partition {
                         .filter(Message.Good.class::isInstance)
                         .mapToLong(good -> good.original().offset() + 1)
                         .findFirst()
-                        .orElse(cutThrough);
+                        .orElse(read.offset());
     }
 
     private boolean hasReplayedAll() {
@@ -310,6 +321,23 @@ final class Partition {
     /** Takes the cuts in their order. */
     void acknowledge(Cut cut, Destination.Saved saved) {
         inFlight.removeFirst();
+        if (holdsBadEnd
+                && !cut.slice.wasAcknowledged()
+                && cut.messages.stream().noneMatch(Message.Good.class::isInstance)) {
+            withheld.add(cut);
+        } else {
+            releaseWithheld();
+            awaitConfirmation(cut, saved);
+        }
+    }
+
+    private void releaseWithheld() {
+        while (!withheld.isEmpty()) {
+            awaitConfirmation(withheld.removeFirst(), Destination.Saved.nothing());
+        }
+    }
+
+    private void awaitConfirmation(Cut cut, Destination.Saved saved) {
         Slice slice = cut.slice.acknowledged(Math.max(saved.stamp(), cut.slice.savedBy()));
         unconfirmed.add(new Unconfirmed(slice, cut.next, saved.confirmed()));
     }
@@ -331,6 +359,7 @@ final class Partition {
     GroupOffsets.Position position() {
         List<Slice> slices = new ArrayList<>();
         unconfirmed.forEach(saved -> slices.add(saved.slice));
+        withheld.forEach(cut -> slices.add(cut.slice));
         slices.addAll(inFlight);
         slices.addAll(replays);
         slices.addAll(Objects.requireNonNull(inherited));

@@ -245,6 +245,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         past.forEach(
                 (name, position) -> Objects.requireNonNull(partitions.get(name)).inherit(position, checksBacklogs));
         for (Partition partition : partitions.values()) {
+            if (partition.nextReplay().filter(Slice::isReadAsBefore).isPresent()) {
+                reader.inheritTrust(partition.name.topic());
+            }
             partition.holdBadEnd(reader.doubtsTheEndOf(partition.name));
             if (partition.lacksInheritedMessages()
                     && consumer.currentLag(partition.name).orElse(1) <= 0) {
@@ -292,7 +295,8 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             boolean isLarge = partition.waitingBytes() >= largeBytes;
             if (!hasRoom() || !(isTurn || isLarge) || !partition.hasNewSlice()) {
                 continue;
-            } else if (isLarge) {
+            } else if (isLarge || partition.holdsBadEnd()) {
+                // Bad messages would pass for saved with their bundle.
                 cutTogether(List.of(partition));
                 continue;
             }

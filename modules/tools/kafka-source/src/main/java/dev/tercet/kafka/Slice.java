@@ -70,6 +70,10 @@ record Slice(
         return content != null && content.messages() > 0 && content.reading() == 0;
     }
 
+    boolean isReadAsBefore() {
+        return content != null && content.reading() != 0;
+    }
+
     Dates keptDates() {
         return CallTimeLimits.keptAt(cutMillis);
     }

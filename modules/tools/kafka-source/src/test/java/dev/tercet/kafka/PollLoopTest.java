@@ -254,6 +254,15 @@ class PollLoopTest {
     }
 
     @Test
+    void anOffsetThatWasSetByHandGetsNoNameBeforeItsBacklogIsRead() {
+        consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(0)));
+        consumer.updateEndOffsets(Map.of(CALLS, 2L));
+        nanos = () -> System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        loop.step();
+        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS).metadata()).isEmpty();
+    }
+
+    @Test
     void aPartitionThatComesFromAnotherClustersSourceIsNotCommitted() {
         loop.step();
         consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(7, "tercet cluster staging")));
@@ -698,26 +707,54 @@ class PollLoopTest {
     }
 
     @Test
-    void theFirstMessagesOfANewFormatAreNeitherDeadLettersNorCommitted() throws InterruptedException {
+    void theFirstMessagesOfANewFormatAreSavedOnceTheOptionsArePutRight() throws InterruptedException {
         readGoodMessagesAndThenARunOfBadOnes();
         assertThatThrownBy(() -> poll(copies(2_000, "{}")))
                 .hasMessageContaining("Earlier ones may already be among the dead letters");
         assertThat(committed()).isEqualTo(1_000);
-        assertThat(loop.step().deadLetters()).isZero();
+
+        format = (_, sink) -> sink.add(7, 8);
+        loop = loop("production");
+        nextOffset = 1_000;
+        consumer.seek(CALLS, nextOffset);
+        poll(copies(600, "{}"));
+        stepUntil(_ -> committed() == 1_600);
+        assertThat(saved).filteredOn("7,8"::equals).hasSize(600);
     }
 
     @Test
-    void aRunOfBadMessagesGoesToTheDeadLettersOnceAGoodOneFollows() throws InterruptedException {
+    void aShortRunOfBadMessagesIsCommittedOnceNoMoreFollow() throws InterruptedException {
+        deadTopic = _ -> CompletableFuture.completedFuture(null);
+        poll(IntStream.range(0, 16).mapToObj(i -> i < 10 ? "1,2" : "x").toArray(String[]::new));
+        stepUntil(progress -> progress.deadLetters() == 6);
+        nanos = () -> System.nanoTime() + Duration.ofSeconds(5).toNanos();
+        stepUntil(_ -> committed() == 16);
+    }
+
+    @Test
+    void aLongOneIsCommittedOnceAGoodMessageFollows() throws InterruptedException {
         readGoodMessagesAndThenARunOfBadOnes();
         poll("3,4");
-        stepUntil(progress -> progress.deadLetters() == 600);
-        assertThat(committed()).isEqualTo(1_601);
+        stepUntil(_ -> committed() == 1_601);
+        assertThat(loop.step().deadLetters()).isEqualTo(600);
+    }
+
+    @Test
+    void aRestartDoesNotStopAtSuchARun() throws InterruptedException {
+        readGoodMessagesAndThenARunOfBadOnes();
+        loop = loop("production");
+        nextOffset = 1_000;
+        consumer.seek(CALLS, nextOffset);
+        poll(copies(600, "{}"));
+        nanos = () -> System.nanoTime() + Duration.ofSeconds(5).toNanos();
+        poll("3,4");
+        stepUntil(_ -> committed() == 1_601);
     }
 
     private void readGoodMessagesAndThenARunOfBadOnes() throws InterruptedException {
         deadTopic = _ -> CompletableFuture.completedFuture(null);
         poll(IntStream.range(0, 1_600).mapToObj(i -> i < 1_000 ? "1,2" : "{}").toArray(String[]::new));
-        stepUntil(progress -> progress.records() == 1_000);
+        stepUntil(progress -> progress.records() == 1_000 && progress.deadLetters() == 600);
     }
 
     @Test

@@ -3,11 +3,13 @@ package dev.tercet.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Operations.Identity;
 import dev.tercet.kafka.AlertTopic;
 import dev.tercet.kafka.ChangeTopic;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,6 +19,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -64,7 +67,17 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
             create("alerts", Map.of());
             assertThat(topic.hasLostEvents()).isTrue();
             assertThat(topic.hasLostEvents()).isFalse();
+            var alert = new Alerts.Alert("1", List.of(1L), 0, 0, 5, 1, "Sudden.", Alerts.State.NEW, null, List.of());
+            assertThat(topic.send(new Alerts.Event(Alerts.Happening.RAISED, 1, alert)))
+                    .isTrue();
         }
+        assertThat(messagesOf("alerts")
+                        .getLast()
+                        .headers()
+                        .lastHeader("tercet.pass")
+                        .value())
+                .asString()
+                .isEqualTo("1");
     }
 
     private void aStrayRowIsNeverVouchedFor() throws Exception {
@@ -145,15 +158,20 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
     }
 
     NavigableMap<Long, String> readByOffset(String name) {
-        NavigableMap<Long, String> messages = new TreeMap<>();
+        NavigableMap<Long, String> byOffset = new TreeMap<>();
+        messagesOf(name).forEach(message -> byOffset.put(message.offset(), message.key() + " " + message.value()));
+        return byOffset;
+    }
+
+    private List<ConsumerRecord<String, String>> messagesOf(String name) {
+        List<ConsumerRecord<String, String>> messages = new ArrayList<>();
         try (var consumer =
                 new KafkaConsumer<>(broker.settings(), new StringDeserializer(), new StringDeserializer())) {
             TopicPartition only = new TopicPartition(name, 0);
             consumer.assign(List.of(only));
             consumer.seek(only, 0);
             for (long end = consumer.endOffsets(List.of(only)).get(only); consumer.position(only) < end; ) {
-                consumer.poll(Duration.ofMillis(100))
-                        .forEach(message -> messages.put(message.offset(), message.key() + " " + message.value()));
+                consumer.poll(Duration.ofMillis(100)).forEach(messages::add);
             }
         }
         return messages;
