@@ -25,19 +25,6 @@ final class ErasedNumbers {
         this.client = client;
     }
 
-    /** Only an operator's token may ask about numbers. */
-    static boolean mayBeAskedBy(TercetClient client) {
-        try {
-            var _ = client.erasuresAmong(List.of(1L), null);
-            return true;
-        } catch (TercetException e) {
-            if (e.code() != ErrorCode.FORBIDDEN && e.code() != ErrorCode.NOT_FOUND) {
-                throw e;
-            }
-            return false;
-        }
-    }
-
     /** See {@link Destination#erasedAmong}. */
     Map<Long, Long> among(Supplier<List<Long>> numbers, long sinceMillis) {
         Map<Long, Long> erased = new HashMap<>();

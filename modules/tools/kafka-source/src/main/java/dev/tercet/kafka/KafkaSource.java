@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -80,8 +79,7 @@ public final class KafkaSource {
 
     /** Runs until it is stopped, or meets an error that retrying cannot fix, such as a revoked token. */
     public void run() {
-        String cluster = awaitAnswer(TercetClient::identity).name();
-        boolean checksBacklogs = awaitAnswer(ErasedNumbers::mayBeAskedBy);
+        String cluster = clusterName();
         Destination destination = new ClusterDestination(client, LOG::warn);
         try (DeadLetters deadLetters = DeadLetters.connect(options.kafka, options.deadLetterTopic);
                 Admin admin = Admin.create(adminSettings());
@@ -98,8 +96,7 @@ public final class KafkaSource {
                                 System::nanoTime),
                         new MessageReader(options.format, options.allowsMostlyBad, System::nanoTime),
                         destination,
-                        deadLetters,
-                        checksBacklogs)) {
+                        deadLetters)) {
             consumer.subscribe(options.topics, loop);
             while (!stopping) {
                 progress = loop.step();
@@ -113,12 +110,12 @@ public final class KafkaSource {
         }
     }
 
-    private <T> T awaitAnswer(Function<TercetClient, T> question) {
+    private String clusterName() {
         try {
-            return question.apply(client.withPatience(Duration.ZERO));
+            return client.withPatience(Duration.ZERO).identity().name();
         } catch (TercetException e) {
             progress = new Progress(0, 0, Map.of(), true);
-            return question.apply(client);
+            return client.identity().name();
         }
     }
 

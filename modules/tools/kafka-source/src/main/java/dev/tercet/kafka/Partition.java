@@ -127,14 +127,12 @@ final class Partition {
 
     /**
      * @param committed nothing if the group has no offset here
-     * @param checksBacklog whether all that the log now holds counts as repeats, as it does anyway after a reset
      */
-    void inherit(Optional<GroupOffsets.Position> committed, boolean checksBacklog) {
+    void inherit(Optional<GroupOffsets.Position> committed) {
         inherited =
                 new ArrayDeque<>(committed.map(GroupOffsets.Position::slices).orElse(List.of()));
         repeatsBefore = committed.map(GroupOffsets.Position::repeatsBefore).orElse(0L);
-        if (checksBacklog
-                || committed.filter(GroupOffsets.Position::wasSetByHand).isPresent()) {
+        if (committed.filter(GroupOffsets.Position::wasSetByHand).isPresent()) {
             repeatsBefore = Math.max(repeatsBefore, read.offset() + lag.get().orElse(0));
         }
         inheritedLead = committed.map(GroupOffsets.Position::lead).orElse(ClockLead.NONE);

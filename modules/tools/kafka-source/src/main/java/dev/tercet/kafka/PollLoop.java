@@ -60,10 +60,6 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private final MessageReader reader;
     private final Destination destination;
     private final DeadLetters deadLetters;
-
-    /** Brokers can lose commits, so whatever a partition holds when it is taken over may have been saved already. */
-    private final boolean checksBacklogs;
-
     private final Deque<Delivery> deliveries = new ArrayDeque<>();
     private final Map<String, Long> reasons = new HashMap<>();
 
@@ -93,9 +89,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             GroupOffsets group,
             MessageReader reader,
             Destination destination,
-            DeadLetters deadLetters,
-            boolean checksBacklogs) {
-        this.checksBacklogs = checksBacklogs;
+            DeadLetters deadLetters) {
         this.consumer = consumer;
         this.group = group;
         this.reader = reader;
@@ -243,7 +237,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             return;
         }
         past.forEach(
-                (name, position) -> Objects.requireNonNull(partitions.get(name)).inherit(position, checksBacklogs));
+                (name, position) -> Objects.requireNonNull(partitions.get(name)).inherit(position));
         for (Partition partition : partitions.values()) {
             if (partition.nextReplay().filter(Slice::isReadAsBefore).isPresent()) {
                 reader.inheritTrust(partition.name.topic());

@@ -94,7 +94,6 @@ class PollLoopTest {
     private LongSupplier nanos = System::nanoTime;
     private volatile LongSupplier clusterMillis = System::currentTimeMillis;
     private long timestamp = ConsumerRecord.NO_TIMESTAMP;
-    private boolean isOperator;
     private boolean commitsFail;
     private KafkaException fetchFailure;
     private Optional<Uuid> topicId = Optional.of(new Uuid(1, 1));
@@ -597,14 +596,16 @@ class PollLoopTest {
     }
 
     @Test
-    void norDoCommitsThatTheBrokersHaveLost() throws InterruptedException {
-        isOperator = true;
-        eraseAndGoBackTo(new OffsetAndMetadata(0, "tercet cluster production"));
+    @KnownBug(page = "offsets-that-went-back-undid-an-erasure", failsWith = "what was saved again")
+    void evenIfTheProducersClockIsAhead() throws InterruptedException {
+        clusterMillis = () -> erased.isEmpty() ? STAMP - 1_000 : STAMP + 1_000;
+        timestamp = STAMP + 120_000;
+        eraseAndGoBackTo(new OffsetAndMetadata(0));
     }
 
     @Test
     @KnownBug(page = "offsets-that-went-back-undid-an-erasure", failsWith = "what was saved again")
-    void evenIfTheSourceMayNotAskWhoWasErased() throws InterruptedException {
+    void norDoCommitsThatTheBrokersHaveLost() throws InterruptedException {
         eraseAndGoBackTo(new OffsetAndMetadata(0, "tercet cluster production"));
     }
 
@@ -1017,8 +1018,7 @@ class PollLoopTest {
                         confirmed.complete(null);
                     }
                 },
-                new DeadLetters(dead, "calls.dead"),
-                isOperator);
+                new DeadLetters(dead, "calls.dead"));
     }
 
     private TopicIds topicIds() {
