@@ -313,6 +313,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A closed alert stayed closed when its ring merged with another](merged-ring-stayed-closed.md)
 - [Replacing disks by the runbook lost every alert](new-disks-lost-the-alerts.md)
 - [An added site gave no local answers while it was cut off](new-site-without-answers.md) (**open**)
+- [A question within the history got a 410](one-replicas-gap-was-called-gone.md)
 - [One analyst's searches looked like a lost site to everybody](overload-reported-as-a-lost-site.md)
 - [A node that was paused put an erased number back on a list](paused-node-listed-an-erased-number.md)
 - [Removed nodes could take confirmed notes with them](removed-node-took-its-alerts.md)

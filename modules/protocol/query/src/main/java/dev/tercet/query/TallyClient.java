@@ -7,7 +7,9 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Nearest;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.TallyReport;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.tuning.QueryTuning;
@@ -88,7 +90,14 @@ final class TallyClient {
 
     /** A quick call to a node that has this tally. */
     <Q, R> R lookUp(Part part, Epochs epochs, Rpc<Q, R> rpc, Q ask) {
-        return hedge.call(nearest.tallies(List.of(part), epochs.lastRequired()), rpc, _ -> ask, withLookups);
+        try {
+            return hedge.call(nearest.tallies(List.of(part), epochs.lastRequired()), rpc, _ -> ask, withLookups);
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.HISTORY_GONE && isInHistory(epochs)) {
+                throw new TercetException(ErrorCode.NOT_READY, "no replica in reach has the counts of that moment");
+            }
+            throw e;
+        }
     }
 
     /** The same for a call that may have to build a surge window. */
@@ -96,11 +105,14 @@ final class TallyClient {
         return hedge.call(nearest.tallies(List.of(part), epochs.lastRequired()), rpc, _ -> ask, withSurges);
     }
 
+    private boolean isInHistory(Epochs epochs) {
+        return epochs.ascending().getFirst()
+                >= state.progress().watermark() - state.record().historyEpochs();
+    }
+
     private Optional<Hedge.Target> ownTally(Epochs epochs) {
         ClusterRecord record = state.record();
-        long oldest =
-                state.progress().watermark() - record.epochs(record.settings().historyS() * 1000L);
-        if (epochs.ascending().getFirst() < oldest) {
+        if (!isInHistory(epochs)) {
             return Optional.empty();
         }
         return peers.report(state.self()).stream()
