@@ -6,7 +6,9 @@ A closed alert stayed `benign` although a newcomer was linked to all its members
 
 **Cause.** Only a ring that the detector found could reopen an alert. So the grown ring had to be sudden, whole and among a scan's best suspects all over again.
 
-**Fix.** Each scan also asks which members of the last day's closed alerts have closed triangles, and reads those rings (`Joiners`). A number that has just been linked to a member, and is linked to three quarters of them, has joined. Hubs, allowed numbers and backfills do not count. If the alert has no room, the joiners get one of their own.
+**Fix.** Each scan also asks which members of the last day's closed alerts have closed triangles, and reads those rings (`Joiners`). A number that has been linked to a member since the ring formed, and is linked to three quarters of them, has joined. Hubs, allowed numbers and backfills do not count. If the alert has no room, the joiners get one of their own.
+
+The first form looked only at the last window, so a tester's number that joined before the verdict was never seen. A ring is now also read when its alert has just been closed.
 
 **Tests.** `AlertsTest.aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut` and `thoseWhoJoinAFullRingWithAVerdictGetAnAlert`.
 

@@ -11,7 +11,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Finds the numbers that have just joined the rings of closed alerts. A verdict covers only the members that its author
+ * Finds the numbers that have joined the rings of closed alerts. A verdict covers only the members that its author
  * saw, so this must not depend on whether the grown ring would raise an alert of its own.
  *
  * @param leftOut numbers that are in no ring
@@ -39,13 +39,18 @@ record Joiners(
         Set<Long> active = graph.surgesOf(stamp, windowS, members).stream()
                 .map(Answers.Surge::subscriber)
                 .collect(Collectors.toSet());
-        // A joiner closes triangles that have two members as their other corners.
+        // A joiner closes triangles that have two members as their other corners. It may also have come before the
+        // verdict.
         return closed.stream()
-                .filter(alert ->
-                        alert.members().stream().filter(active::contains).count() > 1)
+                .filter(alert -> wasJustEdited(alert)
+                        || alert.members().stream().filter(active::contains).count() > 1)
                 .gather(Gatherers.windowFixed(READ_TOGETHER))
                 .flatMap(some -> grown(some, found).stream())
                 .toList();
+    }
+
+    private boolean wasJustEdited(Summary alert) {
+        return alert.updated() <= stamp && alert.updated() > stamp - windowS * 1000L;
     }
 
     private List<Ring> grown(List<Summary> alerts, List<Ring> found) {
@@ -83,16 +88,16 @@ record Joiners(
         return linksByNumber.entrySet().stream()
                 .filter(links -> links.getValue() >= needed)
                 .map(Map.Entry::getKey)
-                .filter(number -> lastLink(number, alert, around) > stamp - windowS * 1000L)
+                .filter(number -> lastLink(number, alert, around) > alert.formed())
                 .limit(Ring.MAX_MEMBERS / 2)
                 .toList();
     }
 
-    /** The stamp of a number's latest live link to a member. */
+    /** The stamp of a number's latest live link to a member, or its minute if that is no longer known. */
     private static long lastLink(long number, Summary alert, Neighbourhood around) {
         return around.recentOf(number).values().stream()
                 .filter(link -> alert.members().contains(link.otherThan(number)))
-                .mapToLong(Link::stamp)
+                .mapToLong(link -> Math.max(link.stamp(), link.minute()))
                 .reduce(Link.OLD, Math::max);
     }
 

@@ -412,11 +412,11 @@ class AlertsTest {
         assertThat(scanner.get(Counter.ALERT_SCAN_GAPS)).isEqualTo(gaps);
     }
 
-    @Test
-    void aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut(boolean joinsFirst) {
         start(20);
         raise(0);
-        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
         List<Long> members = ring(0, 8);
         List<Long> couples = ring(1, 6);
         Edges calls = clique(ring(0, 9));
@@ -424,6 +424,11 @@ class AlertsTest {
             calls.addAll(star(couples.get(i), List.of(couples.get(i ^ 1), members.get(i), members.get(i + 1))));
         }
 
+        if (joinsFirst) {
+            save(calls);
+            world.runFor(2 * SCANNED_MILLIS);
+        }
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
         save(calls);
         world.runFor(SCANNED_MILLIS);
 
