@@ -10,11 +10,12 @@ A site was cut off for longer than two thirds of `history_s`, which is 11 minute
 
 The first run on real processes still logged a gap. A frozen T is scanned where it stands, between two steps, and late scans rounded their way back down to whole steps. They now round it up.
 Then `scansGoOnAfterAnOutageThatOutlastsTheHistory` failed, since a new ring waited while the scans went through a stop in which nothing had happened. They now pass over such time.
+A tester then lost an alert across a stop of all nodes, after which T leapt before any hold was taken. The hold now goes by the clock, and is taken at the start.
 
 **Not chosen.** T could wait for the scans, but it must be fresh 30 s after a retirement. Scanning beyond T would need a second store for alerts that nobody may see yet.
 
 **What is left.** The scans still skip ahead, and count a gap, if they cover time less than twice as fast as it passes, if the outage is longer than a quarter of `erasure_s`, or if a disk is short. Otherwise new rings would wait for hours, or erased numbers would stay.
 
-**Test.** `AlertsTest.aWatchedNumberThatPassesItsThresholdEarlyInALongOutageIsRaised`.
+**Tests.** `AlertsTest.aWatchedNumberThatPassesItsThresholdEarlyInALongOutageIsRaised` and the one after it.
 
 **Cost.** After a long outage, new alerts wait until the scans have caught up, and the logs of the outage stay on disk as long.

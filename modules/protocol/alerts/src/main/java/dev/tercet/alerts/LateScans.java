@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
 import dev.tercet.platform.Network;
@@ -16,6 +17,7 @@ final class LateScans {
 
     private final Scheduler scheduler;
     private final ClusterState state;
+    private final AgreedClock clock;
     private final Network network;
     private final Timetable timetable;
     private final long graceMillis;
@@ -25,6 +27,7 @@ final class LateScans {
     LateScans(Platform platform, Membership membership, Timetable timetable) {
         this.scheduler = platform.scheduler();
         this.state = membership.state();
+        this.clock = membership.clock();
         this.network = membership.network();
         this.timetable = timetable;
         this.graceMillis = platform.tuning().alerts().lateMillis;
@@ -39,7 +42,7 @@ final class LateScans {
                 ? now + graceMillis
                 : Math.min(now + graceMillis, giveUpMillis + (scannedThrough - through) / LEAST_SPEED);
         through = scannedThrough;
-        long dueMillis = behindMillis + state.watermarkStillMillis();
+        long dueMillis = Math.max(behindMillis, clock.nowMillis() - through);
         if (through > 0
                 && now < giveUpMillis
                 && dueMillis > Math.max(timetable.wayBackMillis() / 2, 2 * timetable.stepMillis())) {

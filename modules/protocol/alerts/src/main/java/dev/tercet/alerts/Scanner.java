@@ -168,10 +168,10 @@ final class Scanner {
 
     private void scanNext(Detector detector, LateScans late) {
         learn(position.read().value());
+        late.note(scannedThrough, newest());
         if (!isDue()) {
             return;
         }
-        late.note(scannedThrough, newest());
         long stamp = nextStamp(late);
         long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
         Index index = store.index();

@@ -49,6 +49,7 @@ public final class ExportHolds {
         if (epoch == renewedEpoch && scheduler.monotonicMillis() < renewedMillis + tuning.holdRenewalMillis) {
             return;
         }
+        var _ = hold(epoch);
         renewedEpoch = epoch;
         renewedMillis = scheduler.monotonicMillis();
         for (String node : state.record().topology().nodeNames()) {

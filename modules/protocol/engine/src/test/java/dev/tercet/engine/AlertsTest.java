@@ -389,18 +389,13 @@ class AlertsTest {
 
     @Test
     void aWatchedNumberThatPassesItsThresholdEarlyInALongOutageIsRaised() {
-        topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
-        start(3);
         long watched = 1_000_009_000;
-        List<Long> contacts = ring(0, 20);
-        world.await(send(new Ingest.Batch(null, 0, star(watched, contacts)).asBackfill()));
-        ask("a-1", alerts -> alerts.add(ListName.WATCH, watched, "", "nils"));
-        world.runFor(SCANNED_MILLIS);
+        Edges closing = watchWithAShortHistory(watched);
         Counters scanner = world.machine("a-1").platform().counters();
         long gaps = scanner.get(Counter.ALERT_SCAN_GAPS);
         world.cutSite(2);
         world.runFor(20_000);
-        save(Edges.wrap(contacts.stream().mapToLong(contact -> contact).toArray()));
+        save(closing);
         world.runFor(300_000);
 
         world.heal();
@@ -410,6 +405,29 @@ class AlertsTest {
                 .singleElement()
                 .satisfies(alert -> assertThat(alert.members()).contains(watched));
         assertThat(scanner.get(Counter.ALERT_SCAN_GAPS)).isEqualTo(gaps);
+    }
+
+    @Test
+    void soIsOneThatPassesItJustBeforeALongStopOfAllNodes() {
+        save(watchWithAShortHistory(1_000_009_000));
+        world.machines().forEach(Machine::kill);
+        world.runFor(300_000);
+
+        world.machines().forEach(this::launch);
+        world.runFor(60_000);
+
+        assertThat(list("b-2")).hasSize(1);
+    }
+
+    /** Returns the calls with which the number passes its threshold. */
+    private Edges watchWithAShortHistory(long watched) {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
+        start(3);
+        List<Long> contacts = ring(0, 20);
+        world.await(send(new Ingest.Batch(null, 0, star(watched, contacts)).asBackfill()));
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, watched, "", "nils"));
+        world.runFor(SCANNED_MILLIS);
+        return Edges.wrap(contacts.stream().mapToLong(contact -> contact).toArray());
     }
 
     @ParameterizedTest
