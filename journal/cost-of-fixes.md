@@ -47,6 +47,8 @@ We later repeated both commands with `789b7753` and `f7a6685a`, which has furthe
 - A [retired site](bugs/restart-after-a-retirement.md) no longer helps to make a quorum, and while too few voters are left, [each restart needs the operator](bugs/trust-that-outlasted-its-start.md).
 - Beside a joining voter that cannot reach the most advanced one, a third [waits for that link](bugs/joiner-elected-an-old-disk.md) if its machine has restarted.
 - A live site [cannot be retired while the quorum needs its voter](bugs/retired-site-took-a-needed-vote.md), and that voter exits only once the others can do without it.
+- A takeover leaves a dead bookie [up to 0.1 s later](bugs/slow-neighbours-fenced-each-other.md), and up to 3 s later if none of its bookies answers.
+- A removed node [stays while it is the only sound place for a lane's copy](bugs/slow-disk-during-a-replacement.md).
 - If only one of five voters has kept running, those that have restarted [wait until four are up](bugs/lagging-voter-spoke-for-an-old-disk.md). A voter takes two or three more rounds of the registry to join it.
 - A restarted voter votes at once only on the word of voters that [have seen it run since their own start](bugs/waiting-voter-forgot-a-move.md). Otherwise it waits as after a restart of its machine.
 - A voter that [fails as it begins to join](bugs/rejoining-voter-on-a-full-disk.md) then waits as after a restart of its machine.

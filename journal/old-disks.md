@@ -35,7 +35,7 @@ A committed write is on three of five disks. Roll one back, and it and the two t
   everything, so it sets its files aside and takes a fresh snapshot.
 - **Without one**, the voters exchange positions, and need four reports of five. The first idea was that only the most
   advanced may start a quorum. But a voter that is already running cannot be held back, and voters hear from different
-  peers. What works is the reverse: *the least advanced of the waiting voters stays out*. The argument is in `ColdStart`;
+  peers. What works is the reverse: *the least advanced of the waiting voters stays out*, or later [votes only beside the most advanced](bugs/full-voter-holds-up-a-cold-start.md). The argument is in `ColdStart`;
   `ColdStartTest` tries every arrangement of four positions, running voters and who hears whom, for safety, and checks that
   enough reports always start a quorum.
 

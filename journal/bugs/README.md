@@ -65,6 +65,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [An empty voter was taken as a witness at a cold start](empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](foreign-voter-won-the-election.md)
 - [A voter with a full disk holds up a cold start](full-voter-holds-up-a-cold-start.md)
+- [A voter went on with its log after a failed write](voter-went-on-after-a-failed-write.md)
 - [With a site retired and two more faults, sites went up to 48 s without an answer](gaps-with-a-site-retired.md) (**open**)
 - [A voter logged a wrong password when its caller had only hung up](hang-up-logged-as-a-wrong-password.md)
 - [After a retirement, a joining voter and one other made no quorum](joiner-counted-vacant-seats.md)

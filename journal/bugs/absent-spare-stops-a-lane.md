@@ -9,6 +9,9 @@ At a site of two nodes that is the one lane that used to go on, so the site ackn
 
 **Still open.** The lane used to go on without the spare after 3 s, and two old disks then lost acknowledged batches unnoticed. The running machines hold the same bytes in both cases, so a takeover must wait in both or in neither.
 We kept the wait, since it loses nothing. The two cases would differ if every acknowledgement first noted the log's end in the registry. That would add a round trip to a quorum to each batch, and stop every lane during an election, so it was not built.
+If batches were still acknowledged while there is no quorum, two old disks could again lose those unnoticed.
+
+A fourth node could note each entry's number instead, so that three are left to ask. But every acknowledgement would wait for it. Its death alone would pause the lane, and [stop it while there is no quorum](spare-dies-without-a-quorum.md). That was not built either.
 
 Start the machine, or an empty one under its name, or [remove it](../../docs/emergencies.md#power-is-lost).
 

@@ -14,6 +14,6 @@ On a full disk that fails, and the voter tries again every second.
 
 A reserve of a few megabytes was considered instead. Whatever has filled the disk could take them as soon as they were freed.
 
-**Cost.** Such a start takes several elections. The full voter still counts as one that is down, so there is no quorum if another of three is down or empty.
+**Cost.** Such a start takes several elections. On real processes, with writes that were made to fail as before, the cluster answered after about 15 s. Those runs showed [one more bug](voter-went-on-after-a-failed-write.md). The full voter still counts as one that is down, so there is no quorum if another of three is down or empty.
 
 **Test.** In `ColdStartFaultsTest`, with real voters: `twoVotersStartBesideOneThatCannotWrite`, `theLaggingVoterTakesThePlaceOfOneThatReportsButNeverVotes` and `butNotIfOnlyThatOneHasTheLastWrite`.

@@ -24,3 +24,4 @@ One step would not be safe. Two voters that had only logged it could go on by th
 **Test.** `MissingVotersTest.aLiveSiteIsNotRetiredWhileItsVoteIsNeeded` and `statusNamesAVoterThatDiesBeforeARetirementIsThrough`, and `RetiredVoterTest.itStaysUntilTheOthersHaveAQuorumWithoutIt` with real voters.
 
 **Cost.** A live site cannot be retired while the quorum needs its voter. That voter's process exits up to a second later, or only once the others can do without it.
+If a voter is missed between the two steps, and another then restarts, there is no quorum until the first is back.

@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  * leaves an older manifest, the files hold more than it asks for. Thread-safe.
  */
 final class VoterFiles extends FileTxnSnapLog {
+    private interface LogWrite {
+        boolean run() throws IOException;
+    }
+
     private final Path state;
     private final Object snapshotting = new Object();
     /** The synced transactions after the newest snapshot. */
@@ -46,6 +50,7 @@ final class VoterFiles extends FileTxnSnapLog {
     private @Nullable RandomAccessFile manifestFile;
     private @Nullable VoterMemory memory;
     private volatile boolean failedToLoad;
+    private volatile boolean failedToLog;
 
     private VoterFiles(Path folder, VoterManifest manifest, VoterCheck.Contents contents) throws IOException {
         super(folder.toFile(), folder.toFile());
@@ -115,9 +120,9 @@ final class VoterFiles extends FileTxnSnapLog {
         return VoterCheck.verify(state, stored).bytes();
     }
 
-    /** After a failed load the tree in memory may lack transactions, and the voter must start again. */
-    boolean hasFailedToLoad() {
-        return failedToLoad;
+    /** After a failed load or write, the tree or the log may lack transactions, and the voter must start again. */
+    boolean hasFailed() {
+        return failedToLoad || failedToLog;
     }
 
     @Override
@@ -151,7 +156,7 @@ final class VoterFiles extends FileTxnSnapLog {
 
     @Override
     public synchronized boolean append(Request request) throws IOException {
-        boolean appended = super.append(request);
+        boolean appended = log(() -> super.append(request));
         if (appended) {
             unsynced.add(request.getHdr().getZxid());
         }
@@ -160,11 +165,27 @@ final class VoterFiles extends FileTxnSnapLog {
 
     @Override
     public synchronized void commit() throws IOException {
-        super.commit();
+        log(() -> {
+            super.commit();
+            return true;
+        });
         if (!unsynced.isEmpty()) {
             zxids.addAll(unsynced);
             list(unsynced.getLast(), false);
             unsynced.clear();
+        }
+    }
+
+    /** ZooKeeper would go on in the same file after a failure, and acknowledge transactions that cannot be read back. */
+    private boolean log(LogWrite write) throws IOException {
+        if (failedToLog) {
+            throw new IOException("an earlier write to the log has failed");
+        }
+        try {
+            return write.run();
+        } catch (IOException failure) {
+            failedToLog = true;
+            throw failure;
         }
     }
 

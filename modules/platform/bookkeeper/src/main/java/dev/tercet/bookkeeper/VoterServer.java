@@ -314,7 +314,7 @@ final class VoterServer implements AutoCloseable {
     }
 
     private boolean isBroken() {
-        return !peer.isAlive() || files.hasFailedToLoad() || FATAL_ERRORS.get() != fatalErrorsBefore;
+        return !peer.isAlive() || files.hasFailed() || FATAL_ERRORS.get() != fatalErrorsBefore;
     }
 
     /**

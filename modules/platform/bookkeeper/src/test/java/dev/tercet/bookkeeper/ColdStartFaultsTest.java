@@ -189,25 +189,24 @@ class ColdStartFaultsTest {
 
     @Test
     void twoVotersStartBesideOneThatCannotWrite() throws Exception {
-        cluster.start(0, 1, 2);
-        assertNothingIsLost("the start");
-        cluster.stop(2);
-        Registry withoutIt = cluster.node(0).registry();
-        answer(() -> withoutIt.write("only on two disks", new byte[1], Registry.ABSENT));
-        cluster.stop(0, 1);
-        for (int node = 0; node < 3; node++) {
-            cluster.reboot(node);
+        leaveAWriteOnTwoDisks();
+        cluster.rollBack(0);
+        // Node 1 must lead. It has to repair an epoch, and as on a full disk, it cannot make these files.
+        Path state = VoterFiles.stateIn(cluster.data(1).resolve("voter"));
+        Files.writeString(state.resolve("acceptedEpoch"), "0");
+        List<String> obstacles = List.of("acceptedEpoch.tmp", "acceptedEpoch.new", "unfinished-snapshot");
+        for (String name : obstacles) {
+            Files.createDirectory(state.resolve(name));
         }
-        // As on a full disk, ZooKeeper cannot make this file.
-        Path obstacle = Files.createDirectory(
-                VoterFiles.stateIn(cluster.data(1).resolve("voter")).resolve("acceptedEpoch.tmp"));
-        cluster.launch(0, 1, 2);
-        Thread.sleep(8000);
-        boolean hasStarted = cluster.hasStarted(0);
 
-        Files.deleteIfExists(obstacle);
+        cluster.start(0, 1, 2);
+
+        Registry registry = cluster.node(0).registry();
+        assertThat(answer(() -> registry.read("only on two disks")).bytes()).hasSize(1);
+        for (String name : obstacles) {
+            Files.deleteIfExists(state.resolve(name));
+        }
         assertNothingIsLost("space was freed");
-        assertThat(hasStarted).as("a start beside the full disk").isTrue();
     }
 
     @Test
@@ -231,6 +230,9 @@ class ColdStartFaultsTest {
         Thread.sleep(12_000);
 
         assertThat(List.of(0, 2)).noneMatch(cluster::hasStarted);
+        cluster.start(1);
+        Registry registry = cluster.node(2).registry();
+        assertThat(answer(() -> registry.read("only on two disks")).bytes()).hasSize(1);
     }
 
     /** Node 2 lacks it, and so does the backup of node 0. */

@@ -63,6 +63,20 @@ class VoterFilesTest {
     }
 
     @Test
+    void nothingIsLoggedAfterAFailedWriteUntilTheVoterStartsAgain() throws IOException {
+        VoterFiles files = VoterFiles.open(folder);
+        long next = 2 * EPOCH + 3;
+        Path obstacle = Files.createDirectory(state.resolve("log." + Long.toHexString(next)));
+        assertThatThrownBy(() -> log(files, new DataTree(), next)).isInstanceOf(IOException.class);
+        Files.delete(obstacle);
+
+        assertThatThrownBy(() -> log(files, new DataTree(), next + 1)).isInstanceOf(IOException.class);
+        assertThat(files.hasFailed()).isTrue();
+        files.close();
+        assertThat(load()).contains(newest);
+    }
+
+    @Test
     void anyFlippedBitTruncationOrDeletionGivesTheNewestStateOrNone() throws IOException {
         int refusals = 0;
         for (Path file : Disks.filesIn(state)) {
@@ -127,7 +141,7 @@ class VoterFilesTest {
         Disks.truncate(log, Disks.usedBytes(log) - 1);
         assertThatThrownBy(() -> files.restore(new DataTree(), new ConcurrentHashMap<>(), (_, _, _) -> {}))
                 .hasMessageContaining("1 transactions");
-        assertThat(files.hasFailedToLoad()).isTrue();
+        assertThat(files.hasFailed()).isTrue();
     }
 
     @Test
