@@ -37,4 +37,4 @@ all live edges with those stamps passed for old. Now [that node is asked which e
 
 ## Not covered
 
-Only the simulation's seeds from 13,000,000 run the scans, and none of them has a cramped tuning. A store of 128,000 alerts has not been tried.
+Only the simulation's seeds from 13,000,000 run the scans, and none of them has a cramped tuning. The largest store that was tried had [140,000 alerts](bugs/full-store-drops-alerts.md).

@@ -572,4 +572,4 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`accept-loss` failed with "has another writer"](accept-loss-was-fenced.md)
 - [A Kafka producer's fast clock let a replay undo an erasure](fast-clock-undoes-an-erasure.md)
 - [Python could send a batch again that its site had forgotten](python-resent-a-forgotten-batch.md)
-- [Retention cannot be turned on again once all seven slots are taken](retention-off-for-good.md) (**open**)
+- [Retention cannot be turned on again once all seven slots are taken](retention-off-for-good.md)

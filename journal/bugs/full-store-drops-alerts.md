@@ -16,6 +16,6 @@ Beyond 128,000 alerts, the oldest one that no analyst has touched goes, even if 
 | A higher bound | Every node would need 600 MB of heap for a million alerts, and each change would write a megabyte to the registry |
 | Stopping the scans while the store is full | That loses the newest rings instead, since the graph's history is short |
 
-**Test.** `AlertsTest.aFullStoreKeepsEveryAlertForItsTime`, `alertsBeyondMemoryAreListedAndAllExpireInTheEnd` and `alertsBeyondMemoryCanBeEditedAndErasedFromAndOutlastALostDisk`.
+**Test.** `AlertsTest.aFullStoreKeepsEveryAlertForItsTime`, `alertsBeyondMemoryAreListedAndAllExpireInTheEnd` and `alertsBeyondMemoryCanBeEditedAndErasedFromAndOutlastALostDisk`. Three real nodes were also restored with 140,000 alerts. The first list took 6.3 s and later ones 0.2 s, a new ring raised its alert, and an erasure reached one of the oldest in 0.8 s.
 
-**Cost.** Only the disk and the 90 days now bound the store, at about 2 kB an alert. In a store beyond memory, an erasure, or a list with a filter that few alerts pass, reads every outline. Shelves need format 10, and until then the manifest grows. `tercet_alerts_dropped_total` is gone.
+**Cost.** Only the disk and the 90 days now bound the store, at about 2 kB an alert. In a store beyond memory, an erasure, or a list with a filter that few alerts pass, reads every outline. The backup command holds all alerts on its heap, so a store of millions needs a large one there. Shelves need format 10, and until then the manifest grows. `tercet_alerts_dropped_total` is gone.

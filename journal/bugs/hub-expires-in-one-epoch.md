@@ -21,4 +21,6 @@ If too many are due, it publishes a paced era, and it returns to the usual timet
 **Cost.** Edges stay longer than the usual slack while they are paced. The hub above takes about an hour and a half to leave. Each change of pace takes one of the seven eras, of which one is always left to the operator.
 While retention is on, each part is sampled eight times in a period or a window. Turning retention on or shortening it needs a replica of every part. An era without a pace is stored and swept as before.
 
-**What a survey cannot see.** Edges that have not been counted yet. If counting stands still for longer than the window, only the refusal of batches bounds how many of those fall due together. `UnpacedWorkTest.aHubThatIsCountedOnlyAfterItsWindowLeavesInSmallSteps` shows that with slow processors, and is expected to fail. Holding the horizon within a window of what has been counted and surveyed has not been tried.
+**What a survey cannot see.** Edges that have not been counted yet. If counting stands still for longer than the window, only the refusal of batches bounds how many of those fall due together. `UnpacedWorkTest.aHubThatIsCountedOnlyAfterItsWindowLeavesInSmallSteps` shows that with slow processors, and is expected to fail.
+
+**A failed attempt.** [A patch](../../experiments/horizon-waits-for-counting.patch) holds the horizon within a window of what has been counted and surveyed. The test still failed with it. Its window is 5 s, and the horizon must lead a fresh T by over 10 s. With windows of 15 and 20 s the same scene passed with and without the patch. So no test showed a gain, and it was not merged.

@@ -20,6 +20,16 @@ Each list keeps the number of lanes under which it was made. Merging them into t
 
 **What is left.** A backup that was taken before format 10 was finalized has no list, and nothing can make one afterwards. If a lane cannot answer, the backup names it, and goes on without its list. That is not so for a lost site, whose lanes its partner leads.
 
+With such a backup, the cluster cannot tell a batch from before the watermark from one that came after it, so it must give both the same answer. We keep the 404, because it errs on the side that loses nothing.
+
+| Answer to both | The batch that is in the backup | The batch that is not |
+|---|---|---|
+| 404 | Is denied, and sent again, which changes no count | Is sent again |
+| 410 | Gets the right answer | The Kafka source takes an acknowledged batch for forgotten and passes over it, and the Java client gives up a batch that it holds. Its edges are lost |
+| 503 | The Kafka source's look-up never succeeds | The same |
+
+`RestoreTest.norOneOfABackupFromBeforeFormatTen` is expected to fail.
+
 **Test.** `RestoreTest.aRestoredClusterDoesNotDenyABatchOfItsBackup`, `itDeniesJustTheOthersAlsoWithOtherLanesAndAfterASecondRestore`, `theBatchesOfALostSiteAreListedToo` and `BatchRunsTest`.
 
 **Cost.** Backups of a cluster of format 10 have format 7, which earlier releases refuse. A backup makes one more request for each lane. Each run takes 32 bytes in the backup and in the restored registry, for good. A lane has a few runs for each producer, and about 200,000 at most.

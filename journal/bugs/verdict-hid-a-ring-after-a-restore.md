@@ -10,7 +10,7 @@ An alert on 8 numbers was closed as benign, and the cluster was upgraded from fo
 
 A ring that had no alert yet has no evidence, so it was still missed. Backups of format 7 therefore keep which dates are live. That takes no further bit, since dates with minutes span two days, and their code has room for over five. The export of ages shows the mark only to a reader that asks for it.
 
-**What is left.** Earlier backups and folders of format 8 do not say which calls were live, so there a ring without an alert may still be missed.
+**What is left.** Earlier backups and folders of format 8 do not say which calls were live, so there a ring without an alert may still be missed. A backfill leaves the very same bytes in such a backup, and must raise nothing. `RestoreTest.soDoesOneThatSpansARestoreFromBeforeFormatTen` is expected to fail.
 
 **Not chosen.** Making all restored edges live would raise alerts for the edges of backfills.
 

@@ -89,7 +89,7 @@ public record Agenda(List<Pending> erasures, long activeThrough, Lull lull) {
     }
 
     long nextSweep(long after, Calendar calendar) {
-        if (!calendar.isOn()) {
+        if (!calendar.isOn() && !calendar.clearsAges()) {
             return Long.MAX_VALUE;
         }
         long first = Math.max(after, lull.endUnder(calendar)) + 1;

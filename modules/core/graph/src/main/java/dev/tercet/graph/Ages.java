@@ -119,6 +119,16 @@ final class Ages {
         sweep(half.epoch(), visitor);
     }
 
+    /** Takes their ages from the edges that are due. */
+    List<Changes> clear() {
+        Entries aged = new Entries();
+        forEachDue((key, larger, _) -> aged.add(key, larger));
+        aged.sort();
+        return new ChangeList(group, half)
+                .addAges(aged, new Rows().states(group, aged, false), new byte[aged.size()])
+                .toList();
+    }
+
     /**
      * Tries the steps after this epoch's. Returns an epoch, at most the given one, through which none of this group's edges
      * falls due. It follows from the edges alone, and so is the same on every replica.

@@ -30,6 +30,9 @@ public final class Calendar {
     private final @Nullable Era[] bySlot = new Era[RetentionPolicy.SLOTS + 1];
     private final @Nullable Era present;
 
+    /** While retention is off, the sweep that takes the edges' ages away, if there is one. */
+    private final @Nullable Sweep clearing;
+
     /** Edges that were there when retention was turned on count as last seen in this epoch. */
     private final long turnedOn;
 
@@ -51,6 +54,7 @@ public final class Calendar {
             bySlot[last.slot] = last;
         }
         present = last;
+        clearing = policy.clearsAges() ? policy.eras().getLast().sweep(settings) : null;
         turnedOn = eras.isEmpty() ? 0 : eras.getFirst().from() - 1;
     }
 
@@ -64,6 +68,10 @@ public final class Calendar {
 
     boolean isOn() {
         return present != null;
+    }
+
+    boolean clearsAges() {
+        return clearing != null;
     }
 
     Grouping grouping() {
@@ -83,7 +91,7 @@ public final class Calendar {
     }
 
     Sweep sweep() {
-        return present().sweep;
+        return clearing != null ? clearing : present().sweep;
     }
 
     /** The first epoch of the present era. */
@@ -116,9 +124,9 @@ public final class Calendar {
                 needsAge ? ageOf(key, neighbour, Math.max(lastSeen, turnedOn - sweep().window())) : Ages.NONE, date);
     }
 
-    /** @param epoch one of the edge's visits */
+    /** Whether the edge leaves at this one of its visits, or else loses its age if the calendar {@link #clearsAges}. */
     boolean isDue(long key, long larger, int age, long epoch) {
-        return epoch > lastSeen(key, larger, age, epoch) + sweep().window();
+        return clearsAges() ? age != Ages.NONE : epoch > lastSeen(key, larger, age, epoch) + sweep().window();
     }
 
     /** Each group goes through its own range of keys, so all have their share of every step. */

@@ -63,7 +63,7 @@ public final class Forgetting {
     }
 
     public Credits depart() {
-        boolean sweeps = before.nextSweep(epoch - 1, calendar) == epoch;
+        boolean sweeps = calendar.isOn() && hasStepOfSweep();
         if (!sweeps && !erasures.hasStep()) {
             return Credits.NONE;
         }
@@ -80,6 +80,10 @@ public final class Forgetting {
         });
         team.apply(outcome.changes());
         return outcome.credits();
+    }
+
+    private boolean hasStepOfSweep() {
+        return before.nextSweep(epoch - 1, calendar) == epoch;
     }
 
     /** In an epoch without records, this may follow {@link #depart}. If that found nothing, the groups agree on a {@link Lull}. */
@@ -194,6 +198,9 @@ public final class Forgetting {
     public void finish(List<Changes> ofArrivals) {
         HalfEpoch half = HalfEpoch.arrivalsOf(epoch);
         team.apply(ofArrivals);
+        if (calendar.clearsAges() && hasStepOfSweep()) {
+            team.apply(team.compute(group -> new Ages(group, calendar, half).clear()));
+        }
         if (agenda.erasures().isEmpty() && agenda.equals(before)) {
             return;
         }

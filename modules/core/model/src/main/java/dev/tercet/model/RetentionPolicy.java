@@ -26,7 +26,8 @@ public record RetentionPolicy(List<Era> eras) {
      * @param seconds how long an edge stays after its last record, or 0 for ever
      * @param from the first epoch
      * @param slot tells this era's ages from those of the others
-     * @param pace null unless too many edges were due for the window's own timetable
+     * @param pace null unless too many edges were due for the window's own timetable. While retention is off, it is that
+     *     of the one sweep which clears all ages.
      */
     public record Era(
             long seconds, long from, int slot, @Nullable Pace pace) {
@@ -77,19 +78,35 @@ public record RetentionPolicy(List<Era> eras) {
     }
 
     /**
-     * Turns retention off although no slot is free. It can then never be on again, because the ages that are left would
-     * be taken for those of the new era.
+     * Turns retention off although no slot is free. It can then be on again only after a {@link #clearing}, because the
+     * ages that are left would be taken for those of the new era.
      */
-    public RetentionPolicy turnedOffForGood() {
+    public RetentionPolicy turnedOffWithoutASlot() {
         List<Era> all = new ArrayList<>(eras);
         // Nothing is given an age in this era, so its slot is never read.
         all.add(new Era(0, NOT_YET_KNOWN, 0, null));
         return new RetentionPolicy(List.copyOf(all));
     }
 
-    /** Whether it has been {@link #turnedOffForGood}. */
-    public boolean hasEndedForGood() {
+    /** Whether it has been {@link #turnedOffWithoutASlot}. */
+    public boolean wasTurnedOffWithoutASlot() {
         return seconds() == 0 && eras.stream().filter(era -> era.seconds > 0).count() >= SLOTS;
+    }
+
+    /** Adds an era in which retention stays off, and every edge loses its age. That frees all slots. */
+    public RetentionPolicy clearing(Pace pace) {
+        List<Era> all = new ArrayList<>(eras);
+        all.add(new Era(0, NOT_YET_KNOWN, 0, pace));
+        return new RetentionPolicy(List.copyOf(all));
+    }
+
+    public boolean clearsAges() {
+        return seconds() == 0 && !eras.isEmpty() && eras.getLast().pace != null;
+    }
+
+    /** The epoch after which no age is left, if it {@link #clearsAges}. */
+    public long clearedAfter(Settings settings) {
+        return eras.getLast().from + eras.getLast().sweep(settings).period();
     }
 
     /**
@@ -123,7 +140,7 @@ public record RetentionPolicy(List<Era> eras) {
 
     private int firstNeeded(long watermark, Settings settings) {
         if (seconds() == 0) {
-            return 0;
+            return clearsAges() && !lacksStart() && watermark > clearedAfter(settings) ? eras.size() - 1 : 0;
         }
         Sweep sweep = eras.getLast().sweep(settings);
         int first = 0;
@@ -145,7 +162,7 @@ public record RetentionPolicy(List<Era> eras) {
 
     private String remedyWithoutASlot() {
         return seconds() > 0
-                ? "wait until the oldest have gone, or turn retention off for good with `tercet retention 0 --yes`"
-                : "it can be on again only in a new cluster, so take a backup and restore it with `retention_s`";
+                ? "wait until the oldest have gone, or turn retention off with `tercet retention 0 --yes`"
+                : "run `tercet upgrade finalize`, so that their ages can be cleared";
     }
 }

@@ -84,6 +84,11 @@ final class Pacer {
                 : wanted;
     }
 
+    /** For a sweep that visits every edge while retention is off. */
+    Pace paceOfClearing() {
+        return pacing.forClearing(survey.backlogSeenBefore(Long.MAX_VALUE, 0, tuning.expiredPerRow));
+    }
+
     /** How far the horizon may move towards the wanted epoch. It never waits. */
     long allow(Schedule schedule, long wanted) {
         ClusterRecord record = state.record();

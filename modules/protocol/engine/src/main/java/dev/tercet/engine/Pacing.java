@@ -24,6 +24,11 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
                 : null;
     }
 
+    /** To clear an edge's age costs less than to remove it. */
+    Pace forClearing(Backlog all) {
+        return pace(0, 1, all);
+    }
+
     /** Null if the era may go on. */
     @Nullable
     Pace slowerThan(Era era, Backlog due) {

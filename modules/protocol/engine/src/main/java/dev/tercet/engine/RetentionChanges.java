@@ -11,12 +11,16 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 
 /** Shows and changes how long edges stay. */
 record RetentionChanges(
         ClusterState state, RecordEditor editor, Answers answers, AgeSurvey survey, Pacer pacer, long patienceMillis) {
+    /** Older releases would leave the ages as they are. */
+    private static final int CLEARING_FORMAT = 10;
+
     Privacy.Retention present() {
         return describe(editor.change(UnaryOperator.identity()));
     }
@@ -45,12 +49,37 @@ record RetentionChanges(
             awaitEpochOf(record);
             Progress progress = state.progress();
             RetentionPolicy policy = record.newestRulesIn(progress.schedule()).retention();
-            RetentionPolicy next = seconds == 0 && policy.freeSlots(progress.watermark(), record.settings()) == 0
-                    ? turnOffForGood(policy, confirmed)
-                    : policy.changedTo(
-                            seconds, pacer.paceFor(seconds, policy), progress.watermark(), record.settings());
-            return record.withRules(rules -> rules.withRetention(next), progress.schedule());
+            RetentionPolicy next = changed(policy, seconds, confirmed, record, progress.watermark());
+            return next.equals(policy)
+                    ? record
+                    : record.withRules(rules -> rules.withRetention(next), progress.schedule());
         });
+        Privacy.Retention result = describeSaved(changed);
+        RetentionPolicy policy = new RetentionPolicy(result.eras());
+        if (seconds > 0 && policy.clearsAges()) {
+            Settings settings = changed.settings();
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "retention is still off, since the ages from " + RetentionPolicy.SLOTS + " earlier settings must be"
+                            + " cleared first. That has begun; give this command again once T has passed "
+                            + Instant.ofEpochMilli(settings.stampOf(policy.clearedAfter(settings))));
+        }
+        return result;
+    }
+
+    private RetentionPolicy changed(
+            RetentionPolicy policy, long seconds, boolean confirmed, ClusterRecord record, long watermark) {
+        if (policy.freeSlots(watermark, record.settings()) == 0) {
+            if (seconds == 0) {
+                return turnOffWithoutASlot(policy, confirmed);
+            } else if (policy.seconds() == 0 && record.format() >= CLEARING_FORMAT) {
+                return policy.clearsAges() ? policy : policy.clearing(pacer.paceOfClearing());
+            }
+        }
+        return policy.changedTo(seconds, pacer.paceFor(seconds, policy), watermark, record.settings());
+    }
+
+    private Privacy.Retention describeSaved(ClusterRecord changed) {
         try {
             return describe(changed);
         } catch (TercetException e) {
@@ -60,14 +89,14 @@ record RetentionChanges(
     }
 
     /** An operator must always be able to stop edges from leaving. */
-    private static RetentionPolicy turnOffForGood(RetentionPolicy policy, boolean confirmed) {
+    private static RetentionPolicy turnOffWithoutASlot(RetentionPolicy policy, boolean confirmed) {
         if (!confirmed) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "edges may be left from " + RetentionPolicy.SLOTS + " settings of retention, so once it is off, it"
-                            + " can be on again only in a cluster that is restored from a backup; this needs confirmation");
+                            + " can be on again only after every edge's age has been cleared; this needs confirmation");
         }
-        return policy.turnedOffForGood();
+        return policy.turnedOffWithoutASlot();
     }
 
     private String warning(long present, long seconds) {

@@ -1,12 +1,11 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Moment;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
@@ -53,24 +52,49 @@ class LeapTest {
         cluster.world.runFor(20_000);
         assertWaitsWithEveryEdge();
         assertThatThrownBy(() -> setRetention(86_400, true)).hasMessageContaining("`tercet retention 0 --yes`");
-        assertThatThrownBy(() -> setRetention(0, false)).hasMessageContainingAll("restored", "needs confirmation");
+        assertThatThrownBy(() -> setRetention(0, false)).hasMessageContainingAll("cleared", "needs confirmation");
 
         setRetention(0, true);
         cluster.await(status -> status.watermark() > cluster.world.nowMillis() + 15 * MINUTE_MILLIS, 30_000);
         cluster.assertExact();
         // The ages that are left would make edges leave early.
-        assertThatThrownBy(() -> setRetention(300, true)).hasMessageContaining("take a backup and restore it");
+        assertThatThrownBy(() -> setRetention(300, true)).hasMessageContaining("retention is still off");
     }
 
     @Test
-    @KnownBug(page = "retention-off-for-good", failsWith = "it can be on again only in a new cluster")
     void retentionCanBeTurnedOnAgainAfterThat() {
+        cluster.grow(3);
         for (int change = 1; change < RetentionPolicy.SLOTS; change++) {
             setRetention(300 + change, false);
         }
         setRetention(0, true);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatThrownBy(() -> setRetention(30, true)).hasMessageContaining("give this command again");
+        }
+        cluster.world.runFor(11_000);
+        stopFor(0);
+        cluster.world.runFor(15_000);
 
-        assertThatCode(() -> setRetention(300, true)).doesNotThrowAnyException();
+        setRetention(30, true);
+        Privacy.Retention again = cluster.call("b-1", engine -> engine.privacy().retention());
+        assertThat(again.eras().getLast().slot())
+                .as("the slot of the edges' old ages")
+                .isZero();
+        long edges = edgesAt(again.since());
+        cluster.assertExact();
+        assertThat(edgesAt(again.since() + 29_000))
+                .as("the edges within their window")
+                .isPositive()
+                .isEqualTo(edges);
+        assertThat(edgesAt(again.since() + 50_000))
+                .as("the edges beyond their slack")
+                .isZero();
+    }
+
+    private long edgesAt(long stamp) {
+        cluster.await(status -> status.watermark() >= stamp, 60_000);
+        return cluster.call("a-1", engine -> engine.answers().count(Moment.asOf(stamp)))
+                .edges();
     }
 
     @Test

@@ -68,10 +68,9 @@ final class RetentionCommand implements Runnable {
                                         + " s after its last record")
                         + (retention.since() == 0 ? "." : ", from " + Instant.ofEpochMilli(retention.since()) + " on.")
                         + paceOf(retention));
-        if (new RetentionPolicy(retention.eras()).hasEndedForGood()) {
-            output.note("Retention is off for good, since edges may be left from " + RetentionPolicy.SLOTS
-                    + " settings. It can be on again only in a new cluster, so take a backup and restore it with"
-                    + " `retention_s` if you need it.");
+        if (new RetentionPolicy(retention.eras()).wasTurnedOffWithoutASlot()) {
+            output.note("Edges may be left from " + RetentionPolicy.SLOTS + " settings. So turning retention on again"
+                    + " begins by clearing their ages, which takes up to three times as long as counting them did.");
         }
     }
 

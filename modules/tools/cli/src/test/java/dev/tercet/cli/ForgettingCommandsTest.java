@@ -148,8 +148,8 @@ class ForgettingCommandsTest {
         RetentionPolicy six = new RetentionPolicy(IntStream.range(0, 6)
                 .mapToObj(slot -> new RetentionPolicy.Era(1000 + slot, slot, slot, null))
                 .toList());
-        policy = six.changedTo(2000, null, 0, Settings.DEFAULT).turnedOffForGood();
-        assertThat(tercet("retention", 0, "--yes").err()).contains("off for good", "take a backup");
+        policy = six.changedTo(2000, null, 0, Settings.DEFAULT).turnedOffWithoutASlot();
+        assertThat(tercet("retention", 0, "--yes").err()).contains("7 settings", "clearing their ages");
         policy = six.changedTo(0, null, 0, Settings.DEFAULT);
         assertThat(tercet("retention", 0, "--yes").err()).isEmpty();
     }

@@ -40,7 +40,7 @@ final class RetentionOperator {
             while (true) {
                 cluster.sleep(cluster.random.nextLong(MAX_GAP_MILLIS));
                 long seconds = cluster.pick(WINDOWS_S);
-                // It never confirms that retention is to be off for good, since the rest of the run would lack it.
+                // It never confirms turning retention off without a slot, since the ages would then need clearing.
                 cluster.ask(
                         cluster.pick(cluster.world.machines()),
                         engine -> engine.privacy().setRetention(seconds, seconds > 0));
