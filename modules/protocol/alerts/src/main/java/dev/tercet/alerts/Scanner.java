@@ -48,6 +48,10 @@ final class Scanner {
     private long lastWatermark;
     private long lastMoveMillis;
     private int stillRounds;
+
+    /** Unlike those, these go on through a takeover. */
+    private int roundsWithoutAScan;
+
     private int costlyFailures;
 
     Scanner(Platform platform, Membership membership, Graph graph, AlertStore store, Lifecycle lifecycle) {
@@ -110,6 +114,8 @@ final class Scanner {
     void watch(boolean isFirst) {
         Position seen = learn(position.read().value());
         stillRounds = seen.equals(watched) && isDue() ? stillRounds + 1 : 0;
+        boolean hasMoved = watched == null || watched.scannedThrough != seen.scannedThrough;
+        roundsWithoutAScan = !hasMoved && isDue() ? roundsWithoutAScan + 1 : 0;
         watched = seen;
         if (seen.scannedThrough > 0 && newest() - seen.scannedThrough > tuning.lateMillis) {
             platform.counters().increment(Counter.LATE_ALERT_SCAN_CHECKS);
@@ -134,12 +140,17 @@ final class Scanner {
         return position.read().value().scannedThrough;
     }
 
-    /** Whether every scan from now on is of a later moment. */
+    /**
+     * Whether no scan that is worth waiting for is of an earlier moment. {@link LateScans} go back beyond the history, so
+     * only those that have long stood still there are given up.
+     */
     boolean hasPassed(long stamp) {
-        return stamp <= Math.max(scannedThrough(), state.watermarkMillis() - historyMillis());
+        return stamp <= scannedThrough()
+                || (stamp <= state.watermarkMillis() - historyMillis()
+                        && roundsWithoutAScan * tuning.upkeepMillis >= tuning.lateMillis);
     }
 
-    /** No scan can see further back than the history, so erased numbers need not wait for one that keeps failing. */
+    /** Erased numbers need not wait beyond the history for a scan that keeps failing. */
     private void expireWithoutAScan(Detector detector) {
         try {
             detector.forget(store.index().lists().erasures());
