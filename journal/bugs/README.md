@@ -287,8 +287,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Alerts and questions
 
-- [First calls that are loaded after later ones raise no alert](first-calls-that-come-last-raise-nothing.md) (**open**)
+- [First calls that are loaded after later ones can raise no alert](first-calls-that-come-last-raise-nothing.md) (**open**)
 - [The inbox showed "+undefined and -1 more"](inbox-showed-undefined.md)
+- [An interrupted erasure made the scans skip a long outage](interrupted-erasure-made-late-scans-skip.md)
 - [A node that had been paused said that the past was gone](late-rules-were-called-gone.md)
 - [Evidence gave the arrival of a record as the time of the call](arrival-shown-as-first-call.md)
 - [A loader that restarted hid other producers' rings](backfill-hid-rings.md)

@@ -1,11 +1,17 @@
-# First calls that are loaded after later ones raise no alert
+# First calls that are loaded after later ones can raise no alert
 
-**This bug is open.** One file has a ring's first calls, within a minute. Another has later calls of the same pairs, hours apart. If that one is loaded first, the dates end up right, but no alert is raised, not even for a watched number.
+**This bug is fixed in part.** One file has a ring's first calls, within a minute. Another has later calls of the same pairs, hours apart. If that one was loaded first, the dates ended up right, but no alert was raised.
 
 **Found by** a tester, on real processes.
 
-**Cause.** A scan starts from edges that have just arrived. An earlier call only lowers the date of an edge that is there, which closes no triangle and gives no clue.
+**Cause.** A scan starts from edges that have just arrived. An earlier call only lowers the date of an edge that is there, which closes no triangle and gave no clue.
 
-**What is left to try.** A lowered date could give a clue. A clue's strength comes from the triangles that its edge closes, so the pass would have to intersect the rows of each such edge, at the cost of a new one. Without that strength, a ring would drown among the millions of dates that such a file lowers. This has not been built.
+**Fix.** A live call that lowers a date now gives a clue, if the same row has other first calls within two hours of it (`LoweredDates`). The scan checks whether those contacts are linked, as it does for any clue. Since the triangles are only guessed, such a clue weighs no more than one known triangle.
 
-**Test.** `AlertsTest.firstCallsThatComeAfterLaterOnesRaiseTheirAlert`, which is marked `@KnownBug`.
+**Not chosen.** Intersecting the rows of each such edge would make the clue certain. But it would cost as much as a new edge, and need further rounds between the nodes, and so a new format.
+
+**What is left.** A watched number's threshold is still missed, and so is a ring that took many hours. The lowered edge may join two contacts of the watched number, and no node that sees it knows the watch-list. Reading all watched numbers again after any lowered date was considered. It would raise old triangles a second time, because nothing says which dates have changed.
+
+**Tests.** `AlertsTest.firstCallsThatComeAfterLaterOnesRaiseTheirAlert` and `unlessTheyAreABackfill`. `theyAlsoCountTowardsAWatchedNumbersThreshold` is marked `@KnownBug`.
+
+**Cost.** A row in which a live date is lowered is read once more in that pass. Other records cost nothing more.

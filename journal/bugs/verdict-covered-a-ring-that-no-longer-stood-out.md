@@ -10,6 +10,6 @@ A closed alert stayed `benign` although a newcomer was linked to all its members
 
 The first form looked only at the last window, so a tester's number that joined before the verdict was never seen. A ring is now also read when its alert has just been closed.
 
-**Tests.** `AlertsTest.aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut` and `thoseWhoJoinAFullRingWithAVerdictGetAnAlert`.
+**Tests.** `AlertsTest.aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut`, `andThoughManyOtherGroupsFormAtThatMoment` and `thoseWhoJoinAFullRingWithAVerdictGetAnAlert`.
 
 **Cost.** Each scan looks up the members of those alerts, as it does the watched numbers.

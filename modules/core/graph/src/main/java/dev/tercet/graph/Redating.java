@@ -51,7 +51,7 @@ final class Redating {
     }
 
     /** @param records sorted: the earliest that was listed for each edge whose value this group would hold */
-    List<Changes> changes(ShardGroup group, Parcel records) {
+    List<Changes> changes(ShardGroup group, Parcel records, LoweredDates lowered) {
         long[] states = new Rows().states(group, records.entries, true);
         Entries changed = new Entries();
         LongList before = new LongList();
@@ -66,6 +66,9 @@ final class Redating {
                 changed.add(records.entries.key(i), records.entries.neighbour(i));
                 before.add(valuation.faded(states[i]));
                 after.add(valuation.faded(Value.of(Value.age(states[i]), next)));
+                if (!replaces && Dates.isLive(shown.fade(date))) {
+                    lowered.add(records.entries.key(i), records.entries.neighbour(i));
+                }
             }
         }
         return new ChangeList(group, half)

@@ -37,6 +37,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -388,11 +389,26 @@ class AlertsTest {
     }
 
     @Test
+    void aRingThatFormsEarlyInAnOutageLongerThanTheHistoryIsRaised() {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
+        start(3);
+        world.runFor(SCANNED_MILLIS);
+        world.cutSite(2);
+        world.runFor(10_000);
+        save(clique(ring(0, 7)));
+        world.runFor(300_000);
+
+        world.heal();
+        world.runFor(60_000);
+
+        assertThat(list("b-2")).extracting(Alerts.Alert::members).containsExactly(ring(0, 7));
+    }
+
+    @Test
     void aWatchedNumberThatPassesItsThresholdEarlyInALongOutageIsRaised() {
         long watched = 1_000_009_000;
         Edges closing = watchWithAShortHistory(watched);
         Counters scanner = world.machine("a-1").platform().counters();
-        long gaps = scanner.get(Counter.ALERT_SCAN_GAPS);
         world.cutSite(2);
         world.runFor(20_000);
         save(closing);
@@ -404,7 +420,34 @@ class AlertsTest {
         assertThat(list("b-2"))
                 .singleElement()
                 .satisfies(alert -> assertThat(alert.members()).contains(watched));
-        assertThat(scanner.get(Counter.ALERT_SCAN_GAPS)).isEqualTo(gaps);
+        assertThat(scanner.get(Counter.ALERT_SCAN_GAPS)).isZero();
+    }
+
+    @Test
+    void alsoIfAnErasureIsInterruptedLaterInThatOutage() {
+        Edges closing = watchWithAShortHistory(1_000_009_000);
+        world.cutSite(2);
+        for (int call = 0; call < 60; call++) {
+            save(Edges.wrap(1_000_008_000 + call, 1_000_008_500 + call));
+            world.runFor(10_000);
+        }
+        save(closing);
+        world.runFor(60_000);
+        Machine eraser = world.machine("b-2");
+        AtomicBoolean isSaved = new AtomicBoolean();
+        world.onOpen(
+                (opener, path) -> isSaved.compareAndSet(false, opener.equals(eraser) && path.startsWith("alerts/")));
+        var reply = eraser.start(() -> engines.get("b-2").privacy().erase(List.of(1_000_007_000L)));
+        assertThat(world.runUntil(isSaved::get, 10_000)).isTrue();
+        eraser.losePower();
+        assertThat(reply).isNotCompleted();
+        boot(eraser);
+        world.runFor(100_000);
+
+        world.heal();
+        world.runFor(120_000);
+
+        assertThat(list("b-2")).hasSize(1);
     }
 
     @Test
@@ -456,6 +499,22 @@ class AlertsTest {
     }
 
     @Test
+    void andThoughManyOtherGroupsFormAtThatMoment() {
+        start(20);
+        raise(0);
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
+        Edges calls = clique(ring(0, 9));
+        LongStream.rangeClosed(1, 25).forEach(other -> calls.addAll(clique(ring((int) other, 12))));
+
+        save(calls);
+        world.runFor(SCANNED_MILLIS);
+
+        Alerts.Alert alert = ask("c-1", alerts -> alerts.get(1)).alert();
+        assertThat(alert.state()).isEqualTo(State.NEW);
+        assertThat(alert.members()).isEqualTo(ring(0, 9));
+    }
+
+    @Test
     void thoseWhoJoinAFullRingWithAVerdictGetAnAlert() {
         start(20);
         List<Long> all = LongStream.range(1_000_000_000, 1_000_000_130).boxed().toList();
@@ -472,23 +531,58 @@ class AlertsTest {
                 .satisfies(alert -> assertThat(alert.members()).containsAll(all.subList(100, 130)));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 36})
+    void firstCallsThatComeAfterLaterOnesRaiseTheirAlert(int callsInABatch) {
+        start(20);
+        Edges ring = clique(ring(0, 6));
+        long first = saveHoursApart(ring);
+
+        for (int from = 0; from < ring.size(); from += callsInABatch) {
+            Edges calls = new Edges(0);
+            IntStream.range(from, from + callsInABatch).forEach(i -> calls.add(ring.first(i), ring.second(i)));
+            world.await(send(new Ingest.Batch(null, 0, calls).withCalledAt(first)));
+            world.runFor(1_000);
+        }
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(list("b-2")).extracting(Alerts.Alert::members).containsExactly(ring(0, 6));
+    }
+
+    @Test
+    void unlessTheyAreABackfill() {
+        start(20);
+        Edges ring = clique(ring(0, 6));
+        long first = saveHoursApart(ring);
+
+        world.await(send(new Ingest.Batch(null, 0, ring).withCalledAt(first).asBackfill()));
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(list("b-2")).isEmpty();
+    }
+
     @Test
     @KnownBug(page = "first-calls-that-come-last-raise-nothing", failsWith = "the alert of the first calls")
-    void firstCallsThatComeAfterLaterOnesRaiseTheirAlert() {
-        start(20);
+    void theyAlsoCountTowardsAWatchedNumbersThreshold() {
+        Edges closing = watchWithAShortHistory(1_000_009_000);
+        long first = saveHoursApart(closing);
+
+        world.await(send(new Ingest.Batch(null, 0, closing).withCalledAt(first)));
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(list("b-2")).as("the alert of the first calls").hasSize(1);
+    }
+
+    /** Returns a time before all these calls. */
+    private long saveHoursApart(Edges calls) {
         long first = save(Edges.wrap(1, 2)) - 43_200_000;
-        Edges ring = clique(ring(0, 6));
-        for (int i = 0; i < ring.size(); i++) {
-            Ingest.Batch later = new Ingest.Batch(null, 0, Edges.wrap(ring.first(i), ring.second(i)));
+        for (int i = 0; i < calls.size(); i++) {
+            Ingest.Batch later = new Ingest.Batch(null, 0, Edges.wrap(calls.first(i), calls.second(i)));
             world.await(send(later.withCalledAt(first + (i + 1) * 1_100_000L)));
         }
         world.runFor(2 * SCANNED_MILLIS);
         assertThat(list("b-2")).isEmpty();
-
-        world.await(send(new Ingest.Batch(null, 0, ring).withCalledAt(first)));
-        world.runFor(2 * SCANNED_MILLIS);
-
-        assertThat(list("b-2")).as("the alert of the first calls").hasSize(1);
+        return first;
     }
 
     @Test
