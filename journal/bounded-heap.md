@@ -102,8 +102,23 @@ A duty of one part now has hubs too, so that it reads them in pieces. That alone
 
 A hub's expiry was [spread over more epochs](bugs/hub-expires-in-one-epoch.md) later.
 
+## One budget
+
+Each buffer had its own limit, and nothing added them up: a quarter of the heap for batches, an eighth for answers, a third for large reads and half for other nodes' calls. That is 121% before any counting. A review found this by reading, and no node was seen to die of it.
+
+Now all of them charge `HeapBudget`, which has three quarters of the heap. So do the epochs that a feed's reader holds, and the credits that wait for the tallies. Those cannot be refused, so they overdraw it, and the others give way.
+
+| Option, compared by reasoning | Why not, or why |
+|---|---|
+| Smaller limits, which add up to less than the heap | Each use would lose room while the others are idle |
+| First come, first served | Questions could shut out batches. Buffered epochs could shut out the very message that counting waits for |
+| **A part that is kept for each use, and a shared rest** | Chosen. The largest batch, answer and reply always fit |
+
+The older limits stay, since they divide a use fairly among tokens and peers. The cost is one short lock for each call, batch and chunk of a feed. The tests are `HeapBudgetTest` and `RequestRoomTest`.
+
 ## What is still not bounded
 
+- Clients' connections, tunnels, gateways and the indexes of shard files are outside the budget.
 - The buffers of each leader, tally and gateway have fixed sizes, so a small heap holds only so many parts. [A node checks that when it starts](bugs/heap-too-small-for-its-parts.md).
 - The packed credits, at a few bytes for each subscriber, and the rows of one shard of a tally.
-- The deltas of a long rewind, if the disk has no room to spill them.
+- The deltas on the way forward after a long rewind, if the disk has filled up meanwhile.

@@ -138,7 +138,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Four seconds without a file descriptor deleted the graph](io-error-taken-for-damage.md)
 - [The command never tried its later URLs](later-urls-were-never-tried.md)
 - [With retention on, a site that stayed away filled the other sites' heaps](leavers-filled-the-heap.md)
-- [A long rewind took a node past its memory budget](long-rewind-passes-the-budget.md) (**open**)
+- [A long rewind took a node past its memory budget](long-rewind-passes-the-budget.md)
 - [An erasure that was lost with its lane stayed listed as done](lost-erasure-stays-listed.md)
 - [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
 - [One refusal just before a site's loss was noticed shut a lane for 15 s](one-refusal-hid-an-outage.md)
@@ -164,6 +164,8 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A somewhat slow node handed a graph beyond memory to a neighbour that was slower still](handover-to-a-cold-neighbour.md) (**open**)
 - [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
 - [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
+- [After a restart, a dispute could be ended while graphs still differed](restart-hid-a-dispute.md)
+- [Once the wrong node of a dispute was emptied, status blamed the right ones](status-blamed-the-right-nodes.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
 - [A cache that was resized never filled](resized-cache-never-filled.md)
 - [A node passed its memory budget while its syncs were slow](cache-waited-for-a-sync.md)
@@ -519,7 +521,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Strangers at several addresses could make a node refuse scrapes](strangers-block-scrapes-together.md)
 - ["Token nils is revoked", and it still worked](tokens-that-could-not-be-revoked.md)
 - [Replies that nobody read could fill the heap](unread-replies.md)
-- [Hundreds of large calls filled a node's heap](large-calls-filled-the-heap.md) (**open**)
+- [Hundreds of large calls filled a node's heap](large-calls-filled-the-heap.md)
 - [The warm-up's ports took anybody on the machine](warm-up-took-anybody.md)
 - [Another application's token exported the graph and erased a number](another-applications-token.md)
 - [A refused batch keeps its token's quota at one node](refused-batch-keeps-the-quota.md)

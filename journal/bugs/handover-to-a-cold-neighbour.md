@@ -8,6 +8,9 @@ At the real size, 2M records a second held for under 13 minutes, and batches wer
 
 **Fix.** A node whose hot replicas have more bytes on disk than it has memory must be ten times as slow as its team mates, and not twice. That is what a cold cache costs at worst.
 
-**Cost.** Such a node sets its team's pace while it is two to ten times as slow, and status does not mark it.
+**Cost.** Such a node sets its team's pace while it is two to ten times as slow. That is still open. A cure would warm the neighbour's cache before the handover, and was not built.
 
-**Test.** `HandoverTest.aSomewhatSlowMachineKeepsAGraphThatItsNeighbourWouldReadFromDisk`. `statusMarksItAllTheSame` shows that cost, and is expected to fail.
+At first status did not mark it either, because the mark was also the order to hand over. Now it reports `SLOW_BUT_WARM`, which status shows as `slow` and no election heeds. That needs format 10.
+A first attempt cleared the mark whenever the node led nothing, which is just what happens while its site stops to catch up. It now lasts for two minutes, or until the node shows a normal speed.
+
+**Test.** `HandoverTest.aSomewhatSlowMachineKeepsAGraphThatItsNeighbourWouldReadFromDisk`. `statusMarksItAllTheSame` checks the mark, which was not tried on real processes. `itsSiteCountsOnAllTheSame` shows the cost, and is expected to fail.

@@ -19,6 +19,10 @@ Replies were at first limited only in number. One of over 1 kB now holds room of
 
 A peer could then still take nearly all of the room, half of the rest with each new connection. Now its connections together hold at most three quarters of what the others leave, which is what its usual two could hold. Callers with unknown names count as one peer.
 
-**What remains.** A reply counts for at most an eighth of the heap, so that a node of format 9 can still get the patch of a very large epoch. A peer is known by the name in its greeting, so an intruder who poses as several nodes gets the room of each.
+A peer is known by the name in its greeting, so one that posed as several nodes got the room of each, and left none. Several greedy nodes did the same.
+Now a thirty-second of the heap is divided evenly among all peers, and a request within its peer's part is always taken. Anything beyond that is charged to [the heap's budget](../bounded-heap.md#one-budget) too.
+`RequestRoomTest` shows both. They were not tried with bad frames on real processes.
+
+**Limits.** A reply counts for at most an eighth of the heap, so that a node of format 9 can still get the patch of a very large epoch. Whoever can pose as a node can use up that node's own room, just as it can send false gossip in its name.
 
 **Tests.** `HostRuntimeTest.aPeerThatFillsManyConnectionsLeavesRoomForTheOthers`, `HostRuntimeTest.repliesBeyondAConnectionsRoomAreDroppedUntilItsCallerReads`, `HostRuntimeTest.requestsBeyondAConnectionsRoomAreRefusedUntilItsHandlersEnd` and `aRequestThatIsCancelledOrHasNoHandlerGivesItsRoomBack`.

@@ -11,13 +11,14 @@ The caches [give way](rewind-past-the-budget.md), but nothing limited the rewind
 Its own file and the log are untouched, and remain the permanent record. The temporary file loses its name at once, so no restart, copy or repair ever uses it. It goes at the first rewrite after the shard has passed its own file.
 If a spill fails or is damaged, the shard is loaded again. A rewind also takes smaller steps, so that one step cannot pass the budget.
 
-Refusing a long rewind was no cure, since it would leave a site unable to count just when copying has failed.
+Refusing every long rewind was no cure, since it would leave a site unable to count just when copying has failed.
 
-**What is left.** If the disk has [no room to spare](spills-filled-the-disk.md) for a spill, the rewind stays in memory as before. Rewound shards may always take a quarter of the budget, however large the tallies are.
+**Second fix.** On a disk with [no room to spare](spills-filled-the-disk.md), a rewind still stayed in memory. Now, once rewound shards and tallies have three quarters of the budget, spills may use the disk's reserve, down to the 512 MB at which lanes refuse batches.
+If even that room is missing, the rewind stops with `DISK_FULL`, as an epoch does that has no room for a rewrite. The replica stands aside, and goes on when space is freed. It counts nothing meanwhile, where it used to count beyond its budget.
 
 **A smaller excess is by design.** Another seed passed the budget by 3%, with no rewind. In 30 more seeds, the only such excess was 1.7%: the deltas had passed their share, and the caches had not yet given way.
 A replica checks the memory only after each epoch, so each may pass its share by one epoch's changes. On a node of 1 MB that is a few percent.
 
-**Test.** `RewriteTest.aLongRewindStaysWithinTheBudget` and `aSpillLeavesThePermanentRecordAlone`. `aLongRewindStaysWithinTheBudgetOnADiskWithoutRoomToSpare` shows what is left. In one trial every rewind was made to spill, and 48 seeds of the simulation passed, with 603 spills.
+**Test.** `RewriteTest.aLongRewindStaysWithinTheBudget` and `aSpillLeavesThePermanentRecordAlone`. `aLongRewindStaysWithinTheBudgetOnADiskWithoutRoomToSpare` shows the second fix, and `SpillRoomTest` that only a rewind which fills the memory takes the reserve. The second fix was not tried on real processes. In one trial every rewind was made to spill, and 48 seeds of the simulation passed, with 603 spills.
 
 **Cost.** A long rewind and the way back wait for each spill, which rewrites one shard's file. A spilled shard takes twice its disk space meanwhile.

@@ -1,6 +1,7 @@
 package dev.tercet.fakes;
 
 import dev.tercet.platform.Counters;
+import dev.tercet.platform.HeapBudget;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
@@ -114,7 +115,7 @@ public final class Machine {
                 new FakeDisk(this, process),
                 threads,
                 memoryBytes,
-                heapBytes,
+                new HeapBudget(heapBytes),
                 this::bytesSentBySite,
                 tuning,
                 new Counters());

@@ -24,13 +24,15 @@ public final class HeapRoom {
         }
     }
 
+    private final HeapBudget account;
     private final Signal granted;
     /** In the order in which they came. */
     private final List<Claim> claims = new ArrayList<>();
 
     private long freeBytes;
 
-    HeapRoom(Scheduler scheduler, long bytes) {
+    HeapRoom(Scheduler scheduler, HeapBudget account, long bytes) {
+        this.account = account;
         this.granted = new Signal(scheduler);
         this.freeBytes = bytes;
     }
@@ -47,7 +49,10 @@ public final class HeapRoom {
             return work.get();
         } finally {
             claims.remove(claim);
-            freeBytes += claim.isGranted ? bytes : 0;
+            if (claim.isGranted) {
+                freeBytes += bytes;
+                account.take(HeapBudget.Use.READS, -bytes);
+            }
             grant();
         }
     }
@@ -60,7 +65,9 @@ public final class HeapRoom {
             for (int i = 0; i < queue.size(); i++) {
                 Claim claim = queue.get(i);
                 if (!claim.isGranted) {
-                    if (i > 0 && claim.bytes > freeBytes) {
+                    if (i == 0) {
+                        account.take(HeapBudget.Use.READS, claim.bytes);
+                    } else if (claim.bytes > freeBytes || !account.tryTake(HeapBudget.Use.READS, claim.bytes)) {
                         break;
                     }
                     claim.isGranted = true;

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  *
  * @param threads how many threads one computation may fan out to, on the common pool, inside an offload
  * @param memoryBytes the budget for the graph and the tallies together
- * @param heapBytes how large the heap can get. It is outside that budget.
+ * @param heap how large the heap can get, and what buffers hold of it. It is outside that budget.
  * @param bytesSent all bytes that this node has sent so far, by the name of the receiving site
  */
 public record Platform(
@@ -22,7 +22,7 @@ public record Platform(
         Disk disk,
         int threads,
         long memoryBytes,
-        long heapBytes,
+        HeapBudget heap,
         Supplier<Map<String, Long>> bytesSent,
         Tuning tuning,
         Counters counters) {
@@ -46,10 +46,14 @@ public record Platform(
                 disk,
                 threads,
                 memoryBytes,
-                Runtime.getRuntime().maxMemory(),
+                HeapBudget.OF_THIS_PROCESS,
                 bytesSent,
                 Tuning.SHIPPED,
                 new Counters());
+    }
+
+    public long heapBytes() {
+        return heap.heapBytes();
     }
 
     public Platform withScheduler(Scheduler scheduler) {
@@ -62,7 +66,7 @@ public record Platform(
                 disk,
                 threads,
                 memoryBytes,
-                heapBytes,
+                heap,
                 bytesSent,
                 tuning,
                 counters);
@@ -78,7 +82,7 @@ public record Platform(
                 disk,
                 threads,
                 memoryBytes,
-                heapBytes,
+                heap,
                 bytesSent,
                 tuning,
                 counters);
@@ -94,7 +98,7 @@ public record Platform(
                 disk,
                 threads,
                 memoryBytes,
-                heapBytes,
+                heap,
                 bytesSent,
                 tuning,
                 counters);
@@ -110,7 +114,7 @@ public record Platform(
                 disk,
                 threads,
                 memoryBytes,
-                heapBytes,
+                heap,
                 bytesSent,
                 tuning,
                 counters);
@@ -126,7 +130,7 @@ public record Platform(
                 disk,
                 threads,
                 memoryBytes,
-                heapBytes,
+                heap,
                 bytesSent,
                 tuning,
                 counters);

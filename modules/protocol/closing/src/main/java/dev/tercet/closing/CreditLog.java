@@ -10,7 +10,9 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.ClosingTuning;
+import java.util.function.LongConsumer;
 
 /**
  * A part's credits, until every tally has them on disk at two sites. Under a light load they are all in memory.
@@ -26,10 +28,12 @@ final class CreditLog implements FeedSource {
     private final long lateMillis;
     private final long costlyBytes;
     private final Counters counters;
+    private final LongConsumer heap;
     private final EpochBuffer recent;
     private final CreditFiles older;
 
-    CreditLog(Platform platform, ClusterState state, CreditFiles older) {
+    CreditLog(Platform platform, Scope scope, ClusterState state, CreditFiles older) {
+        this.heap = platform.heap().gauge(scope);
         this.state = state;
         this.tuning = platform.tuning().closing();
         this.lateMillis = platform.tuning().deadlines().lateMillis;
@@ -61,6 +65,7 @@ final class CreditLog implements FeedSource {
         recent.append(new Chunk(
                 chunk.through(),
                 chunk.items().stream().filter(item -> item.epoch() > had).toList()));
+        heap.accept(recent.bytes());
         counters.hold(Holding.CREDITS, recent.bytes(), recent.bytes() - hadBytes);
     }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * LOADING      some shard is not loaded yet, or is being repaired
  * STORING      it only keeps its disk complete, since {@link Waking} does not want it hot
- * WAKING       it is loading its shards from a disk that is complete
+ * WAKING       it is loading its shards from a disk that is complete, or has started in a dispute and is not compared yet
  * CATCHING_UP  it is too far behind to lead
  * RESTING      its last attempt has just failed
  * READY        it leads, or could
@@ -75,7 +75,7 @@ final class GraphReplica implements HostedParts.Replica {
         int salt = Long.hashCode(
                 Numbers.hash(~(part.duty() << 16 | part.index()), state.record().seed()));
         this.creditFiles = new CreditFiles(platform, scope, folder + "/credits", salt);
-        this.credits = new CreditLog(platform, state, creditFiles);
+        this.credits = new CreditLog(platform, scope, state, creditFiles);
         this.leader = new Leader(node, part, scope, store, credits);
         this.costKeeper = new CostKeeper(node, part, folder, leader.cost());
         this.election = new Election(platform, state, node.peers(), part);
@@ -248,6 +248,9 @@ final class GraphReplica implements HostedParts.Replica {
     private State currentState() {
         if (store.disagrees()) {
             return State.DISAGREEING;
+        }
+        if (state.progress().disputed() && store.awaitsComparison()) {
+            return State.WAKING;
         }
         if (!store.isSound()) {
             return State.LOADING;

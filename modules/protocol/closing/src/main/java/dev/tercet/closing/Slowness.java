@@ -45,6 +45,11 @@ public final class Slowness {
     private Map<From<Part>, Reading> readings = Map.of();
     private int spells;
 
+    /** Those in a row in which it would have been slow, if its graphs fitted its memory. */
+    private int warmSpells;
+
+    private long markedUntilMillis = Long.MIN_VALUE;
+
     /** What this node's leaders did when it was found slow. It is empty while the node is not. */
     private List<Effort> slowEfforts = List.of();
 
@@ -56,7 +61,17 @@ public final class Slowness {
         this.verdict = new Backoff(platform.scheduler(), tuning.slowMillis, tuning.maxSlowMillis, tuning.slowMillis);
     }
 
-    public boolean isSlow() {
+    public Fitness fitness() {
+        if (isSlow()) {
+            return Fitness.SLOW;
+        }
+        return platform.scheduler().monotonicMillis() < markedUntilMillis
+                        && state.record().format() >= Fitness.WARM_FORMAT
+                ? Fitness.SLOW_BUT_WARM
+                : Fitness.FIT;
+    }
+
+    private boolean isSlow() {
         return !slowEfforts.isEmpty();
     }
 
@@ -65,9 +80,13 @@ public final class Slowness {
             platform.scheduler().sleep(tuning.speedReviewMillis);
             List<Effort> efforts = measure();
             List<Effort> own = efforts.stream().filter(this::isOwn).toList();
+            int factor = isBeyondMemory() ? tuning.coldFactor : tuning.slowerFactor;
             // A very slow machine makes its whole site stop to catch up, which must not clear it.
             if (isSlow() || !own.isEmpty()) {
-                spells = (isSlow() ? gainsNothing(efforts) : holdsTeamsUp(own, efforts)) ? spells + 1 : 0;
+                spells = (isSlow() ? gainsNothing(efforts) : holdsTeamsUp(own, efforts, factor)) ? spells + 1 : 0;
+            }
+            if (!own.isEmpty()) {
+                noteWarmSpell(isBeyondMemory() && holdsTeamsUp(own, efforts, tuning.slowerFactor));
             }
             if (isSlow() && (spells >= SPELLS_IN_A_ROW || !verdict.isWaiting())) {
                 LOG.info("{} takes its work back", state.self());
@@ -85,6 +104,14 @@ public final class Slowness {
                 spells = 0;
             }
         }
+    }
+
+    /** The mark outlasts a time in which the node shows no speed, as while its site stops to catch up. */
+    private void noteWarmSpell(boolean wasSlow) {
+        warmSpells = wasSlow ? warmSpells + 1 : 0;
+        markedUntilMillis = warmSpells >= SPELLS_IN_A_ROW
+                ? platform.scheduler().monotonicMillis() + tuning.slowMillis
+                : Long.MIN_VALUE;
     }
 
     /** Leaves out leaders that have just woken, whose code and caches are cold. */
@@ -113,23 +140,23 @@ public final class Slowness {
         return efforts;
     }
 
-    private boolean holdsTeamsUp(List<Effort> own, List<Effort> all) {
+    private boolean holdsTeamsUp(List<Effort> own, List<Effort> all, int factor) {
         long usualMillis =
                 own.stream().mapToLong(effort -> usualMillis(effort, all)).sum();
         // A very slow leader may have to stop and catch up partway through its second spell.
         long busyMillis = tuning.speedReviewMillis / (spells == 0 ? 2 : 4);
         return own.stream().anyMatch(effort -> effort.millis > busyMillis)
-                && own.stream().mapToLong(Effort::millis).sum() > slowerFactor() * usualMillis
+                && own.stream().mapToLong(Effort::millis).sum() > factor * usualMillis
                 && !hasWorkToGiveBack();
     }
 
     /** Beyond memory, a neighbour that takes over starts cold, and must share its cache with its own leaders. */
-    private int slowerFactor() {
+    private boolean isBeyondMemory() {
         long hotBytes = readings.entrySet().stream()
                 .filter(hot -> hot.getKey().node().equals(state.self()))
                 .mapToLong(hot -> hot.getValue().report.diskBytes())
                 .sum();
-        return hotBytes > platform.memoryBytes() ? tuning.coldFactor : tuning.slowerFactor;
+        return hotBytes > platform.memoryBytes();
     }
 
     /** It is then slow for doing a neighbour's work, and that neighbour would be as slow with the work of both. */

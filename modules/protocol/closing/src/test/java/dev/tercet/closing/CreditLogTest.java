@@ -70,7 +70,10 @@ class CreditLogTest {
         return machine.call(() -> {
             Membership membership = new Membership(platform, machine.name(), 1, record, Progress.initial(record));
             CreditLog log = new CreditLog(
-                    platform, membership.state(), new CreditFiles(platform, platform.scope(), "credits", 1));
+                    platform,
+                    platform.scope(),
+                    membership.state(),
+                    new CreditFiles(platform, platform.scope(), "credits", 1));
             log.open();
             return log;
         });

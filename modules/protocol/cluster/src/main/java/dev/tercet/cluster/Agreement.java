@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Part;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -7,20 +8,39 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Compares the fingerprints of all live tallies. Graphs compare their own content, and report the outcome. */
 public record Agreement(ClusterState state, Peers peers) {
     /** Whether any two replicas disagree now. */
     public boolean isBroken() {
-        return !disagreeingGraphs().isEmpty() || doTalliesDisagree();
+        return state.record().layout().allParts().stream()
+                        .flatMap(this::disagreeingGraphs)
+                        .findAny()
+                        .isPresent()
+                || doTalliesDisagree();
     }
 
-    private List<String> disagreeingGraphs() {
-        return state.record().layout().allParts().stream()
-                .flatMap(part -> peers.graphs(part).stream())
+    private Stream<String> disagreeingGraphs(Part part) {
+        return peers.graphs(part).stream()
                 .filter(graph -> graph.report().state() == GraphReport.State.DISAGREEING)
-                .map(From::node)
-                .distinct()
+                .map(From::node);
+    }
+
+    /**
+     * Those that disagree in the most parts. Both sides of a difference remember it for a while, so a part tells nothing
+     * once one of its replicas has been stopped or emptied: only the right side may be left.
+     */
+    private List<String> oddGraphs() {
+        Map<String, Long> parts = state.record().layout().allParts().stream()
+                .filter(part -> disagreeingGraphs(part).count()
+                        == state.record().replicas(part).size())
+                .flatMap(this::disagreeingGraphs)
+                .collect(Collectors.groupingBy(node -> node, TreeMap::new, Collectors.counting()));
+        long most = parts.values().stream().reduce(0L, Math::max);
+        return parts.keySet().stream()
+                .filter(node -> parts.getOrDefault(node, 0L) == most)
                 .toList();
     }
 
@@ -62,7 +82,7 @@ public record Agreement(ClusterState state, Peers peers) {
             }
         }
         return byDisagreements.isEmpty()
-                ? disagreeingGraphs()
+                ? oddGraphs()
                 : List.copyOf(byDisagreements.lastEntry().getValue());
     }
 

@@ -1,6 +1,7 @@
 package dev.tercet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.Locale;
 
 /** Whether a node wants work that a neighbour could do. One that is not fit still does whatever no other node takes. */
 @JsonFormat(shape = JsonFormat.Shape.NUMBER)
@@ -9,5 +10,20 @@ public enum Fitness {
     /** It has held its teams up, by taking much longer than its neighbours for the same work. */
     SLOW,
     /** It has been told to stop. */
-    STOPPING
+    STOPPING,
+
+    /** It is slow, but keeps its work, since a neighbour with a cold cache would be slower. Only status heeds this. */
+    SLOW_BUT_WARM;
+
+    /** Earlier formats cannot read {@link #SLOW_BUT_WARM}. */
+    public static final int WARM_FORMAT = 10;
+
+    /** The word for it among a node's roles. */
+    public String role() {
+        return (this == SLOW_BUT_WARM ? SLOW : this).name().toLowerCase(Locale.ROOT);
+    }
+
+    boolean givesWorkAway() {
+        return this == SLOW || this == STOPPING;
+    }
 }

@@ -278,7 +278,7 @@ public final class Peers {
         Report report = packed.unpack();
         int site = last == null ? state.record().topology().siteOf(report.node()) : last.site;
         heard.put(report.node(), new Heard(packed, report, site, scheduler.monotonicMillis()));
-        unfit.compute(report.node(), (_, _) -> report.fitness() == Fitness.FIT ? null : report.fitness());
+        unfit.compute(report.node(), (_, _) -> report.fitness().givesWorkAway() ? report.fitness() : null);
         Report.SiteSummary summary = report.siteSummary();
         if (summary != null) {
             HeardSummary before = summaries.put(site, new HeardSummary(summary, scheduler.monotonicMillis()));

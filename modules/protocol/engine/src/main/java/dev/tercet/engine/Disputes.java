@@ -2,6 +2,8 @@ package dev.tercet.engine;
 
 import dev.tercet.cluster.Agreement;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.From;
+import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.ErrorCode;
@@ -11,6 +13,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,11 +61,22 @@ final class Disputes {
     private void requireAgreement(long watermark) {
         Agreement agreement = new Agreement(state, peers);
         if (agreement.isBroken()) {
+            List<String> suspects = agreement.oddOnesOut();
             throw new TercetException(
                     ErrorCode.CONFLICT,
-                    "tallies still disagree; the odd ones out are on " + String.join(", ", agreement.oddOnesOut()));
+                    suspects.isEmpty()
+                            ? "replicas have disagreed within the last half minute; try again after that"
+                            : "tallies still disagree; the odd ones out are on " + String.join(", ", suspects));
         }
         for (Part part : state.record().layout().allParts()) {
+            for (From<GraphReport> graph : peers.graphs(part)) {
+                if (graph.report().state() == GraphReport.State.WAKING) {
+                    throw new TercetException(
+                            ErrorCode.CONFLICT,
+                            graph.node()
+                                    + " has yet to compare its graphs with the others; try again in half a minute");
+                }
+            }
             if (peers.tallies(part).stream().noneMatch(tally -> tally.report().applied() >= watermark)) {
                 throw new TercetException(
                         ErrorCode.CONFLICT,

@@ -50,7 +50,7 @@ final class Handover {
         if (isStopping) {
             return Fitness.STOPPING;
         }
-        return slowness.isSlow() ? Fitness.SLOW : Fitness.FIT;
+        return slowness.fitness();
     }
 
     private boolean hasWorkToGive(Report own) {

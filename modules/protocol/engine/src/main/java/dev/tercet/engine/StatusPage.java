@@ -21,7 +21,6 @@ import dev.tercet.platform.Stage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -176,7 +175,7 @@ final class StatusPage {
                                         .map(role -> role + state.record().nameOf(graph.part()))))
                 .collect(Collectors.toCollection(ArrayList::new));
         if (report.fitness() != Fitness.FIT) {
-            roles.addFirst(report.fitness().name().toLowerCase(Locale.ROOT));
+            roles.addFirst(report.fitness().role());
         }
         long lagMillis = report.tallies().stream()
                 // An empty tally is about to be copied from one that is no older than the archive.

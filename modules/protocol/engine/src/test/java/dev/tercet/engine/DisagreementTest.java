@@ -8,6 +8,7 @@ import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.FolderCheck;
 import dev.tercet.platform.LabelledDisk;
@@ -31,13 +32,55 @@ class DisagreementTest {
     /** The files come from a second run of the same cluster, which was sent more edges. That spoils the totals. */
     @Test
     void aWrongGraphGivesNoWrongAnswer() {
-        assertNoWrongAnswerUntilItIsReplaced(() -> {
-            try (Cluster other = new Cluster().startAll()) {
-                other.grow(55);
-                other.world.runFor(world.elapsedMillis() - other.world.elapsedMillis() - 2_000);
-                forge(other.world.machine(victim.name()), "graphs/", path -> path);
+        assertNoWrongAnswerUntilItIsReplaced(this::forgeGraphs);
+    }
+
+    /** No edge arrives after the forgery, so the tallies agree. */
+    @Test
+    void aRestartDoesNotHideThatGraphsDiffer() {
+        beginADisputeOfGraphs();
+
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(cluster::start);
+
+        for (int attempt = 0; attempt < 40; attempt++) {
+            world.runFor(1_000);
+            if (cluster.statusIfUp().isPresent()) {
+                assertThatThrownBy(() -> cluster.operate(Operations::endDispute))
+                        .isInstanceOf(TercetException.class);
             }
-        });
+        }
+        assertDisputed();
+    }
+
+    @Test
+    void statusBlamesNobodyOnceTheWrongNodeIsGone() {
+        beginADisputeOfGraphs();
+        assertThat(cluster.status().heldBackBy())
+                .anyMatch(cause -> cause.detail().contains("b-1"));
+
+        victim.wipe();
+        world.runFor(10_000);
+
+        assertThat(cluster.status().heldBackBy())
+                .noneMatch(cause -> cause.detail().contains("odd ones out"));
+    }
+
+    private void beginADisputeOfGraphs() {
+        cluster.grow(40);
+        world.runFor(60_000);
+        forgeGraphs();
+        cluster.start(victim);
+        world.runFor(40_000);
+        assertDisputed();
+    }
+
+    private void forgeGraphs() {
+        try (Cluster other = new Cluster().startAll()) {
+            other.grow(55);
+            other.world.runFor(world.elapsedMillis() - other.world.elapsedMillis() - 2_000);
+            forge(other.world.machine(victim.name()), "graphs/", path -> path);
+        }
     }
 
     /** Another site's tallies have the right totals, but other subscribers' counts. */

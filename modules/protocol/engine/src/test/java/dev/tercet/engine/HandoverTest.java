@@ -67,11 +67,22 @@ class HandoverTest {
     }
 
     @Test
-    @KnownBug(page = "handover-to-a-cold-neighbour", failsWith = "the roles of the slow node")
     void statusMarksItAllTheSame() {
         loadWithASomewhatSlowMachine(1_000);
 
         assertThat(cluster.node("b-2").roles()).as("the roles of the slow node").contains("slow");
+    }
+
+    /** At the slow node's pace the site falls behind, and has to copy the other site's results. */
+    @Test
+    @KnownBug(page = "handover-to-a-cold-neighbour", failsWith = "the work of its team mate")
+    void itsSiteCountsOnAllTheSame() {
+        loadWithASomewhatSlowMachine(1_000);
+
+        long work = cluster.node("b-1").work();
+        cluster.grow(40);
+
+        assertThat(cluster.node("b-1").work()).as("the work of its team mate").isGreaterThan(work);
     }
 
     private void loadWithASomewhatSlowMachine(long memoryBytes) {

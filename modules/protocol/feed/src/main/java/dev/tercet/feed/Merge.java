@@ -8,6 +8,7 @@ import dev.tercet.platform.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads several feeds in step. An epoch is returned only when every feed has reached it, never because of a timeout. */
@@ -24,6 +25,9 @@ public final class Merge implements AutoCloseable {
     private final Signal moved;
     private final List<EpochBuffer> inputs = new ArrayList<>();
     private final StepSize stepSize;
+    private final LongConsumer heap;
+    private long bufferedBytes;
+    private long stepBytes;
     private long cursor;
     private boolean readsLanes;
     private @Nullable TercetException failure;
@@ -34,6 +38,7 @@ public final class Merge implements AutoCloseable {
         this.stepSize = new StepSize(platform.tuning().feed());
         this.scope = scope;
         this.moved = new Signal(platform.scheduler());
+        this.heap = platform.heap().gauge(scope);
         this.cursor = after;
     }
 
@@ -108,6 +113,10 @@ public final class Merge implements AutoCloseable {
                 epochs.add(new Epoch(cursor, payloads));
             }
         }
+        // The reader holds this step until it asks for the next.
+        heap.accept(bufferedBytes);
+        bufferedBytes -= bytes;
+        stepBytes = bytes;
         if (readsLanes) {
             feeds.noteMerged(cursor);
         }
@@ -153,6 +162,8 @@ public final class Merge implements AutoCloseable {
     private Consumer<Chunk> sinkOf(EpochBuffer input) {
         return chunk -> {
             input.append(chunk);
+            bufferedBytes += chunk.bytes();
+            heap.accept(bufferedBytes + stepBytes);
             if (complete() > cursor) {
                 moved.fire();
             }

@@ -85,7 +85,7 @@ class NextCandidateTest {
                 platform.disk(),
                 platform.threads(),
                 platform.memoryBytes(),
-                platform.heapBytes(),
+                platform.heap(),
                 platform.bytesSent(),
                 platform.tuning(),
                 platform.counters());

@@ -34,6 +34,7 @@ final class Comparer {
     private Calls.@Nullable Checksum doubted;
 
     private long through;
+    private long comparedByMillis = Long.MAX_VALUE;
     private long disagreesUntilMillis = Long.MIN_VALUE;
 
     Comparer(Platform platform, OtherReplicas others, Part part) {
@@ -48,8 +49,14 @@ final class Comparer {
         return scheduler.monotonicMillis() < disagreesUntilMillis;
     }
 
+    /** Whether it and the other replicas have each had a whole round since it started. Until then, agreement means nothing. */
+    boolean hasCompared() {
+        return scheduler.monotonicMillis() >= comparedByMillis;
+    }
+
     /** For shards that have just been loaded, whatever was noted before. */
     void restart(long epoch, long checksum) {
+        comparedByMillis = Math.min(comparedByMillis, scheduler.monotonicMillis() + 2 * tuning.compareMillis);
         checksums.clear();
         doubted = null;
         checksums.put(epoch, checksum);

@@ -4,16 +4,25 @@ import dev.tercet.graph.DateSample;
 import dev.tercet.graph.Shard;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Numbers;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Wire;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compares dates with the other replicas. The running checksum leaves them out, because they fade. So all replicas that
  * have their shards in memory take the same {@link DateSample} at the same epochs.
  */
 final class DateComparer {
+    private static final Logger LOG = LoggerFactory.getLogger(DateComparer.class);
     private static final int REMEMBERED_SAMPLES = 16;
+
+    /** Keeps the sample that has differed, since a restart could not take it again. */
+    private static final String FILE = "disputed-dates";
 
     private final Replica replica;
     private final Stores node;
@@ -36,7 +45,6 @@ final class DateComparer {
     /** For shards that have just been loaded. */
     void restart(long epoch) {
         samples.clear();
-        disputed = null;
         doubted = null;
         through = epoch;
     }
@@ -69,14 +77,20 @@ final class DateComparer {
     void run() {
         while (true) {
             node.platform.scheduler().sleep(node.tuning.compareMillis);
+            if (disputed == null && node.membership.state().progress().disputed()) {
+                disputed = readDisputed();
+            }
             Calls.Checksum toConfirm = doubted;
             doubted = null;
             for (String other : replica.others.nodes()) {
                 if (toConfirm != null) {
                     compare(other, toConfirm);
                 }
+                if (disputed != null) {
+                    compare(other, disputed);
+                }
                 if (!samples.isEmpty()) {
-                    compare(other, disputed == null ? samples.lastEntry().getValue() : disputed);
+                    compare(other, samples.lastEntry().getValue());
                 }
             }
         }
@@ -101,7 +115,36 @@ final class DateComparer {
 
     private void dispute(Calls.Checksum own, String other) {
         // Both sides end up with the earliest, which each then keeps.
-        disputed = disputed == null || own.epoch() < disputed.epoch() ? own : disputed;
+        boolean isNew = disputed == null || own.epoch() < disputed.epoch() || !replica.comparer.disagrees();
         replica.comparer.noteDifference("its dates at epoch " + own.epoch() + " differ from those on " + other);
+        if (isNew) {
+            disputed = own;
+            saveDisputed(own);
+        }
+    }
+
+    private void saveDisputed(Calls.Checksum own) {
+        try {
+            node.platform.scheduler().offload(() -> node.platform.disk().replace(path(), Wire.encode(own)));
+        } catch (TercetException e) {
+            LOG.warn("Could not save {}: {}", path(), e.getMessage());
+        }
+    }
+
+    private Calls.@Nullable Checksum readDisputed() {
+        Disk disk = node.platform.disk();
+        try {
+            byte[] bytes = node.platform
+                    .scheduler()
+                    .offload(() -> disk.list(replica.folder).contains(FILE) ? disk.readAll(path()) : new byte[0]);
+            return bytes.length == 0 ? null : Wire.decode(bytes, Calls.Checksum.class);
+        } catch (TercetException e) {
+            LOG.warn("Could not read {}: {}", path(), e.getMessage());
+            return null;
+        }
+    }
+
+    private String path() {
+        return replica.folder + "/" + FILE;
     }
 }

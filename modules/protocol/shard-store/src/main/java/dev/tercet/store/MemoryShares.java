@@ -90,6 +90,11 @@ final class MemoryShares {
         return rewoundBytes * rewound > mostBytes;
     }
 
+    /** Whether rewound shards and tallies have taken all but the least that the rest of the graph gets. */
+    boolean isFullOfRewinds() {
+        return takenBytes() > (1 - tuning.leastGraphShare) * budgetBytes;
+    }
+
     /** Whether the files of all hot replicas would fit in their caches. */
     boolean couldCacheAll() {
         return couldCacheAll;
@@ -295,10 +300,14 @@ final class MemoryShares {
 
     /** It has a floor, because without deltas and caches a rewound shard would crawl, and never give its memory back. */
     private double graphBytes() {
+        return Math.max(tuning.leastGraphShare * budgetBytes, (double) (budgetBytes - takenBytes()));
+    }
+
+    private long takenBytes() {
         long takenBytes = tallyBytes.getAsLong();
         for (Replica replica : replicas.get()) {
             takenBytes += replica.shards.rewoundBytes();
         }
-        return Math.max(tuning.leastGraphShare * budgetBytes, (double) (budgetBytes - takenBytes));
+        return takenBytes;
     }
 }

@@ -83,6 +83,9 @@ final class Replayer {
     }
 
     private void undoBatch(List<Chunk.Item> items, long after) {
+        if (memory.isFullOfRewinds() && !spillIfDue() && memory.isFullOfRewinds()) {
+            throw new TercetException(ErrorCode.DISK_FULL, "the memory is full, and the disk has no room for a rewind");
+        }
         shards.locked(() -> {
             List<Integer> numbers =
                     shards.all().stream().map(loaded -> loaded.number).toList();
@@ -107,16 +110,21 @@ final class Replayer {
         }
     }
 
-    /** A spill reads and writes a whole file, so it is not worth less than a page of memory. */
-    private void spillIfDue() {
+    /**
+     * A spill reads and writes a whole file, so it is not worth less than a page of memory.
+     *
+     * @return false if one that was due could not begin
+     */
+    private boolean spillIfDue() {
         while (memory.mustSpill(replica)) {
             Optional<LoadedShard> largest = shards.all().stream()
                     .filter(loaded -> loaded.isRewound() && !loaded.isFrozen() && loaded.deltaBytes > PAGE_BYTES)
                     .max(Comparator.comparingLong(loaded -> loaded.deltaBytes));
             if (largest.isEmpty() || !replica.rewriter.spill(largest.get())) {
-                return;
+                return largest.isEmpty();
             }
         }
+        return true;
     }
 
     /** Memory is checked only between batches, so each is small beside the budget. */

@@ -24,7 +24,11 @@ final class SpillRoom {
 
     /** Whether the reserve and room for any rewrite will be left when all drafts that are under way have been written. */
     boolean allowsDrafts() {
-        long neededBytes = node.draftBytes + rewriteBytes() + platform.tuning().engine().spareDiskBytes;
+        // A rewind that would have to stop may take all the room that does not make lanes refuse batches.
+        long reserveBytes = node.memory.isFullOfRewinds()
+                ? platform.tuning().admission().minFreeDiskBytes
+                : platform.tuning().engine().spareDiskBytes;
+        long neededBytes = node.draftBytes + rewriteBytes() + reserveBytes;
         return freeBytes() >= neededBytes;
     }
 

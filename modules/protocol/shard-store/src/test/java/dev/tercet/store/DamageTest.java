@@ -192,6 +192,29 @@ class DamageTest {
     }
 
     @Test
+    void aDifferenceOfDatesOutlastsARestart() {
+        try (Rig rig = new Rig(5, true).start()) {
+            rig.misdating = "b-1";
+            rig.await(
+                    "both sites notice",
+                    () -> rig.store("a-1").disagrees() && rig.store("b-1").disagrees());
+            rig.misdating = "";
+            rig.isDisputed = true;
+            rig.setFlowing(false);
+            rig.world.runFor(5_000);
+
+            Rig.REPLICAS.forEach(rig::boot);
+            rig.world.runFor(1_000);
+            rig.await(
+                    "all have compared",
+                    () -> Rig.REPLICAS.stream()
+                            .noneMatch(name -> rig.store(name).awaitsComparison()));
+
+            assertThat(Rig.REPLICAS).anyMatch(name -> rig.store(name).disagrees());
+        }
+    }
+
+    @Test
     void replicasWhoseContentDiffersGiveNoAnswersAndNoCopies() {
         try (Rig rig = new Rig(5, true).start()) {
             rig.world.runFor(40_000);

@@ -3,7 +3,6 @@ package dev.tercet.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.PageReader;
@@ -193,7 +192,6 @@ class RewriteTest {
     }
 
     @Test
-    @KnownBug(page = "long-rewind-passes-the-budget", failsWith = "the deltas after a rewind")
     void aLongRewindStaysWithinTheBudgetOnADiskWithoutRoomToSpare() {
         try (Rig rig = new Rig(9, false)) {
             Machine machine = rig.machine("a-1");
@@ -207,9 +205,18 @@ class RewriteTest {
             rig.pause("a-1");
             machine.fillDisk(PageReader.PAGE_BYTES);
 
+            for (int attempt = 0; attempt < 100; attempt++) {
+                assertThatThrownBy(() -> machine.run(() -> store.seek(rig.archived())))
+                        .hasMessageContaining("no room for a rewind");
+                assertThat(store.deltaBytes()).as("the deltas after a rewind").isLessThan(200_000);
+            }
+
+            // This is less than the usual reserve.
+            machine.fillDisk(Tuning.SHIPPED.engine().spareDiskBytes * 3 / 4);
             machine.run(() -> store.seek(rig.archived()));
 
             assertThat(store.deltaBytes()).as("the deltas after a rewind").isLessThan(200_000);
+            assertThat(machine.call(() -> Rig.readRows(store)).value()).isEqualTo(Rig.rowsAt(rig.archived()));
         }
     }
 

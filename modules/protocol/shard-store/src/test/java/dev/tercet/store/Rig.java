@@ -63,6 +63,8 @@ final class Rig implements AutoCloseable {
     /** This node gives its new edges a date, which the others do not. */
     String misdating = "";
 
+    boolean isDisputed;
+
     /** Changes the platform of each node that boots from now on. */
     UnaryOperator<Platform> adapt = UnaryOperator.identity();
 
@@ -318,7 +320,7 @@ final class Rig implements AutoCloseable {
             sealed += isFlowing ? 1 : 0;
             long durable = Math.min(Math.max(durable("a-1"), durable("a-2")), durable("b-1"));
             long archived = Math.max(progress.archived(), isArchiving ? durable - 20 : 0);
-            progress = new Progress(progress.version() + 1, sealed, archived, false, Schedule.FIRST);
+            progress = new Progress(progress.version() + 1, sealed, archived, isDisputed, Schedule.FIRST);
             memberships.forEach((name, membership) -> {
                 if (machine(name).isRunning()) {
                     machine(name).start(() -> {

@@ -1,6 +1,7 @@
 package dev.tercet.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.fakes.Machine;
 import dev.tercet.platform.tuning.Tuning;
@@ -13,7 +14,11 @@ import org.junit.jupiter.api.Test;
 /** A long rewind on a node with little memory and a small disk. */
 @Tag("slow")
 class SpillRoomTest {
+    private static final long MEMORY_BYTES = 200_000;
     private static final long RESERVE_BYTES = Tuning.SHIPPED.engine().spareDiskBytes;
+
+    /** With less, lanes refuse batches. */
+    private static final long LEAST_FREE_BYTES = Tuning.SHIPPED.admission().minFreeDiskBytes;
 
     private final Rig rig = new Rig(9, false);
     private final Machine machine = rig.machine("a-1");
@@ -22,7 +27,7 @@ class SpillRoomTest {
 
     @BeforeEach
     void countForLong() {
-        machine.setMemoryBytes(200_000);
+        machine.setMemoryBytes(MEMORY_BYTES);
         rig.setArchiving(false);
         rig.start();
         rig.adapt = platform -> {
@@ -42,22 +47,27 @@ class SpillRoomTest {
         rig.close();
     }
 
-    /** There is room above the reserve for any one shard, but not for all. */
+    /** There is room above the reserve for any one shard, but not for all. That is enough for this rewind. */
     @Test
     void allSpillsTogetherLeaveTheReserve() {
-        long fileBytes = rig.shardFiles("a-1").stream()
-                .mapToLong(path -> machine.disk().read(path).length)
-                .sum();
-        machine.fillDisk(RESERVE_BYTES + fileBytes * 7 / 8);
-        var seeking = machine.start(() -> {
-            store.seek(rig.archived());
-            return true;
-        });
-        awaitWithinReserve("the rewind has ended", seeking::isDone);
-        assertThat(disk.namelessBytes()).as("what was spilled").isPositive();
-        rig.resume("a-1");
-        awaitWithinReserve("a-1 has computed it all again", () -> store.position() == rig.sealed());
-        rig.assertAllExact();
+        assertAllSpillsTogetherLeave(RESERVE_BYTES, epochBackBy(55));
+    }
+
+    /** Without these spills it would have to stop. */
+    @Test
+    void aRewindThatFillsTheMemorySpillsIntoTheReserveButLeavesTheLanesTheirRoom() {
+        assertAllSpillsTogetherLeave(LEAST_FREE_BYTES, rig.archived());
+    }
+
+    /** With more room on the disk, this rewind would spill. */
+    @Test
+    void aRewindThatFitsTheMemoryLeavesTheReserveAlone() {
+        machine.fillDisk(RESERVE_BYTES);
+
+        machine.run(() -> store.seek(epochBackBy(45)));
+
+        assertThat(store.deltaBytes()).isGreaterThan((long) (Tuning.SHIPPED.store().spillShare * MEMORY_BYTES));
+        assertThat(disk.freeBytes()).as("the room beside the spills").isGreaterThanOrEqualTo(RESERVE_BYTES);
     }
 
     /** Only a rewrite used to free a spill, and the spills had the room that it needed. */
@@ -89,7 +99,7 @@ class SpillRoomTest {
     }
 
     @Test
-    void aRewindThatLosesItsSpillsOnTheWayIsRepeatedInMemory() {
+    void aRewindThatLosesItsSpillsOnTheWayIsRepeatedOnceThereIsRoom() {
         machine.disk().slowFileSyncs(2_000);
         var seeking = machine.start(() -> {
             store.seek(rig.archived());
@@ -100,11 +110,34 @@ class SpillRoomTest {
         rig.await("the rewind has ended", seeking::isDone);
         rig.await("a-1 is whole without spills", () -> disk.namelessBytes() == 0 && store.isWhole());
         rig.world.runFor(10_000);
-        machine.run(() -> store.seek(rig.archived()));
+        assertThatThrownBy(() -> machine.run(() -> store.seek(rig.archived())))
+                .hasMessageContaining("no room for a rewind");
         assertThat(disk.namelessBytes()).isZero();
+        machine.freeDisk();
+        machine.run(() -> store.seek(rig.archived()));
         assertThat(machine.call(() -> Rig.readRows(store)).value()).isEqualTo(Rig.rowsAt(rig.archived()));
         rig.resume("a-1");
         rig.assertAllExact();
+    }
+
+    private void assertAllSpillsTogetherLeave(long freeBytes, long epoch) {
+        long fileBytes = rig.shardFiles("a-1").stream()
+                .mapToLong(path -> machine.disk().read(path).length)
+                .sum();
+        machine.fillDisk(freeBytes + fileBytes * 7 / 8);
+        var seeking = machine.start(() -> {
+            store.seek(epoch);
+            return true;
+        });
+        awaitLeaving(freeBytes, "the rewind has ended", seeking::isDone);
+        assertThat(disk.namelessBytes()).as("what was spilled").isPositive();
+        rig.resume("a-1");
+        awaitLeaving(freeBytes, "a-1 has computed it all again", () -> store.position() == rig.sealed());
+        rig.assertAllExact();
+    }
+
+    private long epochBackBy(int percent) {
+        return rig.sealed() - (rig.sealed() - rig.archived()) * percent / 100;
     }
 
     private void rewindHalfway() {
@@ -112,10 +145,10 @@ class SpillRoomTest {
         assertThat(disk.namelessBytes()).as("what was spilled").isPositive();
     }
 
-    private void awaitWithinReserve(String what, BooleanSupplier condition) {
+    private void awaitLeaving(long freeBytes, String what, BooleanSupplier condition) {
         rig.await(what, () -> {
             if (disk.namelessBytes() > 0) {
-                assertThat(disk.freeBytes()).as("the room beside the spills").isGreaterThanOrEqualTo(RESERVE_BYTES);
+                assertThat(disk.freeBytes()).as("the room beside the spills").isGreaterThanOrEqualTo(freeBytes);
             }
             return condition.getAsBoolean();
         });

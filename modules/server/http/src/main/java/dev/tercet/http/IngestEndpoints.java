@@ -7,6 +7,7 @@ import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.HeapBudget;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +50,7 @@ final class IngestEndpoints {
         this.status = status;
         this.audit = audit;
         this.metrics = metrics;
-        this.memory = metrics.quota("batches", limits.batchBytes());
+        this.memory = metrics.quota("batches", limits.batchBytes(), HeapBudget.Use.BATCHES);
         this.lookUps = metrics.quota("batch look-ups", limits.questions());
     }
 

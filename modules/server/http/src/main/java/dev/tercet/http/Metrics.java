@@ -5,6 +5,7 @@ import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.FeedContent;
+import dev.tercet.platform.HeapBudget;
 import dev.tercet.platform.Stage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -110,7 +111,15 @@ final class Metrics {
     }
 
     Quota quota(String what, long capacity) {
-        Quota quota = new Quota(what, capacity);
+        return gauged(what, new Quota(what, capacity));
+    }
+
+    /** A quota of bytes, which shares the heap with the node's other buffers. */
+    Quota quota(String what, long bytes, HeapBudget.Use use) {
+        return gauged(what, new Quota(what, bytes, change -> HeapBudget.OF_THIS_PROCESS.tryTake(use, change)));
+    }
+
+    private Quota gauged(String what, Quota quota) {
         Gauge.builder("tercet.http.quota.ratio", quota::fullness)
                 .tag("of", what)
                 .description("How much is in use of what clients may hold")

@@ -4,6 +4,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
  * A limit on a resource that requests hold while they run. One holder, which is a token or a client's address, may take at most half, so that a greedy client leaves room for the rest.
@@ -11,6 +12,7 @@ import java.util.Map;
 final class Quota {
     private final String what;
     private final long capacity;
+    private final LongPredicate charge;
     private final Map<String, Long> usedByHolder = new HashMap<>();
     private long used;
 
@@ -37,6 +39,12 @@ final class Quota {
     }
 
     Quota(String what, long capacity) {
+        this(what, capacity, _ -> true);
+    }
+
+    /** @param charge is told of every change, and may refuse an increase */
+    Quota(String what, long capacity, LongPredicate charge) {
+        this.charge = charge;
         this.what = what;
         this.capacity = capacity;
     }
@@ -68,7 +76,7 @@ final class Quota {
 
     private synchronized void change(String holder, long amount) {
         long own = usedByHolder.getOrDefault(holder, 0L) + amount;
-        if (own > mostForOne() || used + amount > capacity) {
+        if (own > mostForOne() || used + amount > capacity || !charge.test(amount)) {
             throw full();
         }
         used += amount;

@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.platform.HeapBudget;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
@@ -38,7 +39,7 @@ final class Router extends Handler.Abstract {
         this.metrics = metrics;
         this.connections = connections;
         this.limits = limits;
-        this.replies = metrics.quota("replies", limits.replyBytes());
+        this.replies = metrics.quota("replies", limits.replyBytes(), HeapBudget.Use.ANSWERS);
         this.repliesToStrangers = new RepliesToStrangers(replies);
     }
 

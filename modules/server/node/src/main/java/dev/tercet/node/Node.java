@@ -20,6 +20,7 @@ import dev.tercet.model.TopologyFile;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.FolderCheck;
+import dev.tercet.platform.HeapBudget;
 import dev.tercet.platform.Listening;
 import dev.tercet.platform.Owner;
 import dev.tercet.platform.Platform;
@@ -210,7 +211,7 @@ public final class Node {
                     data.disk(),
                     threads(),
                     memoryBytes(),
-                    Runtime.getRuntime().maxMemory(),
+                    HeapBudget.OF_THIS_PROCESS,
                     () -> sum(sum(network.bytesSent(), storage.bytesSent()), tunnels.resentBytes()),
                     Tuning.SHIPPED,
                     counters);

@@ -5,6 +5,7 @@ import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.HeapBudget;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scope;
@@ -31,7 +32,7 @@ public final class HostNetwork implements Network, AutoCloseable {
 
     final HostScheduler scheduler;
     final Greeting greeting;
-    volatile RequestRoom requestRoom = new RequestRoom(Runtime.getRuntime().maxMemory() / 2);
+    volatile RequestRoom requestRoom;
 
     private final Sockets sockets;
     private final Map<String, Handler<?, ?>> handlers = new ConcurrentHashMap<>();
@@ -44,6 +45,7 @@ public final class HostNetwork implements Network, AutoCloseable {
         this.greeting = greeting;
         this.sockets = sockets;
         this.serving = scheduler.scope();
+        this.requestRoom = newRoom(Runtime.getRuntime().maxMemory() / 2);
     }
 
     /**
@@ -103,7 +105,12 @@ public final class HostNetwork implements Network, AutoCloseable {
 
     /** Sets the size of the {@link RequestRoom} for the connections that are accepted from now on. */
     public void limitRequests(long bytes) {
-        requestRoom = new RequestRoom(bytes);
+        requestRoom = newRoom(bytes);
+    }
+
+    /** All strangers together count as one more peer. */
+    private RequestRoom newRoom(long bytes) {
+        return new RequestRoom(bytes, HeapBudget.OF_THIS_PROCESS, () -> peers.size() + 1);
     }
 
     /** The handlers that are added from now on run in this scope, and their calls are refused once it is closed. */

@@ -1,19 +1,29 @@
 package dev.tercet.jvm.calls;
 
+import dev.tercet.platform.HeapBudget;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 
 /**
  * The heap that a node gives to requests, from their first byte until their handlers end, and to their replies until
  * those are sent. No connection may hold more than is left free, so a greedy one leaves room for the others.
- * A peer's connections together may hold only as much as two could. Nobody waits for room. Thread-safe.
+ * A peer's connections together may hold only as much as two could. Each peer has a little room that no other can take,
+ * however many they are. Nobody waits for room. Thread-safe.
  */
 final class RequestRoom {
+    /** This share is given even when the rest is used up, in even parts to all peers. */
+    private static final int ASSURED_DIVISOR = 16;
+
     private final long all;
+    private final HeapBudget heap;
+    private final IntSupplier peers;
     private final Map<String, Long> heldByPeer = new HashMap<>();
     private long free;
 
-    RequestRoom(long bytes) {
+    RequestRoom(long bytes, HeapBudget heap, IntSupplier peers) {
+        this.heap = heap;
+        this.peers = peers;
         this.all = bytes;
         this.free = bytes;
     }
@@ -34,7 +44,12 @@ final class RequestRoom {
 
         boolean tryTake(long bytes) {
             synchronized (RequestRoom.this) {
-                if (held + bytes > free - bytes || heldByPeer.getOrDefault(peer, 0L) + bytes > 3 * (free - bytes)) {
+                long byPeer = heldByPeer.getOrDefault(peer, 0L) + bytes;
+                if (byPeer <= all / ASSURED_DIVISOR / peers.getAsInt()) {
+                    heap.take(HeapBudget.Use.CALLS, bytes);
+                } else if (held + bytes > free - bytes
+                        || byPeer > 3 * (free - bytes)
+                        || !heap.tryTake(HeapBudget.Use.CALLS, bytes)) {
                     return false;
                 }
                 add(bytes);
@@ -44,6 +59,7 @@ final class RequestRoom {
 
         void giveBack(long bytes) {
             synchronized (RequestRoom.this) {
+                heap.take(HeapBudget.Use.CALLS, -bytes);
                 add(-bytes);
             }
         }

@@ -1,0 +1,11 @@
+# After a restart, a dispute could be ended while graphs still differed
+
+**Found by** a tester, by reading the code. It was not seen on real processes.
+
+**Cause.** The registry remembers a dispute, but only the replicas' memory knew that they differed. `end-dispute` took silence for agreement. After a restart, entries were not compared for 10 s. A sample of dates was lost for good, since no new one is taken while counting stands still.
+
+**Fix.** A replica that starts during a dispute reports that it is waking, until it has had its checksum for two rounds of comparisons. `end-dispute` refuses while any replica wakes. A sample that has differed is saved beside the replica, and is compared again in a dispute.
+
+**Cost.** The operator waits for 20 s after starting a node that has kept its graphs. A node that is down is not waited for, and is compared when it returns.
+
+**Tests.** `DisagreementTest.aRestartDoesNotHideThatGraphsDiffer`, and `DamageTest.aDifferenceOfDatesOutlastsARestart`.
