@@ -21,4 +21,7 @@ while its share of the link is 37 kB/s. It gains ground only as the test's graph
 
 **Not solved.** A load that adds to the logs faster than that share, for good, can still keep a move from ending. Status then shows how far behind T each new replica is.
 
+**A failed attempt.** With [a patch](../../experiments/stragglers/README.md), the lanes slow down once a new replica has lost 10 s against the clock. In `alsoIfTheGraphNeverFillsUp` they did so about 40 s into the load, and the move missed the 120 s allowed.
+When they slowed after a loss of only 3 s, and at once to a thirty-second, the move ended in time. That was not kept either, since a short hitch of any move could then refuse nearly all batches, with T fresh.
+
 **Test.** `SlowMoveTest.redundancyReturnsAfterARetirementUnderLoad`. `alsoIfTheGraphNeverFillsUp` is expected to fail. It allows 120 s, and takes 25 s under a light load.

@@ -27,4 +27,15 @@ The tester's run came before that bug was partly fixed. Whether it explains the 
 
 A hot replica can still lose ground while its node does the work of a dead one, or is slower than the others. That is a lack of machines, and lanes do not refuse batches for it while T is fresh.
 
+**A failed attempt.** With [a patch](../../experiments/stragglers/README.md), the lanes slow down when a site's replica advances, but has lost 20 s against the clock. They keep at least a thirty-second of their rates. `aSiteWithSlowerDisksKeepsUp` allows 360 s.
+
+| When the lanes slow down | In one run of that test |
+|---|---|
+| After twelve slow spells of 3 s, and only until a twin wakes | The site never caught up |
+| After two slow spells and a loss of 20 s | It was near T after about 340 s, but status did not say `redundant` in time |
+| After one slow spell and a loss of 6 s | The lanes slowed only about 5 s sooner, and it was still 2 minutes behind at the end |
+
+The slow site stands nearly still for its first 40 s, and so looks like one that is paused, for which refusing batches would do nothing. It then has those 40 s of full load to work off.
+Meanwhile all ingest was held to a thirty-second for five minutes, with T fresh. That is worse for producers than the missing redundancy, which status reports.
+
 **Test.** `BusyFollowerTest.aNodeThatReturnsCatchesUpUnderLoad`. `aSiteWithSlowerDisksKeepsUp` is expected to fail. The tester's run on real processes was not repeated.
