@@ -49,13 +49,17 @@ final class CostGate {
         this.costs = costs;
         long firstSteps = costs.costlySteps() / tuning.firstCostlyOneIn;
         costlyBacklog = new CostlyBacklog(
-                platform, new Rule(firstSteps, tuning.costlyBacklogMillis, tuning.idleMillis, 0, true), _ -> 0);
+                platform,
+                new Rule(firstSteps, tuning.costlyBacklogMillis, tuning.idleMillis, 0, true),
+                _ -> 0,
+                _ -> false);
         // The lanes would take as much at once in batches that need no ticket.
         long firstRecords = lanes() * tuning.minBacklogRecords;
         largeBacklog = new CostlyBacklog(
                 platform,
                 new Rule(firstRecords, tuning.largeBacklogMillis, tuning.largeIdleMillis, tuning.stalledMillis, false),
-                this::largePerS);
+                this::largePerS,
+                this::mayFollowAnUnknownOne);
         costly = new Tickets(platform, state, peers, calls, health, "costly", 0, costlyBacklog);
         large = new Tickets(platform, state, peers, calls, health, "large", LARGE_TICKETS_FORMAT, largeBacklog);
     }
@@ -122,9 +126,21 @@ final class CostGate {
     private boolean wouldSetTBack(int records) {
         boolean isLate = health.controller.isBehindAnOutage()
                 || health.lagMillis() - health.counted.aheadMillis() > tuning.quietestBacklogMillis;
-        boolean isSlow = records > largePerS(records) * tuning.costlyBacklogMillis / 1_000;
-        boolean followsAnother = peers.missingSites().isEmpty() && health.throughput.held() > records / 2;
-        return isLate && isSlow && (health.hasSavedLately() || followsAnother);
+        return isLate && isSlow(records) && (health.hasSavedLately() || followsAnother(records));
+    }
+
+    /** Until T is late, only the tickets keep slow batches apart, and a new keeper knows none of the earlier ones. */
+    private boolean mayFollowAnUnknownOne(long records) {
+        boolean isStill = health.counted.stillMillis() >= tuning.stalledMillis;
+        return isSlow(records) && (health.throughput.mayHoldUnheard() || (isStill && followsAnother(records)));
+    }
+
+    private boolean isSlow(long records) {
+        return records > largePerS(records) * tuning.costlyBacklogMillis / 1_000;
+    }
+
+    private boolean followsAnother(long records) {
+        return peers.missingSites().isEmpty() && health.throughput.held() > records / 2;
     }
 
     private double largePerS(long records) {

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.LongPredicate;
 import java.util.function.LongToDoubleFunction;
 
 /**
@@ -60,6 +61,7 @@ final class CostlyBacklog {
     private final Rule rule;
     private final TokenBucket allowance;
     private final LongToDoubleFunction allowancePerS;
+    private final LongPredicate mustNotBeFirst;
     private final SequencedMap<Long, Ticket> tickets = new LinkedHashMap<>();
     private final Deque<Waiting> queue = new ArrayDeque<>();
     private final Map<Integer, Long> lastSavedBySite = new HashMap<>();
@@ -71,13 +73,18 @@ final class CostlyBacklog {
     private long wayMillis;
     private Relief relief = new Relief(false, 0, false);
 
-    /** @param allowancePerS for a batch of so many steps, the rate at which tickets are issued beyond the limit in an outage */
-    CostlyBacklog(Platform platform, Rule rule, LongToDoubleFunction allowancePerS) {
+    /**
+     * @param allowancePerS for a batch of so many steps, the rate at which tickets are issued beyond the limit in an outage
+     * @param mustNotBeFirst whether an empty backlog is no reason to let such a batch in, since another node may have
+     *     issued a ticket that this one does not know
+     */
+    CostlyBacklog(Platform platform, Rule rule, LongToDoubleFunction allowancePerS, LongPredicate mustNotBeFirst) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
         this.replyMillis = platform.tuning().ingest().replyMillis;
         this.rule = rule;
         this.allowancePerS = allowancePerS;
+        this.mustNotBeFirst = mustNotBeFirst;
         allowance = new TokenBucket(platform.tuning().deadlines().lateMillis, tuning.catchUpMillis);
     }
 
@@ -158,7 +165,7 @@ final class CostlyBacklog {
     }
 
     private boolean hasRoom(long steps) {
-        return backlog == 0
+        return (backlog == 0 && !mustNotBeFirst.test(steps))
                 || backlog + (rule.mayOverdraw ? 1 : steps) <= Math.max(limit, rule.leastSteps)
                 || steps <= relief.freeSteps
                 || (relief.hasAllowance && allowance.hasTokens(scheduler.monotonicMillis()));

@@ -21,12 +21,14 @@ final class Throughput {
 
     private static final class Rate {
         final Deque<Saved> aboveWatermark = new ArrayDeque<>();
+        final LaneReport first;
         LaneReport heard;
         long saved;
         long passed;
         double perS;
 
         Rate(LaneReport first) {
+            this.first = first;
             heard = first;
         }
 
@@ -100,6 +102,11 @@ final class Throughput {
         return lanes.values().stream()
                 .mapToLong(rate -> rate.saved - rate.passed)
                 .sum();
+    }
+
+    /** Whether T may have yet to pass records from before this node's start, which {@link #held} leaves out. */
+    boolean mayHoldUnheard() {
+        return lanes.values().stream().anyMatch(rate -> rate.first.records() > 0 && rate.first.sealed() >= lastEpoch);
     }
 
     double meanPerS() {

@@ -173,6 +173,42 @@ class UnweighedBatchesTest {
         }
     }
 
+    /** T is not yet late when the keeper dies. One such batch leaves it fresh, and two in a row would not. */
+    @ParameterizedTest
+    @CsvSource({"300, false", "3000, false", "300, true"})
+    void aNewKeeperLetsNoSlowBatchInBehindOneThatItDoesNotKnow(int lostAfterMillis, boolean restarts) {
+        try (Cluster pairs = new Cluster(2, Topologies.of(3, 2))) {
+            pairs.world.runFor(20_000);
+            pairs.millisPerBatch = 11_000;
+            Senders senders = new Senders(pairs, 200_000, 1);
+            senders.send("b-1");
+            pairs.world.runFor(lostAfterMillis);
+            assertThat(senders.saved("b-1")).isOne();
+            pairs.world.machine("a-1").losePower();
+            if (restarts) {
+                pairs.world.runFor(2_000);
+                pairs.boot(pairs.world.machine("a-1"));
+            }
+            senders.offer(40, "b-1", 1, "c-1", 1);
+            assertThat(pairs.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
+            assertThat(senders.saved("b-1") + senders.saved("c-1")).isGreaterThan(1);
+        }
+    }
+
+    /** The cluster cannot tell these apart until it has counted the first. */
+    @ParameterizedTest
+    @CsvSource({"1000, 3", "6000, 1"})
+    void anIdleClusterTakesAsManyFullBatchesAtOnceAsLeaveTFresh(int millisPerBatch, int taken) {
+        cluster.world.runFor(20_000);
+        cluster.millisPerBatch = millisPerBatch;
+        Senders senders = new Senders(cluster, Ingest.MAX_RECORDS, 1);
+        cluster.world.machines().forEach(machine -> senders.send(machine.name()));
+        cluster.world.runFor(30_000);
+        assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
+        assertThat(senders.saved("a-1") + senders.saved("b-1") + senders.saved("c-1"))
+                .isEqualTo(taken);
+    }
+
     @Test
     @KnownBug(page = "slow-batch-in-every-lane", failsWith = "the age of T")
     void aSingleBatchThatTakesTooLongLeavesTFresh() {
