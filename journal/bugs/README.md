@@ -218,6 +218,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A node that restarted while a stuck lane held T refused most batches for a minute](restarted-node-starves-its-lanes.md)
 - [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
+- [A new keeper of the tickets let in a second slow batch](new-keeper-admitted-a-second-batch.md)
 - [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md) (**open**)
 - [A costly batch can escape the sample that should refuse it](costly-batch-escapes-the-sample.md) (**open**)
 - [An idle cluster refused large batches that came together](idle-cluster-refused-large-batches.md)

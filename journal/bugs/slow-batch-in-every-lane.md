@@ -23,6 +23,8 @@ Now a large batch always needs a ticket, and all of them together may hold 6 s o
 
 The same real flood then got in one batch at a time, and T was at most about 16 s old instead of 49. That was the time of a single batch.
 
+Before T is late, [a new keeper](new-keeper-admitted-a-second-batch.md) needs a rule of its own.
+
 A lane that is refusing now judges an unread batch by its announced size. It used to read every large batch before it found that it had no turn.
 
 **What was tried.** During a fault, T says nothing about a batch's cost.
@@ -37,7 +39,7 @@ A lane that is refusing now judges an unread batch by its announced size. It use
 | Hold until an outage is known, whatever the size | An idle cluster refused 25 of 80 batches of 20,000 records as a site was cut off. It refused 3 if the smaller tickets lapsed after 3 s, and a refusal did not count as overload |
 
 **Still open.** A single batch that takes about 15 s to count makes T stale by itself, as do smaller ones of up to 10,000 records if one for each lane takes that long.
-A keeper that takes over in the first 7.5 s of a slow batch lets in a second one. A lane could refuse a large batch until smaller ones have shown the speed, but a producer that has only large ones would then never get in. A 413 for batches like one that has already taken too long was not built either: a pause of the machines would look the same, and a 413 is final. Send batches that the cluster counts within a second or so.
+A lane could refuse a large batch until smaller ones have shown the speed, but a producer that has only large ones would then never get in. A 413 for batches like one that has already taken too long was not built either: a pause of the machines would look the same, and a 413 is final. Send batches that the cluster counts within a second or so.
 
 **Test.** `UnweighedBatchesTest`, `UnpacedWorkTest.itStaysFreshIfTheFloodOfLargeBatchesGoesOn`, which must pass with each of twelve seeds, `aLargeBatchThatTPassesEarlyIsNotTakenForCheap`, and `AdmissionTest.inAFloodOfLargeBatchesEveryLaneRefusesThemUnread`. `UnweighedBatchesTest.aSingleBatchThatTakesTooLongLeavesTFresh` is expected to fail.
 

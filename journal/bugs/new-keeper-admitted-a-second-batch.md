@@ -1,0 +1,15 @@
+# A new keeper of the tickets let in a second slow batch
+
+A batch that took 11 s to count had just been acknowledged when the node that keeps [the tickets](slow-batch-in-every-lane.md) died. A second such batch got in at once, and T became 22 s old.
+
+**Found by** reading, and then shown on the simulated runtime. It was not staged on real processes.
+
+**Cause.** Tickets are only in their keeper's memory, and an empty backlog takes a batch of any size. The rule that looks at the lanes instead applies only once T is 7.5 s old.
+
+**Fix.** An empty backlog no longer admits a slow batch while counting has stood still for 1 s and the lanes hold over half as many records as it has. A keeper that has just started cannot know what they hold, so it waits until T has passed their first reports.
+
+A first version ended these waits once T was late, since the older rule then takes over. But a batch that was already waiting at the keeper had passed that rule, and got in at just that moment.
+
+**Cost.** Under load, a slow batch can be refused in the first 7.5 s of any node's failover, where one used to get in. Until a speed has been shown, every batch of over 100,000 records is taken for slow.
+
+**Test.** `UnweighedBatchesTest.aNewKeeperLetsNoSlowBatchInBehindOneThatItDoesNotKnow`, with a keeper that stays away and one that restarts. It fails without the fix.
