@@ -21,8 +21,8 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps malformed messages, with headers that say where each came from and what is wrong with it. One that is too large
- * for the topic is kept in pieces.
+ * Keeps malformed messages and those that could undo an erasure, with headers that say where each came from and what is
+ * wrong with it. One that is too large for the topic is kept in pieces.
  */
 final class DeadLetters implements AutoCloseable {
     interface Sent {

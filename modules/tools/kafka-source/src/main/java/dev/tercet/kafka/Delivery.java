@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** The messages of one slice or one bundle, on their way to Tercet and the dead-letter topic in a thread of their own. */
 final class Delivery {
     private static final int BATCH_RECORDS = 100_000;
+    private static final String ERASED =
+            "a number in it has been erased, and the message may have been saved before that";
 
     /** @param reasons how many dead letters had each */
     record Totals(long records, Map<String, Long> reasons, Destination.Saved saved) {}
@@ -69,8 +70,8 @@ final class Delivery {
         List<Destination.Share> shares = new ArrayList<>();
         long records = 0;
         // One such slice can make its whole bundle go under other names.
-        boolean mayBeRestamped = cuts.stream().anyMatch(cut -> cut.mayBeRestampedAt(destination.now()));
-        Map<Long, Long> erased = mayBeRestamped ? erasedNumbers() : Map.of();
+        boolean mayBeRenamed = cuts.stream().anyMatch(cut -> cut.mayBeRenamedAt(destination.now()));
+        Map<Long, Long> erased = erasedNumbers(mayBeRenamed);
         for (Partition.Cut cut : cuts) {
             boolean isNew = !cut.slice().wasAcknowledged();
             if (!isNew && cut.slice().isReadDifferently()) {
@@ -81,7 +82,11 @@ final class Delivery {
             SortedMap<Long, Edges> byMinute = new TreeMap<>();
             for (Message message : cut.messages()) {
                 if (message instanceof Message.Good good) {
-                    Edges parsed = good.recordsLeftBy(erased, cut.lead());
+                    Edges parsed = good.recordsLeftBy(erased, cut.mayBeSavedSince(good, mayBeRenamed));
+                    if (parsed.size() < good.records().size()) {
+                        rejected.add(deadLetters.send(good.original(), ERASED));
+                        reasons.merge(ERASED, 1L, Long::sum);
+                    }
                     byMinute.computeIfAbsent(good.batchTimeIn(cut.slice()), _ -> new Edges(0))
                             .addAll(parsed);
                     records += isNew ? parsed.size() : 0;
@@ -110,11 +115,14 @@ final class Delivery {
         return new Totals(records, reasons, saved);
     }
 
-    private Map<Long, Long> erasedNumbers() {
-        OptionalLong since = cuts.stream()
-                .flatMapToLong(cut -> cut.messages().stream().mapToLong(cut.lead()::writtenAt))
-                .min();
-        return since.isEmpty() ? Map.of() : destination.erasedAmong(this::numbers, since.getAsLong());
+    private Map<Long, Long> erasedNumbers(boolean mayBeRenamed) {
+        long since = cuts.stream()
+                .flatMapToLong(cut -> cut.messages().stream()
+                        .filter(Message.Good.class::isInstance)
+                        .mapToLong(message -> cut.mayBeSavedSince(message, mayBeRenamed)))
+                .min()
+                .orElse(Long.MAX_VALUE);
+        return since == Long.MAX_VALUE ? Map.of() : destination.erasedAmong(this::numbers, since);
     }
 
     private List<Long> numbers() {

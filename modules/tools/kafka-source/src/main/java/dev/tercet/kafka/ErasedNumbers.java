@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the cluster's list of erasures about the numbers in messages that are sent again. Any thread may ask. */
+/** Asks the cluster's list of erasures about the numbers in messages that may have been saved before. Any thread may ask. */
 final class ErasedNumbers {
     private static final int REQUESTS_AT_ONCE = 4;
 
@@ -58,9 +58,10 @@ final class ErasedNumbers {
                     ? e
                     : new TercetException(
                             ErrorCode.FORBIDDEN,
-                            "some messages must be sent again with a new stamp, and numbers have been erased since they"
-                                    + " were written. Run the source with an operator's token until it has caught up, so"
-                                    + " that it can leave those numbers out. Nothing is lost meanwhile");
+                            "numbers have been erased, and some messages may have been saved before that, as when a"
+                                    + " group is new or its offsets were reset. Run the source with an operator's token"
+                                    + " until it has caught up, so that it can set those numbers' calls aside in the"
+                                    + " dead letters. Nothing is lost meanwhile");
         }
     }
 

@@ -32,39 +32,37 @@ import org.slf4j.LoggerFactory;
  * cluster's name. A group that two clusters share would give each of them only a part of the topic.
  *
  * <p>An offset's metadata also lists the {@link Slice}s after it that may have been sent:
- * {@code [sending SLICES; to SITE; ][repeats before OFFSET; ][ahead MILLIS since STAMP; ]MARK}.
+ * {@code [sending SLICES; to SITE; ][repeats before OFFSET since STAMP; ]MARK}.
  */
 final class GroupOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
     private static final String MARK = "tercet cluster ";
-    private static final Pattern METADATA = Pattern.compile(
-            "(?:sending (?<slices>[^;]+); )?(?:to (?<site>[^;]+); )?(?:repeats before (?<repeats>\\d+); )?"
-                    + "(?:ahead (?<lead>\\d+) since (?<since>\\d+); )?(?<mark>" + MARK + ".*)");
+    private static final Pattern METADATA = Pattern.compile("(?:sending (?<slices>[^;]+); )?(?:to (?<site>[^;]+); )?"
+            + "(?:repeats before (?<before>\\d+) since (?<since>\\d+); )?(?<mark>" + MARK + ".*)");
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
     private static final Duration CHECK_EVERY = Duration.ofSeconds(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    /**
-     * Everything before the offset is confirmed, and the slices follow it.
-     *
-     * @param repeatsBefore messages before this offset may have been saved under names that the site will not recognise
-     * @param lead that of the timestamps of all messages after the offset that may have been saved
-     */
-    record Position(OffsetAndMetadata next, List<Slice> slices, long repeatsBefore, ClockLead lead) {
-        /** Only for a position that was read from the brokers. */
-        boolean wasSetByHand() {
-            return !next.metadata().contains(MARK);
+    /** Everything before the offset is confirmed, and the slices follow it. */
+    record Position(OffsetAndMetadata next, List<Slice> slices, Repeats repeats) {
+        /** The offset after the last message that may have been sent. */
+        long end() {
+            return slices.isEmpty() ? next.offset() : slices.getLast().end();
         }
     }
 
+    /** @param position nothing if the group has no offset in the partition */
+    record Past(Optional<Position> position, Repeats repeats) {}
+
     private final Consumer<?, ?> consumer;
     private final TopicIds topics;
+    private final LostPlaces lostPlaces;
     private final String mark;
     private final String site;
     private final boolean mayBeginLate;
     private final LongSupplier nanos;
     private final long startNanos;
-    private boolean needsClaim;
+    private Set<TopicPartition> unclaimed = Set.of();
     private boolean isCommitting;
     private long nextCommitNanos;
     private long nextCheckNanos;
@@ -80,6 +78,7 @@ final class GroupOffsets {
         this.mayBeginLate = mayBeginLate;
         this.consumer = consumer;
         this.topics = topics;
+        this.lostPlaces = new LostPlaces(consumer, TIMEOUT);
         this.mark = MARK + cluster;
         this.site = site;
         this.nanos = nanos;
@@ -105,11 +104,14 @@ final class GroupOffsets {
             return false;
         }
         try {
-            Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(allPartitions(), TIMEOUT);
+            Set<TopicPartition> all = allPartitions();
+            Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(all, TIMEOUT);
             offsets.forEach(this::requireOurs);
-            boolean isClaimed = offsets.values().stream()
-                    .anyMatch(offset -> offset != null && offset.metadata().endsWith(mark));
-            needsClaim = !isClaimed && nanos.getAsLong() - startNanos >= CHECK_EVERY.toNanos();
+            Set<TopicPartition> unmarked = all.stream()
+                    .filter(partition -> !isMarked(offsets.get(partition)))
+                    .collect(Collectors.toSet());
+            lostPlaces.begin(unmarked);
+            unclaimed = nanos.getAsLong() - startNanos >= CHECK_EVERY.toNanos() ? unmarked : Set.of();
         } catch (KafkaException e) {
             throwUnlessPassing(e);
             return false;
@@ -119,22 +121,30 @@ final class GroupOffsets {
     }
 
     /**
-     * Gives one offset the cluster's name if none has it, so that another cluster's source is refused before it takes a
-     * share of the first messages. Only while no message has been read.
+     * Gives the offsets of quiet partitions the cluster's name. Another cluster's source is then refused before it takes a
+     * share of their first messages, and the next source does not take those for repeats.
+     *
+     * @param busy the partitions from which something has been read
      */
-    void claimWhileIdle() {
-        if (!needsClaim || !canCommit() || consumer.assignment().isEmpty()) {
+    void claimAllBut(Set<TopicPartition> busy) {
+        if (unclaimed.isEmpty() || !canCommit()) {
             return;
         }
-        needsClaim = false;
-        TopicPartition any = consumer.assignment().iterator().next();
-        if (consumer.currentLag(any).orElse(1) > 0) {
-            // The name would hide that the offset before these messages was set by hand.
-            return;
-        }
+        Map<TopicPartition, Long> quiet = consumer.assignment().stream()
+                .filter(partition -> unclaimed.contains(partition) && !busy.contains(partition))
+                .collect(Collectors.toMap(partition -> partition, _ -> -1L));
+        unclaimed = Set.of();
         try {
-            var unmoved = new OffsetAndMetadata(consumer.position(any, TIMEOUT));
-            commit(Map.of(any, new Position(unmoved, List.of(), 0, ClockLead.NONE)), () -> {});
+            Map<TopicPartition, Position> unmoved = new HashMap<>();
+            lostPlaces
+                    .among(quiet)
+                    .forEach((partition, repeats) -> unmoved.put(
+                            partition,
+                            new Position(
+                                    new OffsetAndMetadata(consumer.position(partition, TIMEOUT)), List.of(), repeats)));
+            if (!unmoved.isEmpty()) {
+                commit(unmoved, () -> {});
+            }
         } catch (InvalidOffsetException e) {
             // The next poll deals with it.
         } catch (KafkaException e) {
@@ -142,39 +152,54 @@ final class GroupOffsets {
         }
     }
 
-    /** What each partition's last consumer may have sent. It is empty while the brokers cannot say. */
-    Map<TopicPartition, Optional<Position>> positionsOf(Set<TopicPartition> partitions) {
-        Map<TopicPartition, OffsetAndMetadata> offsets;
+    /** What each partition's earlier consumers may have sent. It is empty while the brokers cannot say. */
+    Map<TopicPartition, Past> pastOf(Set<TopicPartition> partitions) {
         try {
-            offsets = consumer.committed(partitions, TIMEOUT);
+            Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(partitions, TIMEOUT);
+            Map<TopicPartition, Long> ends = new HashMap<>();
+            for (TopicPartition partition : partitions) {
+                OffsetAndMetadata offset = offsets.get(partition);
+                requireOurs(partition, offset);
+                ends.put(
+                        partition,
+                        offset != null && isMarked(offset) ? positionAt(offset).end() : -1);
+            }
+            Map<TopicPartition, Past> past = new HashMap<>();
+            lostPlaces.among(ends).forEach((partition, repeats) -> {
+                Optional<Position> position =
+                        Optional.ofNullable(offsets.get(partition)).map(this::positionAt);
+                past.put(
+                        partition,
+                        new Past(
+                                position,
+                                repeats.and(position.map(Position::repeats).orElse(Repeats.NONE))));
+            });
+            return past;
         } catch (KafkaException e) {
             throwUnlessPassing(e);
             return Map.of();
         }
-        Map<TopicPartition, Optional<Position>> positions = new HashMap<>();
-        for (TopicPartition partition : partitions) {
-            OffsetAndMetadata offset = offsets.get(partition);
-            requireOurs(partition, offset);
-            positions.put(partition, Optional.ofNullable(offset).map(this::positionAt));
-        }
-        return positions;
+    }
+
+    /** An offset without the cluster's name was set by hand. */
+    private static boolean isMarked(@Nullable OffsetAndMetadata offset) {
+        return offset != null && METADATA.matcher(offset.metadata()).matches();
     }
 
     private Position positionAt(OffsetAndMetadata offset) {
         Matcher metadata = METADATA.matcher(offset.metadata());
         if (!metadata.matches()) {
-            return new Position(offset, List.of(), 0, ClockLead.NONE);
+            return new Position(offset, List.of(), Repeats.NONE);
         }
         List<Slice> slices = metadata.group("slices") == null ? List.of() : Slice.decode(metadata.group("slices"));
-        long repeatsBefore = metadata.group("repeats") == null ? 0 : Long.parseLong(metadata.group("repeats"));
+        Repeats repeats = metadata.group("before") == null
+                ? Repeats.NONE
+                : new Repeats(Long.parseLong(metadata.group("before")), Long.parseLong(metadata.group("since")));
         if (metadata.group("site") != null && !metadata.group("site").equals(site)) {
             // Only the site that saved a batch knows its name.
-            repeatsBefore = Math.max(repeatsBefore, slices.getLast().end());
+            repeats = repeats.and(Repeats.of(slices));
         }
-        ClockLead lead = metadata.group("lead") == null
-                ? ClockLead.NONE
-                : new ClockLead(Long.parseLong(metadata.group("lead")), Long.parseLong(metadata.group("since")));
-        return new Position(offset, slices, repeatsBefore, lead);
+        return new Position(offset, slices, repeats);
     }
 
     long nowNanos() {
@@ -266,21 +291,20 @@ final class GroupOffsets {
         positions.forEach((partition, position) -> {
             String sending =
                     position.slices.isEmpty() ? "" : "sending " + Slice.encode(position.slices) + "; to " + site + "; ";
-            String repeats = position.repeatsBefore > position.next.offset()
-                    ? "repeats before " + position.repeatsBefore + "; "
-                    : "";
-            String ahead = position.lead.equals(ClockLead.NONE)
+            Repeats left = position.repeats.from(position.next.offset());
+            String repeats = left.equals(Repeats.NONE)
                     ? ""
-                    : "ahead " + position.lead.millis() + " since " + position.lead.since() + "; ";
+                    : "repeats before " + left.before() + " since " + left.since() + "; ";
             marked.put(
                     partition,
                     new OffsetAndMetadata(
-                            position.next.offset(), position.next.leaderEpoch(), sending + repeats + ahead + mark));
+                            position.next.offset(), position.next.leaderEpoch(), sending + repeats + mark));
         });
         isCommitting = true;
         consumer.commitAsync(marked, (_, failure) -> {
             isCommitting = false;
             if (failure == null) {
+                positions.forEach(lostPlaces::committed);
                 onSuccess.run();
             } else {
                 tryAgainLater(failure.toString());

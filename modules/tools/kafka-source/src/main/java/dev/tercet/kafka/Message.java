@@ -30,15 +30,15 @@ sealed interface Message {
         }
 
         /**
-         * Its records, but for those of a number that was erased after the message was written.
+         * Its records, but for those of a number that has been erased since the given stamp.
          *
          * @param erased when each number was last erased
          */
-        Edges recordsLeftBy(Map<Long, Long> erased, ClockLead lead) {
+        Edges recordsLeftBy(Map<Long, Long> erased, long since) {
             if (erased.isEmpty()) {
                 return records;
             }
-            LongPredicate stays = number -> erased.getOrDefault(number, Long.MIN_VALUE) < lead.writtenAt(this);
+            LongPredicate stays = number -> erased.getOrDefault(number, Long.MIN_VALUE) < since;
             Edges left = new Edges(records.size());
             for (int i = 0; i < records.size(); i++) {
                 if (stays.test(records.first(i)) && stays.test(records.second(i))) {

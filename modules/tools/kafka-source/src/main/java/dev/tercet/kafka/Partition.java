@@ -6,14 +6,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -38,21 +35,18 @@ final class Partition {
     /** A new leader may show less of its log for a moment than the old one did. */
     private static final Duration SHORT_FOR = Duration.ofSeconds(5);
 
-    /**
-     * @param next the offset to commit once it is confirmed
-     * @param mayBeRenamed whether these messages may have been saved under a name that the site will not recognise
-     * @param lead that of the messages' timestamps, here or when an earlier consumer read them
-     */
-    record Cut(
-            Partition partition,
-            Slice slice,
-            List<Message> messages,
-            OffsetAndMetadata next,
-            boolean mayBeRenamed,
-            ClockLead lead) {
-        /** Whether the site may have saved these messages, and yet take them for new. */
-        boolean mayBeRestampedAt(long now) {
-            return mayBeRenamed || (slice.mayBeForgottenAt(now) && !slice.wasAcknowledged());
+    /** @param next the offset to commit once it is confirmed */
+    record Cut(Partition partition, Slice slice, List<Message> messages, OffsetAndMetadata next, Repeats repeats) {
+        /** Whether the site may have saved this slice, and yet not know it again. */
+        boolean mayBeRenamedAt(long now) {
+            return slice.isReadDifferently() || (slice.mayBeForgottenAt(now) && !slice.wasAcknowledged());
+        }
+
+        /** The erasures from this stamp on would be undone if the message were saved again. */
+        long mayBeSavedSince(Message message, boolean mayBeRenamed) {
+            return Math.min(
+                    repeats.from(message.original().offset()).since(),
+                    mayBeRenamed ? slice.earliestStamp() : Long.MAX_VALUE);
         }
     }
 
@@ -70,16 +64,8 @@ final class Partition {
     /** Inherited slices whose messages have been read again, and are the same. They come before the others. */
     private final Deque<Slice> replays = new ArrayDeque<>();
 
-    /** See {@link GroupOffsets.Position}. */
-    private long repeatsBefore;
-
-    private ClockLead inheritedLead = ClockLead.NONE;
-
-    /** By the offset before which their messages lie. Each is kept until that offset is confirmed. */
-    private final NavigableMap<Long, ClockLead> leads = new TreeMap<>();
-
+    private Repeats repeats = Repeats.NONE;
     private final Supplier<OptionalLong> lag;
-    private final LongSupplier clusterMillis;
 
     /** Since when the log has been seen to end among the next inherited slices. */
     private @Nullable Long shortSinceNanos;
@@ -95,8 +81,7 @@ final class Partition {
     private boolean holdsBadEnd;
 
     /** @param lag how far its log goes beyond what has been read, if that is known */
-    Partition(TopicPartition name, long firstOffset, Supplier<OptionalLong> lag, LongSupplier clusterMillis) {
-        this.clusterMillis = clusterMillis;
+    Partition(TopicPartition name, long firstOffset, Supplier<OptionalLong> lag) {
         this.lag = lag;
         this.name = name;
         confirmed = new OffsetAndMetadata(firstOffset);
@@ -125,17 +110,11 @@ final class Partition {
         return inherited != null;
     }
 
-    /**
-     * @param committed nothing if the group has no offset here
-     */
-    void inherit(Optional<GroupOffsets.Position> committed) {
+    void inherit(GroupOffsets.Past past) {
+        Optional<GroupOffsets.Position> committed = past.position();
         inherited =
                 new ArrayDeque<>(committed.map(GroupOffsets.Position::slices).orElse(List.of()));
-        repeatsBefore = committed.map(GroupOffsets.Position::repeatsBefore).orElse(0L);
-        if (committed.filter(GroupOffsets.Position::wasSetByHand).isPresent()) {
-            repeatsBefore = Math.max(repeatsBefore, read.offset() + lag.get().orElse(0));
-        }
-        inheritedLead = committed.map(GroupOffsets.Position::lead).orElse(ClockLead.NONE);
+        repeats = past.repeats();
         inherited.removeIf(slice -> slice.end() <= confirmed.offset());
         confirmed = committed
                 .map(GroupOffsets.Position::next)
@@ -176,7 +155,7 @@ final class Partition {
         if (expected == null || expected.hasMessagesOf(found)) {
             if (expected == null) {
                 // An earlier release may have read these messages differently, or cut other batches from them.
-                repeatsBefore = Math.max(repeatsBefore, slices.getLast().end());
+                repeats = repeats.and(Repeats.of(slices));
             } else if (!expected.equals(found)) {
                 same.replaceAll(slice ->
                         slice.holding(Objects.requireNonNull(slice.content()).withoutReading()));
@@ -207,13 +186,13 @@ final class Partition {
     private void disown(Deque<Slice> slices) {
         LOG.warn(
                 "From offset {} on, {} no longer holds the messages that were sent from it, as after a broker's loss of"
-                        + " data, a compaction or a move to a mirror. What it holds now is sent as new, without"
-                        + " the earlier calls of numbers that have been erased",
+                        + " data, a compaction or a move to a mirror. What it holds now is sent as new, but"
+                        + " the calls of numbers that have been erased go to the dead letters",
                 afterLastCut.offset(),
                 name);
         // A mirror may have them anywhere in its log.
-        repeatsBefore = Math.max(
-                repeatsBefore, read.offset() + lag.get().orElse(slices.getLast().end()));
+        repeats = repeats.and(Repeats.atAnyTime(
+                read.offset() + lag.get().orElse(slices.getLast().end())));
         slices.clear();
     }
 
@@ -275,18 +254,14 @@ final class Partition {
     /** Only if it has a {@link #nextReplay}. */
     Cut cutReplay() {
         Slice slice = replays.removeFirst();
-        return cut(slice, takeBefore(slice.end(), waiting), inheritedLead);
+        return cut(slice, takeBefore(slice.end(), waiting));
     }
 
     /** @param newSlice makes a slice with the given end */
     Cut cutNew(LongFunction<Slice> newSlice) {
         long end = endOfNewSlice();
         List<Message> messages = takeBefore(end, waiting);
-        return cut(newSlice.apply(end).holding(Content.of(messages)), messages, leadOfUncutRepeats());
-    }
-
-    private ClockLead leadOfUncutRepeats() {
-        return hasReplayedAll() && afterLastCut.offset() >= repeatsBefore ? ClockLead.NONE : inheritedLead;
+        return cut(newSlice.apply(end).holding(Content.of(messages)), messages);
     }
 
     private static List<Message> takeBefore(long end, Deque<Message> messages) {
@@ -297,11 +272,8 @@ final class Partition {
         return taken;
     }
 
-    private Cut cut(Slice slice, List<Message> messages, ClockLead earlierLead) {
+    private Cut cut(Slice slice, List<Message> messages) {
         waitingBytes -= messages.stream().mapToLong(Partition::bytesOf).sum();
-        boolean mayBeRenamed = afterLastCut.offset() < repeatsBefore || slice.isReadDifferently();
-        ClockLead lead = earlierLead.and(ClockLead.of(messages, clusterMillis.getAsLong()));
-        leads.merge(slice.end(), lead, ClockLead::and);
         inFlight.add(slice);
         cutThrough = slice.end();
         if (slice.end() == read.offset()) {
@@ -309,7 +281,7 @@ final class Partition {
         } else if (!messages.isEmpty()) {
             afterLastCut = after(messages.getLast().original());
         }
-        return new Cut(this, slice, messages, afterLastCut, mayBeRenamed, lead);
+        return new Cut(this, slice, messages, afterLastCut, repeats);
     }
 
     static OffsetAndMetadata after(ConsumerRecord<?, ?> message) {
@@ -346,7 +318,7 @@ final class Partition {
         while (!unconfirmed.isEmpty() && Delivery.hasSucceeded(unconfirmed.getFirst().confirmed)) {
             confirmed = unconfirmed.removeFirst().next;
         }
-        leads.headMap(confirmed.offset(), true).clear();
+        repeats = repeats.from(confirmed.offset());
         return unconfirmed.size() < before;
     }
 
@@ -361,8 +333,7 @@ final class Partition {
         slices.addAll(inFlight);
         slices.addAll(replays);
         slices.addAll(Objects.requireNonNull(inherited));
-        ClockLead lead = leads.values().stream().reduce(leadOfUncutRepeats(), ClockLead::and);
-        return new GroupOffsets.Position(confirmed, slices, repeatsBefore, lead);
+        return new GroupOffsets.Position(confirmed, slices, repeats);
     }
 
     private static long bytesOf(Message message) {

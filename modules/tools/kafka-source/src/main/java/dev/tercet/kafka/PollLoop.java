@@ -116,11 +116,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             acknowledge();
             if (!isFinishing) {
                 cutSlices();
+                group.claimAllBut(partitions.keySet());
             }
             commit();
-            if (partitions.isEmpty() && !isFinishing) {
-                group.claimWhileIdle();
-            }
         }
         applyBackpressure();
         long rejected = reasons.values().stream().mapToLong(Long::longValue).sum();
@@ -201,8 +199,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             long first =
                     messages.isEmpty() ? next.offset() : messages.getFirst().offset();
             partitions
-                    .computeIfAbsent(
-                            name, _ -> new Partition(name, first, () -> consumer.currentLag(name), destination::now))
+                    .computeIfAbsent(name, _ -> new Partition(name, first, () -> consumer.currentLag(name)))
                     .add(reader.read(messages), next);
         });
     }
@@ -230,14 +227,13 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
                 .filter(partition -> !partition.knowsItsPast())
                 .map(partition -> partition.name)
                 .collect(Collectors.toSet());
-        Map<TopicPartition, Optional<GroupOffsets.Position>> past =
-                unknown.isEmpty() ? Map.of() : group.positionsOf(unknown);
+        Map<TopicPartition, GroupOffsets.Past> past = unknown.isEmpty() ? Map.of() : group.pastOf(unknown);
         if (past.size() < unknown.size()) {
             waitsForBrokers = true;
             return;
         }
         past.forEach(
-                (name, position) -> Objects.requireNonNull(partitions.get(name)).inherit(position));
+                (name, itsPast) -> Objects.requireNonNull(partitions.get(name)).inherit(itsPast));
         for (Partition partition : partitions.values()) {
             if (partition.nextReplay().filter(Slice::isReadAsBefore).isPresent()) {
                 reader.inheritTrust(partition.name.topic());

@@ -82,6 +82,11 @@ record Slice(
         return now - cutMillis > TercetClient.REMEMBERED.toMillis();
     }
 
+    /** None of its batches has an earlier stamp. */
+    long earliestStamp() {
+        return Math.max(cutMillis - SAME_TIME_MILLIS, 0);
+    }
+
     boolean wasAcknowledged() {
         return savedBy > 0;
     }

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -90,10 +91,19 @@ class PollLoopTest {
                     }
                     return super.committed(partitions, timeout);
                 }
+
+                @Override
+                public synchronized Map<TopicPartition, Long> endOffsets(
+                        Collection<TopicPartition> partitions, Duration timeout) {
+                    return partitions.stream().collect(Collectors.toMap(one -> one, _ -> backlog));
+                }
             };
     private LongSupplier nanos = System::nanoTime;
     private volatile LongSupplier clusterMillis = System::currentTimeMillis;
     private long timestamp = ConsumerRecord.NO_TIMESTAMP;
+    /** Where each partition ends when a source asks. */
+    private long backlog;
+
     private boolean commitsFail;
     private KafkaException fetchFailure;
     private Optional<Uuid> topicId = Optional.of(new Uuid(1, 1));
@@ -110,6 +120,7 @@ class PollLoopTest {
 
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final List<String> saved = new CopyOnWriteArrayList<>();
+    private final List<String> letters = new CopyOnWriteArrayList<>();
     private final List<String> bundles = new CopyOnWriteArrayList<>();
     private final List<Slice> sent = new CopyOnWriteArrayList<>();
     private volatile CompletableFuture<Void> confirmed = CompletableFuture.completedFuture(null);
@@ -253,12 +264,14 @@ class PollLoopTest {
     }
 
     @Test
-    void anOffsetThatWasSetByHandGetsNoNameBeforeItsBacklogIsRead() {
-        consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(0)));
-        consumer.updateEndOffsets(Map.of(CALLS, 2L));
+    void anOffsetThatWasSetByHandAndNamedBeforeItsBacklogIsReadUndoesNoErasure() throws InterruptedException {
+        eraseAndGoBackTo(new OffsetAndMetadata(0));
+        loop.step();
         nanos = () -> System.nanoTime() + Duration.ofSeconds(10).toNanos();
         loop.step();
-        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS).metadata()).isEmpty();
+        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS).metadata()).endsWith("production");
+        loop = loop("production");
+        replaySetsTheErasedNumberAside();
     }
 
     @Test
@@ -508,6 +521,7 @@ class PollLoopTest {
     @Test
     void whatACompactionHasLeftBringsNoErasedNumberBackEvenAfterASecondCrash() throws InterruptedException {
         clusterMillis = () -> STAMP + 1;
+        deadTopic = this::keep;
         crashAfterSending("1,2", "8,9", "3,4", "5,6");
         erased.put(5L, STAMP);
         consumer.updateEndOffsets(Map.of(CALLS, 5L));
@@ -519,27 +533,17 @@ class PollLoopTest {
 
         poll("1,2");
         nextOffset = 2;
-        poll("3,4", "5,6");
-        byte[] later = "5,7".getBytes(StandardCharsets.UTF_8);
-        consumer.addRecord(new ConsumerRecord<>(
-                "calls",
-                0,
-                4,
-                STAMP + 1,
-                TimestampType.CREATE_TIME,
-                0,
-                3,
-                null,
-                later,
-                new RecordHeaders(),
-                Optional.empty()));
-        stepUntil(_ -> committed() == 5);
-        assertThat(saved).containsExactly("5,7");
+        poll("3,4", "5,6", "5,7", "5,8");
+        stepUntil(_ -> committed() == 6);
+        assertThat(saved).as("written since the compaction was noticed").containsExactly("5,8");
+        assertThat(letters).containsExactlyInAnyOrder("5,6", "5,7");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"read differently", "forgotten", "at another site"})
     void norDoesASliceThatWasInFlightAndIsNow(String fate) throws InterruptedException {
+        clusterMillis = () -> STAMP;
+        deadTopic = this::keep;
         crashAfterSending("1,2\n5,6");
         String inFlight =
                 consumer.committed(Set.of(CALLS)).get(CALLS).metadata().replace(",=" + STAMP, "");
@@ -557,12 +561,27 @@ class PollLoopTest {
         poll("1,2\n5,6");
         stepUntil(_ -> committed() == 1);
         assertThat(saved).containsExactly("1,2");
+        assertThat(letters).containsExactly("1,2\n5,6");
+    }
+
+    @Test
+    void anErasureFromBeforeASliceWasFirstSentKeepsNothingOutAtAnotherSite() throws InterruptedException {
+        clusterMillis = () -> STAMP;
+        erased.put(6L, STAMP - 120_000);
+        crashAfterSending("5,6");
+        receipts.clear();
+        site = "lima";
+        loop = loop("production");
+        poll("5,6");
+        stepUntil(_ -> committed() == 1);
+        assertThat(saved).containsExactly("5,6", "5,6");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"at another site", "compacted"})
-    void norDoesOneWhoseProducersClockIsAhead(String fate) throws InterruptedException {
+    void aProducersFastClockUndoesNoErasure(String fate) throws InterruptedException {
         long lead = 120_000;
+        deadTopic = this::keep;
         clusterMillis = () -> STAMP;
         timestamp = STAMP + lead;
         confirmed = new CompletableFuture<>();
@@ -575,7 +594,7 @@ class PollLoopTest {
 
         clusterMillis = () -> STAMP + 3_000;
         if (fate.equals("compacted")) {
-            consumer.updateEndOffsets(Map.of(CALLS, 3L));
+            consumer.updateEndOffsets(Map.of(CALLS, 2L));
             nextOffset = 1;
             poll("1,2\n5,6");
         } else {
@@ -590,37 +609,121 @@ class PollLoopTest {
         assertThat(consumer.committed(Set.of(CALLS)).get(CALLS).metadata()).isEqualTo("tercet cluster production");
     }
 
-    @Test
-    void anOffsetThatWasResetByHandUndoesNoErasure() throws InterruptedException {
-        eraseAndGoBackTo(new OffsetAndMetadata(0));
-    }
-
-    @Test
-    @KnownBug(page = "offsets-that-went-back-undid-an-erasure", failsWith = "what was saved again")
-    void evenIfTheProducersClockIsAhead() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(longs = {-120_000, 120_000})
+    void anOffsetThatWasResetByHandUndoesNoErasureWhateverTheProducersClock(long error) throws InterruptedException {
         clusterMillis = () -> erased.isEmpty() ? STAMP - 1_000 : STAMP + 1_000;
-        timestamp = STAMP + 120_000;
+        timestamp = STAMP + error;
         eraseAndGoBackTo(new OffsetAndMetadata(0));
+        replaySetsTheErasedNumberAside();
+    }
+
+    @Test
+    void norDoesANewGroup() throws InterruptedException {
+        deadTopic = this::keep;
+        erased.put(6L, STAMP);
+        backlog = 2;
+        loop = loop("production");
+        replaySetsTheErasedNumberAside();
+    }
+
+    @Test
+    void norDoCommitsThatTheBrokersLoseWhileTheSourceRuns() throws InterruptedException {
+        PollLoop running = loop;
+        eraseAndGoBackTo(new OffsetAndMetadata(0, "tercet cluster production"));
+        loop = running;
+        loop.onPartitionsRevoked(List.of(CALLS));
+        replaySetsTheErasedNumberAside();
     }
 
     @Test
     @KnownBug(page = "offsets-that-went-back-undid-an-erasure", failsWith = "what was saved again")
-    void norDoCommitsThatTheBrokersHaveLost() throws InterruptedException {
+    void norDoThoseThatTheyLoseWhileItIsDown() throws InterruptedException {
         eraseAndGoBackTo(new OffsetAndMetadata(0, "tercet cluster production"));
+        replaySetsTheErasedNumberAside();
+    }
+
+    @Test
+    void aResetLosesNoCallThatWasMadeAfterAnErasureAndHasASlowTimestamp() throws InterruptedException {
+        timestamp = STAMP - 120_000;
+        eraseAndGoBackTo(new OffsetAndMetadata(0));
+        backlog = 3;
+        poll("1,2", "5,6", "6,7", "6,8");
+        stepUntil(_ -> committed() == 4);
+        assertThat(letters).as("from the backlog").containsExactly("5,6", "6,7");
+        assertThat(saved).containsExactly("1,2", "6,8");
+        assertThat(consumer.committed(Set.of(CALLS)).get(CALLS).metadata()).isEqualTo("tercet cluster production");
+    }
+
+    @Test
+    void aPlainRestartSavesSuchACall() throws InterruptedException {
+        poll("5,6");
+        stepUntil(_ -> committed() == 1);
+        restartAndSaveASlowCallOfAnErasedNumber();
+    }
+
+    @Test
+    void evenInAPartitionThatHadNoMessageBefore() throws InterruptedException {
+        TopicPartition busy = new TopicPartition("calls", 1);
+        consumer.assign(List.of(CALLS, busy));
+        consumer.seek(busy, 0);
+        addMessage(busy);
+        stepUntil(progress -> progress.records() == 1);
+        nanos = () -> System.nanoTime() + Duration.ofSeconds(10).toNanos();
+        loop.step();
+        restartAndSaveASlowCallOfAnErasedNumber();
+    }
+
+    @Test
+    void aPartitionThatIsAddedHoldsNoRepeats() throws InterruptedException {
+        erased.put(3L, STAMP);
+        backlog = 1;
+        TopicPartition added = new TopicPartition("calls", 1);
+        consumer.assign(List.of(CALLS, added));
+        consumer.seek(added, 0);
+        loop.onPartitionsAssigned(List.of(added));
+        addMessage(added);
+        stepUntil(_ -> saved.contains("1,3"));
+    }
+
+    private void restartAndSaveASlowCallOfAnErasedNumber() throws InterruptedException {
+        deadTopic = this::keep;
+        loop.finish();
+        erased.put(6L, STAMP);
+        timestamp = STAMP - 120_000;
+        backlog = nextOffset + 1;
+        consumer.updateEndOffsets(Map.of(CALLS, backlog));
+        loop = loop("production");
+        poll("6,7");
+        stepUntil(_ -> committed() == backlog);
+        assertThat(saved).contains("6,7");
+        assertThat(letters).isEmpty();
     }
 
     private void eraseAndGoBackTo(OffsetAndMetadata offset) throws InterruptedException {
+        deadTopic = this::keep;
         poll("1,2", "5,6");
         stepUntil(_ -> committed() == 2);
         erased.put(6L, STAMP);
         saved.clear();
         crashAfterSending();
         consumer.commitSync(Map.of(CALLS, offset));
-        consumer.updateEndOffsets(Map.of(CALLS, 2L));
+        backlog = 2;
+        consumer.updateEndOffsets(Map.of(CALLS, backlog));
+    }
+
+    private void replaySetsTheErasedNumberAside() throws InterruptedException {
         poll("1,2");
         poll("5,6");
         stepUntil(_ -> committed() == 2);
         assertThat(saved).as("what was saved again").containsExactly("1,2");
+        assertThat(letters).containsExactly("5,6");
+        assertThat(loop.step().reasons().keySet()).singleElement().asString().contains("erased");
+    }
+
+    private Future<RecordMetadata> keep(ProducerRecord<byte[], byte[]> letter) {
+        letters.add(text(letter.value()));
+        return CompletableFuture.completedFuture(null);
     }
 
     @Test
@@ -710,6 +813,9 @@ class PollLoopTest {
     @Test
     void theFirstMessagesOfANewFormatAreSavedOnceTheOptionsArePutRight() throws InterruptedException {
         readGoodMessagesAndThenARunOfBadOnes();
+        nanos = () -> System.nanoTime() + Duration.ofSeconds(5).toNanos();
+        loop.step();
+        assertThat(committed()).isEqualTo(1_000);
         assertThatThrownBy(() -> poll(copies(2_000, "{}")))
                 .hasMessageContaining("Earlier ones may already be among the dead letters");
         assertThat(committed()).isEqualTo(1_000);
