@@ -40,6 +40,9 @@ final class EdgeListDoubts {
     private long leastLaterId = Long.MAX_VALUE;
     private boolean hasBlanks;
 
+    /** Whether a later row links 0 and 1, so that the graph is the same whatever the first row is. */
+    private boolean linksZeroAndOne;
+
     /** The first line that has further words after two names, or 0. */
     private long wordsLine;
 
@@ -58,7 +61,9 @@ final class EdgeListDoubts {
             requireNamesOfOneWord(row, line);
         }
         if (rows > 0) {
-            leastLaterId = Math.min(leastLaterId, leastId(row));
+            long least = leastId(row);
+            leastLaterId = Math.min(leastLaterId, least);
+            linksZeroAndOne |= least == 0 && Math.max(number(row, 0), number(row, 1)) == 1;
         }
         if (rows < SAMPLE_ROWS) {
             sampleRows.add(row.stream().limit(SAMPLE_COLUMNS).toList());
@@ -162,8 +167,8 @@ final class EdgeListDoubts {
 
     /** What the user must be told of a file that has not been refused. */
     Optional<String> remainingDoubt() {
-        return beginsWithColumnNumbers() && firstLine == 1
-                ? Optional.of(file.label() + ", line 1 was counted as an edge, but " + PANDAS + ".")
+        return beginsWithColumnNumbers() && !linksZeroAndOne
+                ? Optional.of(file.label() + ", line " + firstLine + " was counted as an edge, but " + PANDAS + ".")
                 : Optional.empty();
     }
 

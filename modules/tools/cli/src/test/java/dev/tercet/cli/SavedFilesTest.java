@@ -62,7 +62,7 @@ class SavedFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             0 1;2 3;2 4;3 4 | 1 triangles among 4 edges
             0,1;0,2;1,2 | 1 triangles among 3 edges
             ann bo 3 friend;bo cy 1 colleague;ann cy 2 friend | 1 triangles among 3 edges
@@ -70,12 +70,28 @@ class SavedFilesTest {
             0 1;3 4;0 2;1 2 | 1 triangles among 4 edges
             0,1;-50000,7;7,8 | line 1: this may be the header that pandas gives
             0,1;1,2;0,2 | line 1 was counted as an edge, but this may be the header that pandas gives
+            ;0,1;1,2;0,2 | line 2 was counted as an edge, but this may be the header that pandas gives
+            " ;# calls;0 1;1 2;0 2" | line 3 was counted as an edge
             ann knows bo 3;bo knows cy 1;ann knows cy 2 | spaces in them
             Ann Lee Oslo 3;Bo Li Lima 1 | spaces in them
             """)
     void theRowsBelowSettleWhatTheFirstMeans(String rows, String outcome, @TempDir Path folder) throws IOException {
         Run run = Run.tercet("count", Files.writeString(folder.resolve("edges"), rows.replace(';', '\n') + "\n"));
         assertThat(run.out() + run.err()).contains(outcome);
+    }
+
+    @Test
+    void aFirstEdgeThatComesAgainLeavesNoDoubt(@TempDir Path folder) throws IOException {
+        Run run = Run.tercet("count", Files.writeString(folder.resolve("edges"), "0,1\n0,2\n1,0\n1,2\n"));
+        assertThat(run.out() + run.err()).contains("1 triangles among 3 edges").doesNotContain("pandas");
+    }
+
+    /** The header of pandas, above a path of two edges. */
+    @Test
+    @KnownBug(page = "count-took-more-files-for-edge-lists", failsWith = "a path has no triangle")
+    void aHeaderOfColumnNumbersClosesNoTriangle(@TempDir Path folder) throws IOException {
+        Run run = Run.tercet("count", Files.writeString(folder.resolve("path"), "0,1\n0,2\n1,2\n"), "--json");
+        assertThat(run.out()).as("a path has no triangle").doesNotContain("\"triangles\":1");
     }
 
     /** Users 1 and 2 have rated films 2 and 3. */
