@@ -144,10 +144,10 @@ final class ChangesCommand implements Callable<Void> {
             throws InterruptedException {
         TercetClient client = target.client(FOR_EVER);
         if (first != null || topic != null) {
-            client.advanceTo(confirmedWatermark(client, first == null ? 0 : first.watermark()));
+            client.see(confirmedWatermark(client, first == null ? 0 : first.watermark()));
         }
         WatermarkFile seen = target.seen();
-        client.advanceTo(seen.read());
+        client.see(seen.read());
         int spoiltRounds = 0;
         for (FeedPosition since = first; ; ) {
             long startNanos = System.nanoTime();

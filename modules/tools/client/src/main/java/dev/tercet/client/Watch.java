@@ -102,7 +102,7 @@ public final class Watch implements AutoCloseable {
             if (event instanceof Advance && event.watermark() > last) {
                 last = event.watermark();
                 reached = last;
-                client.advanceTo(last);
+                client.see(last);
                 search = null;
                 return event;
             }
