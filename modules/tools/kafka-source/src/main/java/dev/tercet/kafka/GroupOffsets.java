@@ -105,12 +105,7 @@ final class GroupOffsets {
         }
         try {
             Set<TopicPartition> all = allPartitions();
-            Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(all, TIMEOUT);
-            offsets.forEach(this::requireOurs);
-            Set<TopicPartition> unmarked = all.stream()
-                    .filter(partition -> !isMarked(offsets.get(partition)))
-                    .collect(Collectors.toSet());
-            lostPlaces.begin(unmarked);
+            Set<TopicPartition> unmarked = lostPlaces.see(endsIn(consumer.committed(all, TIMEOUT), all));
             unclaimed = nanos.getAsLong() - startNanos >= CHECK_EVERY.toNanos() ? unmarked : Set.of();
         } catch (KafkaException e) {
             throwUnlessPassing(e);
@@ -132,7 +127,7 @@ final class GroupOffsets {
         }
         Map<TopicPartition, Long> quiet = consumer.assignment().stream()
                 .filter(partition -> unclaimed.contains(partition) && !busy.contains(partition))
-                .collect(Collectors.toMap(partition -> partition, _ -> -1L));
+                .collect(Collectors.toMap(partition -> partition, _ -> LostPlaces.UNKNOWN));
         unclaimed = Set.of();
         try {
             Map<TopicPartition, Position> unmoved = new HashMap<>();
@@ -156,16 +151,8 @@ final class GroupOffsets {
     Map<TopicPartition, Past> pastOf(Set<TopicPartition> partitions) {
         try {
             Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(partitions, TIMEOUT);
-            Map<TopicPartition, Long> ends = new HashMap<>();
-            for (TopicPartition partition : partitions) {
-                OffsetAndMetadata offset = offsets.get(partition);
-                requireOurs(partition, offset);
-                ends.put(
-                        partition,
-                        offset != null && isMarked(offset) ? positionAt(offset).end() : -1);
-            }
             Map<TopicPartition, Past> past = new HashMap<>();
-            lostPlaces.among(ends).forEach((partition, repeats) -> {
+            lostPlaces.among(endsIn(offsets, partitions)).forEach((partition, repeats) -> {
                 Optional<Position> position =
                         Optional.ofNullable(offsets.get(partition)).map(this::positionAt);
                 past.put(
@@ -181,9 +168,20 @@ final class GroupOffsets {
         }
     }
 
-    /** An offset without the cluster's name was set by hand. */
-    private static boolean isMarked(@Nullable OffsetAndMetadata offset) {
-        return offset != null && METADATA.matcher(offset.metadata()).matches();
+    /** How far each partition may have been sent. An offset without the cluster's name was set by hand, and does not say. */
+    private Map<TopicPartition, Long> endsIn(
+            Map<TopicPartition, OffsetAndMetadata> offsets, Set<TopicPartition> partitions) {
+        Map<TopicPartition, Long> ends = new HashMap<>();
+        for (TopicPartition partition : partitions) {
+            OffsetAndMetadata offset = offsets.get(partition);
+            requireOurs(partition, offset);
+            ends.put(
+                    partition,
+                    offset != null && METADATA.matcher(offset.metadata()).matches()
+                            ? positionAt(offset).end()
+                            : LostPlaces.UNKNOWN);
+        }
+        return ends;
     }
 
     private Position positionAt(OffsetAndMetadata offset) {

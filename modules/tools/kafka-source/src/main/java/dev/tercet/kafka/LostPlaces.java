@@ -2,6 +2,7 @@ package dev.tercet.kafka;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * and those whose commits this source has seen the brokers lose. Whatever they held at that time may be a repeat.
  */
 final class LostPlaces {
+    /** In place of the offset to which a partition may have been sent, if no source has committed that. */
+    static final long UNKNOWN = -1;
+
     private final Consumer<?, ?> consumer;
     private final Duration timeout;
 
@@ -28,25 +32,36 @@ final class LostPlaces {
         this.timeout = timeout;
     }
 
-    /** Only the first call counts, since a partition that is added later has never been read. */
-    void begin(Set<TopicPartition> withoutPosition) {
+    /**
+     * Notes how far the brokers say that each partition may have been sent, and returns those that are unknown. One that
+     * first appears in a later call has been added to its topic, and was never read.
+     */
+    Set<TopicPartition> see(Map<TopicPartition, Long> ends) {
+        Set<TopicPartition> unknown = new HashSet<>();
+        ends.forEach((partition, end) -> {
+            named.merge(partition, end, Math::max);
+            if (end == UNKNOWN) {
+                unknown.add(partition);
+            }
+        });
         if (firstEnds == null) {
-            firstEnds = endsOf(withoutPosition);
+            firstEnds = endsOf(unknown);
         }
+        return unknown;
     }
 
     void committed(TopicPartition partition, GroupOffsets.Position position) {
         named.put(partition, position.end());
     }
 
-    /** @param ends how far the brokers say that each partition may have been sent, or -1 if no source has told them */
+    /** @param ends how far the brokers say that each partition may have been sent */
     Map<TopicPartition, Repeats> among(Map<TopicPartition, Long> ends) {
         Map<TopicPartition, Long> wentBack = endsOf(ends.keySet().stream()
-                .filter(partition -> ends.getOrDefault(partition, -1L) < named.getOrDefault(partition, -1L))
+                .filter(partition -> ends.getOrDefault(partition, UNKNOWN) < named.getOrDefault(partition, UNKNOWN))
                 .collect(Collectors.toSet()));
         Map<TopicPartition, Repeats> repeats = new HashMap<>();
         ends.forEach((partition, end) -> {
-            long unknown = end < 0 && firstEnds != null ? firstEnds.getOrDefault(partition, 0L) : 0;
+            long unknown = end == UNKNOWN && firstEnds != null ? firstEnds.getOrDefault(partition, 0L) : 0;
             repeats.put(
                     partition,
                     Repeats.atAnyTime(wentBack.getOrDefault(partition, unknown)).from(0));

@@ -619,6 +619,14 @@ class PollLoopTest {
     }
 
     @Test
+    void norDoesOneThatIsResetWhileASourceIsJoining() throws InterruptedException {
+        eraseAndGoBackTo(new OffsetAndMetadata(2, "tercet cluster production"));
+        loop.step();
+        consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(0)));
+        replaySetsTheErasedNumberAside();
+    }
+
+    @Test
     void norDoesANewGroup() throws InterruptedException {
         deadTopic = this::keep;
         erased.put(6L, STAMP);
