@@ -15,3 +15,5 @@ It printed a wrong count for a Matrix Market file that was cut off, names with s
 **Cost.** At first two kinds of true edge list were refused too: one that begins with a lone edge `0 1`, and one of names with a label after each edge. The first is now judged by its second row. The second is counted if its first two columns share names and the labels are among neither's, and otherwise needs `--no-header --columns 1,2`.
 
 A tester later saw that the true edge list `0 1`, `3 4`, `0 2`, `1 2` was refused, and that pandas' header was counted as an edge above a row with a negative id. The second row now decides only in a file with commas, which pandas writes by default. With spaces or tabs, the file is refused if no later row has 0, 1 or 2. A negative id no longer passes for one of those.
+
+A blank line or a comment above the header then still hid the note. It is now given wherever the first row stands, and is left out only if the edge 0,1 comes again, since both readings then give one graph. We looked again at refusing these files. Even refusing only those whose count of triangles depends on that row would refuse `0,1`, `0,2`, `1,2`, and any sorted list whose first edge is in a triangle. `SavedFilesTest.aHeaderOfColumnNumbersClosesNoTriangle` is marked `@KnownBug`.

@@ -6,13 +6,10 @@ A source saved a number's calls and crashed, the number was erased, and a source
 
 **Cause.** An erasure was compared with the message's timestamp alone, though the two come from different clocks.
 
-**Fix.** No message is written after it is read. When the source cuts a slice, it notes how far the timestamps are ahead of the cluster's time, and commits that `ClockLead` with the offset. A replay dates its messages back by that much, but never to before the lead was first seen. Slices are now dated by the cluster's time too, so the source's own clock no longer matters.
+**Fix.** [Timestamps no longer decide anything](offsets-that-went-back-undid-an-erasure.md). An erasure is compared with the time at which the slice was cut, which is the cluster's own. The offset has room for that only to within a minute, so a message in doubt goes to the dead letters.
 
-| Option that was not taken | Why |
-|---|---|
-| The stamp by which the slice was saved | A slice whose acknowledgement was not committed has none, and nor have the messages that a compaction has left |
-| The time at which the slice was cut | The offset has room for it only to within a minute, so later calls of an erased number would be dropped even with right clocks |
+**The first fix** noted how far a slice's timestamps were ahead of the cluster's time, committed that lead with the offset, and dated a replay's messages back by it. A reset wiped the lead, and it did nothing for a slow clock, whose later calls were dropped.
 
-**Test.** `PollLoopTest.norDoesOneWhoseProducersClockIsAhead`.
+**Test.** `PollLoopTest.aProducersFastClockUndoesNoErasure`.
 
-**Cost.** A partition has one lead, whatever its producers. If only some of their clocks are fast, such a replay can also leave out a call that an erased number made within that lead after its erasure.
+**Cost.** Such a replay also sets aside the calls that an erased number made after its erasure.

@@ -6,12 +6,18 @@ A number was erased after its group had committed past its last record. It came 
 
 **Cause.** Every message after the slices that an offset names was taken for new, so the list of erasures was never asked.
 
-**Fix.** The advice names only the partitions that lost messages. An offset without the cluster's name was set by hand, so all that its partition then holds [is checked against the erasures](replay-that-was-read-differently-undid-an-erasure.md#the-other-ways-to-a-new-stamp).
+**Fix.** The advice names only the partitions that lost messages. `LostPlaces` finds the partitions whose offsets do not say what was sent: those of a new group, those that were set by hand and so lack the cluster's name, and those that have gone back since this source last saw them. All that they hold at that moment [is checked against the erasures](replay-that-was-read-differently-undid-an-erasure.md#the-other-ways-to-a-new-stamp).
 
-**Still open.** A lost commit leaves no trace. We let a source with an operator's token check every backlog, which kept the number erased on real processes. But a tester then showed that a plain restart lost calls which were made after an erasure and had slow timestamps, so that was taken back. Kafka's usual three copies of the offsets make such a loss rare.
+The rule is the same for every message that may have been saved before. If one of its numbers has been erased since the earliest time at which that can have happened, those records are left out, and the message goes to the dead letters. A quiet partition gets an offset after 10 s, so that a plain restart does not take its first messages for a new group's.
 
-The check goes by the messages' timestamps, and a reset wipes [what was known of a fast clock](fast-clock-undoes-an-erasure.md). So a call that is dated after the erasure by mistake still comes back, and a later one that is dated before it is left out.
+| Attempt | What came of it |
+|---|---|
+| Leave out the records whose timestamps are before the erasure | A tester showed that it dropped later calls from a slow clock without a word. With a fast clock it still undid the erasure, since a reset wipes [what was known of that clock](fast-clock-undoes-an-erasure.md) |
+| Check every backlog if the token is an operator's | It covered lost commits, but a plain restart then lost calls. With dead letters it would lose none, but every restart would keep true calls out of the count |
+| Stop at the first such message | Not built. One erased number would hold up a whole partition, and nobody could tell the source which of its calls to take |
 
-**Tests.** `PollLoopTest.anOffsetThatWasResetByHandUndoesNoErasure` and the two after it, which are marked `@KnownBug`.
+**Still open.** If the brokers lose commits and every source that saw them has ended, the offsets are, byte for byte, those of a plain restart. The cluster cannot say more, since it forgets its receipts within two hours and does not know their partitions. Kafka's usual three copies of the offsets make such a loss rare.
 
-**Cost.** After a reset, a source needs an operator's token if anybody has been erased since those messages. It then makes a request for each thousand numbers in its backlog.
+**Tests.** `PollLoopTest.anOffsetThatWasResetByHandUndoesNoErasureWhateverTheProducersClock` and the eight after it, of which `norDoThoseThatTheyLoseWhileItIsDown` is marked `@KnownBug`. With a real broker and a real cluster, a reset and a new group each left the number erased though its timestamps were two minutes ahead. Later calls with slow timestamps were in the dead letters after a reset, and were counted after a plain restart.
+
+**Cost.** Once anybody has been erased, a source needs an operator's token for a new group's backlog and after a reset. Calls that an erased number has truly made since then go to the dead letters if they are in that backlog. The source makes a request for each thousand numbers in its backlog.

@@ -18,7 +18,7 @@ That left a slice whose acknowledgement was not yet committed, since part of it 
 
 **Cause.** Only the first stamp kept a replay from undoing an erasure, and that cannot always be had.
 
-**Fix.** For such a slice the source asks `GET /v1/erasures/among`, and leaves out the records of each number that was erased after its message's timestamp. The other records are repeats, which change no count. The offset's metadata names the site, and how far such messages reach, so that this outlasts a second crash.
+**Fix.** For such a slice the source asks `GET /v1/erasures/among`, and leaves out the records of each number that has been erased since the slice was cut. At first it went by the messages' timestamps, and dropped those records. Now [it keeps such messages in the dead letters](offsets-that-went-back-undid-an-erasure.md). The other records are repeats, which change no count. The offset's metadata names the site, and how far such messages reach, so that this outlasts a second crash.
 
 | Option that was not taken | Why |
 |---|---|
@@ -30,4 +30,4 @@ That left a slice whose acknowledgement was not yet committed, since part of it 
 
 **Tests.** `PollLoopTest.whatACompactionHasLeftBringsNoErasedNumberBackEvenAfterASecondCrash`, and the one after it.
 
-**Cost.** A producer's token learns only when the last erasure was. If that was after the messages, its source stops, and needs an operator's token until it has caught up. Such a replay waits while there is no quorum. Under retention, its edges stay longer by the time that the source was down. An erasure in the moment between the question and the batch is still undone, as it is by any message that is on its way, so the manual's rule stands: erase a number once the group has committed past its last record.
+**Cost.** A producer's token learns only when the last erasure was. If the messages could undo that one, its source stops, and needs an operator's token until it has caught up. Such a replay waits while there is no quorum. Under retention, its edges stay longer by the time that the source was down. An erasure in the moment between the question and the batch is still undone, as it is by any message that is on its way, so the manual's rule stands: erase a number once the group has committed past its last record.
