@@ -578,3 +578,4 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A Kafka producer's fast clock let a replay undo an erasure](fast-clock-undoes-an-erasure.md)
 - [Python could send a batch again that its site had forgotten](python-resent-a-forgotten-batch.md)
 - [Retention cannot be turned on again once all seven slots are taken](retention-off-for-good.md)
+- [A command that was killed in one backup made its machine leave the next](old-note-ended-the-next-backup.md)

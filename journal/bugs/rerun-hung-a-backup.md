@@ -10,6 +10,8 @@ In a backup by parts, one command died after it had stored its parts, and was ru
 
 **A bug in the first fix.** It knew a late rerun by its drafts, so one without them looked like the first command of a new backup, and waited for the hour. A tester showed that on real processes, for a machine without parts and for an emptied scratch folder. Each command now notes in the place that it has begun, and that it has seen the end. One that finds its machine's last note unfinished, and a backup published since, is a rerun. A command that follows a finished one is the first of a new backup, and waits for the others.
 
+That note [had a bug of its own](old-note-ended-the-next-backup.md).
+
 **Test.** `RestoreTest.nobodyWaitsForEverIfAWorkerThatHasStoredItsPartsIsRunAgainAt` and `aLateRerunWithoutDraftsEndsButTheFirstCommandOfTheNextBackupWaits`.
 
 **Cost.** A rerun during the read-back makes every machine read its subscribers and store its parts again. Each command makes two more small writes to the place.

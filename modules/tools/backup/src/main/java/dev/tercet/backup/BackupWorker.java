@@ -152,7 +152,7 @@ public final class BackupWorker implements AutoCloseable {
     /** The first part's note when this worker began. */
     private final Optional<Board.Note> leftOver;
 
-    /** Whether that backup was published without this machine's last command seeing it end. */
+    /** Whether that backup is recent, and was published without this machine's last command seeing it end. */
     private final boolean isRerun;
 
     private @Nullable Manifest unfit;
@@ -187,7 +187,7 @@ public final class BackupWorker implements AutoCloseable {
         board = new Board(job.name == null ? drafts.files() : job.location, cluster, source.parts());
         try {
             leftOver = board.note(0);
-            isRerun = job.name != null && board.enter(job.name, leftOver);
+            isRerun = job.name != null && board.enter(job.name, leftOver, startWatermark - PATIENCE_MILLIS);
             cipher = keepsKeys() ? kept(DraftCipher.withNewKey()) : DraftCipher.WELL_KNOWN;
         } catch (RuntimeException e) {
             drafts.close();
@@ -280,7 +280,7 @@ public final class BackupWorker implements AutoCloseable {
             return OptionalLong.of(at);
         }
         boolean isLateRerun = isRerun && waitedMillis >= RERUN_PATIENCE_MILLIS && at < startWatermark;
-        return isLateRerun && isServedAt(at) ? OptionalLong.of(at) : OptionalLong.empty();
+        return isLateRerun && !board.hasNextBegun(at) && isServedAt(at) ? OptionalLong.of(at) : OptionalLong.empty();
     }
 
     /** Only one of a backup's workers has, so that one may tidy the place. */

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * has left is of the same watermark if T is frozen, so no note proves that the files which it names are still there.
  */
 final class Board {
+    private static final String FOLDER = "progress";
+    private static final String PRESENCES = FOLDER + "/node-";
+
     /**
      * @param pages shows the others that its reading goes on
      * @param wholeAt see {@link Draft#wholeAt}
@@ -74,20 +77,37 @@ final class Board {
     /**
      * Notes that a machine's command has begun. Returns whether its last one broke off, and a backup has been published
      * since that one began.
+     *
+     * @param recentFrom the earliest watermark of a backup whose commands may still be run again
      */
-    boolean enter(String worker, Optional<Note> ofFirstPart) {
+    boolean enter(String worker, Optional<Note> ofFirstPart, long recentFrom) {
         long published = ofFirstPart
                 .filter(Note::published)
                 .map(Note::closed)
                 .map(Draft.Closed::watermark)
                 .orElse(0L);
-        Optional<Long> brokenOff = read(presenceOf(worker), Presence.class)
-                .filter(last -> cluster.equals(last.cluster))
-                .map(Presence::beganAfter);
-        if (brokenOff.isEmpty()) {
+        boolean isRerun = published >= recentFrom
+                && beganAfter(presenceOf(worker))
+                        .filter(earlier -> earlier < published)
+                        .isPresent();
+        if (!isRerun) {
             location.write(presenceOf(worker), Json.write(new Presence(cluster, published)));
         }
-        return brokenOff.filter(beganAfter -> beganAfter < published).isPresent();
+        return isRerun;
+    }
+
+    /** Whether some machine's command is waiting for a later backup than this published one. */
+    boolean hasNextBegun(long published) {
+        return location.files(FOLDER).stream()
+                .map(file -> FOLDER + "/" + file)
+                .filter(name -> name.startsWith(PRESENCES) && name.endsWith(".json"))
+                .anyMatch(name -> beganAfter(name).equals(Optional.of(published)));
+    }
+
+    private Optional<Long> beganAfter(String presence) {
+        return read(presence, Presence.class)
+                .filter(last -> cluster.equals(last.cluster))
+                .map(Presence::beganAfter);
     }
 
     void leave(String worker) {
@@ -95,7 +115,7 @@ final class Board {
     }
 
     private static String presenceOf(String worker) {
-        return "progress/node-" + worker + ".json";
+        return PRESENCES + worker + ".json";
     }
 
     private <T> Optional<T> read(String name, Class<T> type) {
@@ -134,6 +154,6 @@ final class Board {
     }
 
     private static String name(int part) {
-        return "progress/part-" + part + ".json";
+        return FOLDER + "/part-" + part + ".json";
     }
 }

@@ -773,10 +773,7 @@ class RestoreTest {
         }
         for (BackupWorker other : others) {
             try (other) {
-                assertThat(LongStream.range(0, 10)
-                                .flatMap(_ -> other.step(() -> 20_000).stream())
-                                .findFirst())
-                        .isEqualTo(taken);
+                assertThat(resultAfterMinutes(other)).isEqualTo(taken);
             }
         }
     }
@@ -787,6 +784,49 @@ class RestoreTest {
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
         IntPredicate isOwn = part -> hasParts && part == 1;
+        OptionalLong taken = backUpUntilOneIsKilled(isOwn);
+        world.runFor(2_000);
+        for (OptionalLong expected : List.of(taken, OptionalLong.empty())) {
+            try (BackupWorker next = worker(cluster(_ -> {}), "other", 1_000, isOwn)) {
+                assertThat(resultAfterMinutes(next)).isEqualTo(expected);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMachineThatMissedTheEndOfOneBackupTakesPartInTheNext(boolean isFirstToBegin) throws IOException {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        long last = backUpUntilOneIsKilled(part -> part == 1).orElseThrow();
+        if (isFirstToBegin) {
+            world.machines().forEach(Machine::kill);
+            world.runFor(3_600_000);
+            startAll();
+        }
+        world.runFor(20_000);
+
+        try (BackupWorker early = worker(cluster(_ -> {}), "other", 1_000, part -> part == 1)) {
+            if (isFirstToBegin) {
+                assertThat(resultAfterMinutes(early)).isEmpty();
+            }
+            try (BackupWorker third = worker(cluster(_ -> {}), "third", 1_000, part -> part > 1)) {
+                assertThat(resultAfterMinutes(early)).isEmpty();
+                try (BackupWorker late = worker(cluster(_ -> {}), "first", 1_000, part -> part == 0)) {
+                    assertThat(finish(late, early, third)).isGreaterThan(last);
+                }
+            }
+        }
+    }
+
+    private static OptionalLong resultAfterMinutes(BackupWorker worker) {
+        return LongStream.range(0, 10)
+                .flatMap(_ -> worker.step(() -> 20_000).stream())
+                .findFirst();
+    }
+
+    /** The worker "other" stores its parts, but neither sees the end nor keeps its drafts. */
+    private OptionalLong backUpUntilOneIsKilled(IntPredicate isOwn) throws IOException {
         OptionalLong taken;
         try (BackupWorker first = worker(cluster(_ -> {}), "first", 1_000, isOwn.negate());
                 BackupWorker killed = worker(cluster(_ -> {}), "other", 1_000, isOwn)) {
@@ -796,15 +836,7 @@ class RestoreTest {
             }
             Files.move(Path.of(killed.draftFolder()), folder.resolve("lost"));
         }
-        world.runFor(2_000);
-        for (OptionalLong expected : List.of(taken, OptionalLong.empty())) {
-            try (BackupWorker next = worker(cluster(_ -> {}), "other", 1_000, isOwn)) {
-                assertThat(LongStream.range(0, 10)
-                                .flatMap(_ -> next.step(() -> 20_000).stream())
-                                .findFirst())
-                        .isEqualTo(expected);
-            }
-        }
+        return taken;
     }
 
     @Test
