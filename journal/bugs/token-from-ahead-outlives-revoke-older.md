@@ -14,7 +14,15 @@ From format 10 on, every false date that the cluster gets to see counts against 
 - After `revoke-older` or a restore, a token that is dated over a minute in the future is refused. The node then revokes its id, so that it does not come to life at that date.
 - A token that `token create` makes with the cluster named gets [a mark](revoked-name-misses-a-token-from-ahead.md), which proves that it is younger, whatever its date.
 
-**What cannot be fixed.** A token that is signed on Monday, without the cluster and on a clock that says Friday, has the same claims as one that is signed on Friday. If the cluster first sees them on Saturday, it must treat both alike. Refusing both would end the documented signing of tokens without the cluster. An operator who wants that replaces the token key, or revokes the name.
+**What is left.** A token that is signed on Monday, without the cluster and on a clock that says Friday, has the same claims as one that is signed on Friday. If the cluster first sees them on Saturday, it must treat both alike. So the only cure is to refuse both.
+
+**A failed attempt.** [A patch](../../experiments/marks-for-all-tokens.patch) does that: after `revoke-older`, every token but the operator's own needs a mark. The open test then passed, and `aTokenFromAClockAheadCannotRevokeThoseThatAreYetToBeCreated` failed, since an honest token that is signed later without the cluster is refused. It was not kept, because what it breaks is far more common than the bug.
+
+- The manual's commands sign tokens without naming the cluster, and such tokens would never work again.
+- Tokens that were handed out between the operator's and the command would stop at once, although the manual says that they stay.
+- Signing with the cluster named needs a quorum. An operator whose token has expired could not get one during an outage.
+
+An operator who must be sure replaces the token key, or revokes the name.
 
 **Tests.** `TokensTest.revokingOlderTokensEndsListedOnesFromAClockAhead`, `alsoOneThatIsNotListed` and `aFalseDateThatTheClusterHasSeenCountsAgainstATokenAlsoOnceItHasPassed`. `soDoesOneThatItHasNotSeen` is marked `@KnownBug`.
 

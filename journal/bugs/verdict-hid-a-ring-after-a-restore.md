@@ -12,7 +12,7 @@ A ring that had no alert yet has no evidence, so it was still missed. Backups of
 
 **What is left.** Earlier backups and folders of format 8 do not say which calls were live, so there a ring without an alert may still be missed. A backfill leaves the very same bytes in such a backup, and must raise nothing. `RestoreTest.soDoesOneThatSpansARestoreFromBeforeFormatTen` is expected to fail.
 
-**Not chosen.** Making all restored edges live would raise alerts for the edges of backfills.
+**A failed attempt.** [A patch](../../experiments/restored-dates-are-live.patch) takes every restored date that has a minute for a live one. With a backup of a cluster of format 9, the ring that spans the restore then raised its alert. But so did the same ring when its first 44 edges had come in a backfill with their times, which the promises forbid. Without the patch neither raises one. So a restore from such a backup can only choose which of the two is wrong, and we kept what the release of format 9 documented.
 
 **Test.** `RestoreTest.aRingThatGainsMembersAfterARestoreOutgrowsItsVerdict` and `aRingThatSpansARestoreRaisesAnAlertUnlessItBeganInABackfill`.
 
