@@ -18,6 +18,16 @@ The common cause is that nothing limited the share of dead letters. Besides, one
 
 **A change of format.** If a topic changed its format midway, about 1,000 messages still went to the dead letters before the source stopped. Now, once five in a row are bad in a topic or a partition, they get slices of their own. These go to the dead letters at once, but stay unacknowledged, so a source with the right options saves them. They are committed once a good message follows, or after 5 s of quiet if they are fewer than 100. The first attempt held the dead letters back too, so a quiet topic that ended in six bad messages never showed them.
 
-**Cost.** A hundred bad messages at the end of a quiet partition show as lag until its next good message, and a restart meanwhile repeats their dead letters. Over 2,000 bad messages in a row in one partition stop the source, even if the others are healthy.
+**What that fix broke.** A tester found three faults in it, on real processes.
+
+| What happened | Cause | Now |
+|---|---|---|
+| After 1,100 bad messages in one partition, every restart stopped, though the running source had gone on | They were read again without the other partition's good ones | Bad messages of inherited slices end no source before those slices are compared, and are forgiven if they are read as before |
+| A partition stalled for good behind a slow run | Its slices filled the offset's metadata, so the next good message could not be sent | Such slices are committed |
+| A restart gave `history_gone` once the topic had dropped such a run | It was held until that partition's next good message | A good message anywhere in the topic ends the wait, once the run has paused for 5 s |
+
+`PollLoopTest.norAtALongerOneThatAHealthyPartitionHadOutweighed` and the three after it cover these.
+
+**Cost.** A hundred bad messages at the end of a quiet topic show as lag until its next good message, and a restart meanwhile repeats their dead letters. Over 2,000 bad messages in a row in one partition stop the source, even if the others are healthy.
 
 **Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted`, `theFirstMessagesOfANewFormatAreSavedOnceTheOptionsArePutRight` and `aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted`.

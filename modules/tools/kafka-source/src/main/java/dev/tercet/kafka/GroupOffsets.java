@@ -200,6 +200,11 @@ final class GroupOffsets {
         return new Position(offset, slices, repeats);
     }
 
+    /** How far some source of the group had cut the partition into slices, when this one last looked. */
+    long namedBefore(TopicPartition partition) {
+        return lostPlaces.namedBefore(partition);
+    }
+
     long nowNanos() {
         return nanos.getAsLong();
     }

@@ -50,6 +50,10 @@ final class LostPlaces {
         return unknown;
     }
 
+    long namedBefore(TopicPartition partition) {
+        return named.getOrDefault(partition, UNKNOWN);
+    }
+
     void committed(TopicPartition partition, GroupOffsets.Position position) {
         named.put(partition, position.end());
     }
@@ -57,7 +61,7 @@ final class LostPlaces {
     /** @param ends how far the brokers say that each partition may have been sent */
     Map<TopicPartition, Repeats> among(Map<TopicPartition, Long> ends) {
         Map<TopicPartition, Long> wentBack = endsOf(ends.keySet().stream()
-                .filter(partition -> ends.getOrDefault(partition, UNKNOWN) < named.getOrDefault(partition, UNKNOWN))
+                .filter(partition -> ends.getOrDefault(partition, UNKNOWN) < namedBefore(partition))
                 .collect(Collectors.toSet()));
         Map<TopicPartition, Repeats> repeats = new HashMap<>();
         ends.forEach((partition, end) -> {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A topic is in doubt while it has given only bad messages, or its bad ones lead its good ones. Nothing of it is sent
  * or committed meanwhile. A change of format begins as a run of bad messages, so the commit of such a run waits
- * for the next good one. See journal/kafka-topics-as-they-come.md.
+ * while it may still be one. See journal/kafka-topics-as-they-come.md.
  */
 final class MessageReader {
     private static final Logger LOG = LoggerFactory.getLogger(MessageReader.class);
@@ -48,8 +49,12 @@ final class MessageReader {
         this.nanos = nanos;
     }
 
-    /** Reads in several threads. It gives up early on a hopeless topic, each of whose messages may cost a request. */
-    List<Message> read(List<ConsumerRecord<byte[], byte[]>> originals) {
+    /**
+     * Reads in several threads. It gives up early on a hopeless topic, each of whose messages may cost a request.
+     *
+     * @param readBefore an earlier consumer has trusted the messages before this offset
+     */
+    List<Message> read(List<ConsumerRecord<byte[], byte[]>> originals, long readBefore) {
         List<Message> messages = new ArrayList<>(originals.size());
         for (int from = 0; from < originals.size(); from += RECENT_MESSAGES) {
             originals.subList(from, Math.min(from + RECENT_MESSAGES, originals.size())).parallelStream()
@@ -59,7 +64,7 @@ final class MessageReader {
                         messages.add(message);
                         if (!allowsMostlyBad) {
                             byTopic.computeIfAbsent(message.original().topic(), Tally::new)
-                                    .add(message);
+                                    .add(message, message.original().offset() < readBefore);
                         }
                     });
         }
@@ -77,18 +82,24 @@ final class MessageReader {
         if (tally == null) {
             return false;
         }
-        long run = Math.max(tally.badRun, tally.badRuns.getOrDefault(partition.partition(), 0L));
-        boolean hasEnded = nanos.getAsLong() - tally.lastBadNanos >= DOUBT_FOR.toNanos();
-        return run >= (hasEnded ? LONG_RUN : TELLING_LEAD);
+        Run own = tally.badRuns.get(partition.partition());
+        return tally.badRun >= (isOver(tally.lastBadNanos) ? LONG_RUN : TELLING_LEAD)
+                || (own != null && own.length >= TELLING_LEAD && !isOver(own.lastNanos));
     }
 
-    /** An earlier consumer trusted the topic and read it in the same way, so a restart does not stop where that one went on. */
-    void inheritTrust(String topic) {
-        Tally tally = byTopic.get(topic);
-        if (tally != null && !tally.hasInherited) {
+    private boolean isOver(long lastBadNanos) {
+        return nanos.getAsLong() - lastBadNanos >= DOUBT_FOR.toNanos();
+    }
+
+    /** An earlier consumer read the partition in the same way, so a restart does not stop where that one went on. */
+    void inheritTrust(TopicPartition partition) {
+        Tally tally = byTopic.get(partition.topic());
+        if (tally != null) {
+            long credit = Objects.requireNonNullElse(tally.repeatedBad.remove(partition.partition()), 0L)
+                    + (tally.hasInherited ? 0 : RECENT_MESSAGES);
             tally.hasInherited = true;
             tally.hasGood = true;
-            tally.goodLead = Math.min(tally.goodLead + RECENT_MESSAGES, RECENT_MESSAGES);
+            tally.goodLead = Math.min(tally.goodLead + credit, RECENT_MESSAGES);
         }
     }
 
@@ -105,16 +116,21 @@ final class MessageReader {
         byTopic.values().forEach(Tally::requirePatience);
     }
 
+    private record Run(long length, long lastNanos) {}
+
     private final class Tally {
         private final String topic;
 
         /** Of the bad messages since the good ones last had their full lead. */
         private final Map<String, Long> reasons = new HashMap<>();
 
-        /** How many bad messages have come since the last good one of each partition. */
-        private final Map<Integer, Long> badRuns = new HashMap<>();
+        /** The bad messages since the last good one of each partition. */
+        private final Map<Integer, Run> badRuns = new HashMap<>();
 
-        /** The same, for the whole topic. */
+        /** How many of each partition's bad messages an earlier consumer may have found bad too, and gone on. */
+        private final Map<Integer, Long> repeatedBad = new HashMap<>();
+
+        /** How many bad messages have come since the topic's last good one. */
         private long badRun;
 
         private long lastBadNanos;
@@ -128,7 +144,8 @@ final class MessageReader {
             this.topic = topic;
         }
 
-        void add(Message message) {
+        void add(Message message, boolean isRepeated) {
+            boolean wasInDoubt = isInDoubt();
             if (message instanceof Message.Bad(var original, var problem)) {
                 // A tombstone is right in any format.
                 if (original.value() != null) {
@@ -139,7 +156,14 @@ final class MessageReader {
                     reasons.merge(problem.reason(), 1L, Long::sum);
                     badRun++;
                     lastBadNanos = nanos.getAsLong();
-                    if (badRuns.merge(original.partition(), 1L, Long::sum) > 2 * RECENT_MESSAGES) {
+                    if (isRepeated) {
+                        repeatedBad.merge(original.partition(), 1L, Long::sum);
+                    }
+                    Run run = badRuns.merge(
+                            original.partition(),
+                            new Run(1, lastBadNanos),
+                            (before, one) -> new Run(before.length + 1, one.lastNanos));
+                    if (run.length > 2 * RECENT_MESSAGES) {
                         throw mostlyBad();
                     }
                 }
@@ -152,19 +176,28 @@ final class MessageReader {
                 goodLead = Math.min(goodLead + 1, RECENT_MESSAGES);
                 if (goodLead == RECENT_MESSAGES && !reasons.isEmpty()) {
                     reasons.clear();
+                    repeatedBad.clear();
                 }
             }
             if (!isInDoubt()) {
+                return;
+            } else if (!wasInDoubt) {
                 readInDoubt = 0;
-            } else if (readInDoubt++ == 0) {
                 doubtedSinceNanos = nanos.getAsLong();
-            } else if (readInDoubt >= RECENT_MESSAGES) {
+            }
+            long mayBeExcused =
+                    repeatedBad.values().stream().mapToLong(Long::longValue).sum();
+            if (isDoubtful(goodLead + mayBeExcused) && ++readInDoubt >= RECENT_MESSAGES) {
                 throw mostlyBad();
             }
         }
 
         boolean isInDoubt() {
-            return goodLead <= (hasGood ? -TELLING_LEAD : -1);
+            return isDoubtful(goodLead);
+        }
+
+        private boolean isDoubtful(long lead) {
+            return lead <= (hasGood ? -TELLING_LEAD : -1);
         }
 
         void requirePatience() {

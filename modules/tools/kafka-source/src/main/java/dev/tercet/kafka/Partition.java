@@ -202,7 +202,8 @@ final class Partition {
      */
     void holdBadEnd(boolean isHeld) {
         holdsBadEnd = isHeld;
-        if (!isHeld) {
+        // If they alone fill the offset's metadata, no later message could be sent.
+        if (!isHeld || (!withheld.isEmpty() && unconfirmed.isEmpty() && inFlight.isEmpty() && isFull())) {
             releaseWithheld();
         }
     }

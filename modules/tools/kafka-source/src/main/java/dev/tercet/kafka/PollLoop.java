@@ -101,6 +101,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     KafkaSource.Progress step() {
         // A paused consumer still polls, so it keeps its partitions however long Tercet refuses.
         ConsumerRecords<byte[], byte[]> polled = poll();
+        waitsForBrokers = !group.areOurs();
         if (!isFinishing) {
             try {
                 take(polled);
@@ -111,7 +112,6 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
                 throw e;
             }
         }
-        waitsForBrokers = !group.areOurs();
         if (!waitsForBrokers) {
             acknowledge();
             if (!isFinishing) {
@@ -200,7 +200,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
                     messages.isEmpty() ? next.offset() : messages.getFirst().offset();
             partitions
                     .computeIfAbsent(name, _ -> new Partition(name, first, () -> consumer.currentLag(name)))
-                    .add(reader.read(messages), next);
+                    .add(reader.read(messages, group.namedBefore(name)), next);
         });
     }
 
@@ -236,7 +236,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
                 (name, itsPast) -> Objects.requireNonNull(partitions.get(name)).inherit(itsPast));
         for (Partition partition : partitions.values()) {
             if (partition.nextReplay().filter(Slice::isReadAsBefore).isPresent()) {
-                reader.inheritTrust(partition.name.topic());
+                reader.inheritTrust(partition.name);
             }
             partition.holdBadEnd(reader.doubtsTheEndOf(partition.name));
             if (partition.lacksInheritedMessages()

@@ -866,6 +866,85 @@ class PollLoopTest {
         stepUntil(_ -> committed() == 1_601);
     }
 
+    @Test
+    void norAtALongerOneThatAHealthyPartitionHadOutweighed() throws InterruptedException {
+        nanos = () -> 0;
+        loop = loop("production");
+        readBadMessagesBesideAHealthyPartition(11, 100);
+        assertThat(committed()).isZero();
+
+        loop.close();
+        loop = loop("production");
+        nextOffset = 0;
+        consumer.seek(CALLS, 0);
+        poll(IntStream.range(0, 2_200).mapToObj(i -> i < 1_100 ? "{}" : "3,4").toArray(String[]::new));
+        nanos = () -> Duration.ofSeconds(5).toNanos();
+        stepUntil(_ -> committed() == 2_200);
+        assertThat(saved).filteredOn("3,4"::equals).hasSize(1_100);
+    }
+
+    @Test
+    void aRestartWithWrongOptionsStillStops() throws InterruptedException {
+        poll(copies(1_500, REFUSED + ",1"));
+        stepUntil(KafkaSource.Progress::paused);
+        loop.close();
+
+        format = (_, _) -> {};
+        nanos = () -> 0;
+        loop = loop("production");
+        nextOffset = 0;
+        consumer.seek(CALLS, 0);
+        consumer.resume(List.of(CALLS));
+        assertThatThrownBy(() -> {
+                    poll(copies(1_500, REFUSED + ",1"));
+                    nanos = () -> Duration.ofSeconds(5).toNanos();
+                    loop.step();
+                })
+                .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_RECORD);
+        assertThat(committed()).isZero();
+        assertThat(dead.history()).isEmpty();
+    }
+
+    @Test
+    void aRunThatHasEndedIsCommittedIfTheRestOfTheTopicIsHealthy() throws InterruptedException {
+        readBadMessagesBesideAHealthyPartition(1, 150);
+        nanos = () -> System.nanoTime() + Duration.ofSeconds(5).toNanos();
+        stepUntil(_ -> committed() == 150);
+    }
+
+    @Test
+    void aRunInMoreSlicesThanFitBesideAnOffsetDoesNotStallItsPartition() throws InterruptedException {
+        deadTopic = this::keep;
+        nanos = () -> 0;
+        loop = loop("production");
+        poll(copies(1_000, "1,2"));
+        for (int bad = 1; bad <= 150; bad++) {
+            // A slice of a new minute is written out in full.
+            long now = STAMP + 60_000L * bad;
+            clusterMillis = () -> now;
+            poll("{}");
+            long expected = bad;
+            stepUntil(progress -> progress.deadLetters() == expected);
+        }
+    }
+
+    private void readBadMessagesBesideAHealthyPartition(int rounds, int each) throws InterruptedException {
+        deadTopic = this::keep;
+        TopicPartition healthy = new TopicPartition("calls", 1);
+        consumer.assign(List.of(CALLS, healthy));
+        consumer.seek(healthy, 0);
+        for (int round = 0; round <= rounds; round++) {
+            poll(copies(round == 0 ? 0 : each, "{}"));
+            for (int i = 0; i < 1_000; i++) {
+                consumer.addRecord(new ConsumerRecord<>(
+                        "calls", 1, 1_000L * round + i, null, "1,2".getBytes(StandardCharsets.UTF_8)));
+            }
+            long good = 1_000L * (round + 1);
+            long bad = (long) each * round;
+            stepUntil(progress -> progress.records() == good && progress.deadLetters() == bad);
+        }
+    }
+
     private void readGoodMessagesAndThenARunOfBadOnes() throws InterruptedException {
         deadTopic = _ -> CompletableFuture.completedFuture(null);
         poll(IntStream.range(0, 1_600).mapToObj(i -> i < 1_000 ? "1,2" : "{}").toArray(String[]::new));
