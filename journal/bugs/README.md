@@ -425,6 +425,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [`count` took more kinds of file for edge lists](count-took-more-files-for-edge-lists.md) (**open**)
 - [A file that was cut short gave a false number and exit code 0](cut-file-gave-a-false-number.md) (**open**)
 - [Parquet from fastparquet was refused](fastparquet-was-refused.md)
+- [Unsigned ids in Parquet were read as negative numbers](unsigned-parquet-ids-were-negative.md)
 - [Joined files were read by the first one's columns](joined-files-gave-false-edges.md)
 - [The Kafka source committed past messages that it never sent](kafka-source-trusted-offsets.md)
 - [A number's spelling decided whose it was](one-number-had-two-readings.md)

@@ -8,14 +8,22 @@ A file was emptied in place during an ingest. Of 8,999 rows, 6,953 were neither 
 
 **Fix.** After each read, `SteadyFile` checks that the file has not shrunk, and that the bytes just before are still those that it gave. If the file has changed at all, it compares a checksum of everything at the end. `LastField` rejects a last field without a line end if it may be the start of a longer number or time. At first that missed a cut among ids of many lengths. Now `ingest --any-id` rejects such a last id if any id above it is longer.
 
+A later tester found three more cuts that got through, on real processes.
+
+| The last line | Cause | Now |
+|---|---|---|
+| `2026-12-2` or `25/12/20` below whole times, or `10:05:00` below `9:58:00 PM` | Only a lost zone or half of the day was looked for, and only below a time of the same width | A time that is the start of the one above is rejected, unless it has lost only its seconds |
+| An Irish number, cut to the length of an Icelandic one above it | Lengths were compared by the first two digits | They are compared by the whole country code |
+| `12 3` in a list whose rows have weights, in `count` | The missing field was not noticed | An id is in doubt if its row has fewer fields than the one above |
+
 | Option that was not taken | Why |
 |---|---|
 | Fail if the size or the time of change differs | A switch appends to its file all day, and such a file is safe to read |
 | Compare only at the end | The row at the seam has been sent by then |
 | Reject every last line without a line end | Editors and many programs save whole files so |
 
-**Test.** `OrdinaryFilesTest.aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails`, and the two after it.
+**Test.** `OrdinaryFilesTest.aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails`, and the three after it. `SavedFilesTest.aLastTimeWithoutALineEndMayHaveLostOnlyItsSeconds`, and the one after it.
 
 **Cost.** A whole file that ends without a line end, in a number of a country whose numbers vary in length, may have that line rejected. A cut between rows cannot be seen without gzip. With `--any-id`, a whole file needs its last line end unless its last id is among the longest.
 
-**What cannot be mended.** A file that is cut off inside an id which was longer than all before it is, byte for byte, a whole file as editors save it. `OrdinaryFilesTest.norDoesOneThatIsCutOffInItsLongestId` is marked `@KnownBug`.
+**What cannot be mended.** A file that is cut off inside an id which was longer than all before it is, byte for byte, a whole file as editors save it. `OrdinaryFilesTest.norDoesOneThatIsCutOffInItsLongestId` is marked `@KnownBug`. `count` saves nothing, so it also takes a last id that is merely shorter than some above it, as most whole files without a line end have one.

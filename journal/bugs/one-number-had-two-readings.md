@@ -10,6 +10,8 @@
 
 A tester found two faults in the fix. `erase +4402079460958` succeeded and left the edges that a file had saved without the 0, so the command now fails and names that number. And any points were taken for groups, even in `22.01.2027`. Without a `+`, only the North American and French groups are now.
 
+Python's check then still needed a `+`, so a table of integers or plain digits saved the false number, as a tester showed on real processes. `ingest` now checks all but plain pairs of integers without `international=True`. Its test is `test_times_and_numbers_that_the_command_would_not_save_are_refused`.
+
 **Test.** `EraseSpellingTest`, `SubscriberReaderTest.spacesDoNotDecideWhoseNumberItIs`, and the two after it.
 
 **Cost.** Each plain number costs a look-up in a table, which was not timed. Validating them all would be many times slower, and would reject ranges that the library does not know yet. Integers in binary files, in Java and in the API are still taken as they are.

@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -16,14 +18,16 @@ final class LastField {
     private static final int ENOUGH_IDS = 5;
 
     private static final int LONG_ID_DIGITS = 7;
-    private static final Pattern WITH_ZONE_OR_HALF = Pattern.compile(".*0[:.]00.*[+\\p{L}].*");
+    private static final Pattern ENDS_IN_SECONDS = Pattern.compile(".*0:00:[0.,]+");
+    private static final Pattern HAS_MINUTES = Pattern.compile(".*0:00(:[0.,]*)?");
 
-    /** A bit for each length that ids have had, by their first two digits. */
-    private final long[] lengths = new long[100];
+    /** A bit for each length that ids have had, by their first three digits. */
+    private final long[] lengths = new long[1_000];
 
     private long allLengths;
     private long idsSeen;
     private String lastTime = "";
+    private int lastWidth;
 
     void noteId(String id) {
         long length = lengthBit(id);
@@ -32,19 +36,24 @@ final class LastField {
         idsSeen++;
     }
 
-    void noteTime(String time) {
-        lastTime = time;
+    void noteRow(List<String> row) {
+        lastTime = row.getLast();
+        lastWidth = row.size();
     }
 
-    /** @param isSaved a false edge then cannot be taken out again, so one longer id above is reason enough for doubt */
-    void requireWholeId(String id, Ids ids, boolean isSaved) throws Rejected {
+    /**
+     * @param width how many fields its row has
+     * @param isSaved a false edge then cannot be taken out again, so one longer id above is reason enough for doubt
+     */
+    void requireWholeId(String id, int width, Ids ids, boolean isSaved) throws Rejected {
         boolean isShorterThanAll = idsSeen >= ENOUGH_IDS
                 && Long.bitCount(allLengths) == 1
                 && allLengths >= 1L << LONG_ID_DIGITS
                 && allLengths > lengthBit(id)
                 && SubscriberReader.digits(id) >= 0;
         boolean isShorterThanOne = Long.highestOneBit(allLengths) > lengthBit(id);
-        if (ids.areTelephoneNumbers() ? mayBeStartOfNumber(id, ids) : isSaved ? isShorterThanOne : isShorterThanAll) {
+        boolean mayBeStartOfId = width < lastWidth || (isSaved ? isShorterThanOne : isShorterThanAll);
+        if (ids.areTelephoneNumbers() ? mayBeStartOfNumber(id, ids) : mayBeStartOfId) {
             throw new Rejected("the file ends in what may be the start of a longer number" + REMEDY);
         }
     }
@@ -52,9 +61,13 @@ final class LastField {
     /** A time that has lost only its seconds is still right. */
     void requireWholeTime(String time) throws Rejected {
         String usual = shape(lastTime);
-        if (usual.length() > time.length()
-                && usual.startsWith(shape(time))
-                && WITH_ZONE_OR_HALF.matcher(usual).matches()) {
+        String last = shape(time);
+        boolean isShorter = parts(usual).equals(parts(last))
+                ? lastPart(last) < lastPart(usual)
+                : parts(usual).startsWith(parts(last));
+        if (isShorter
+                && !(ENDS_IN_SECONDS.matcher(usual).matches()
+                        && HAS_MINUTES.matcher(last).matches())) {
             throw new Rejected("the file ends in a time that is shorter than the one above it" + REMEDY);
         }
     }
@@ -62,7 +75,7 @@ final class LastField {
     private boolean mayBeStartOfNumber(String id, Ids ids) throws Rejected {
         long number = ids.read(id);
         boolean isValid = PhoneNumbers.isValid(number);
-        long seen = lengths[start(id)];
+        long seen = lengthsLike(id);
         long length = lengthBit(id);
         boolean hasUsualLength = (seen & length) != 0;
         if (!isValid && seen >= length) {
@@ -80,8 +93,26 @@ final class LastField {
         });
     }
 
+    /** Those of the ids with the same first two digits, or with the same country's code if that is longer. */
+    private long lengthsLike(String id) {
+        int start = start(id);
+        return TrunkPrefixes.isCountryCode(start)
+                ? lengths[start]
+                : Arrays.stream(lengths, start / 10 * 10, start / 10 * 10 + 10).reduce(0, (one, other) -> one | other);
+    }
+
     private static String shape(String time) {
-        return time.replaceAll("[0-9]", "0").replace('-', '+');
+        return time.strip().replaceAll("[0-9]", "0").replaceAll("\\p{L}", "a").replace('-', '+');
+    }
+
+    /** One character for each number or word, since days, hours and names vary in length. */
+    private static String parts(String shape) {
+        return shape.replaceAll("([0a])\\1+", "$1");
+    }
+
+    /** The length of its last number or word. */
+    private static int lastPart(String shape) {
+        return shape.length() - shape.replaceFirst("(0+|a+)$", "").length();
     }
 
     private static long lengthBit(String id) {
@@ -94,7 +125,7 @@ final class LastField {
 
     private static int start(String id) {
         int start = 0;
-        for (int i = 0; i < id.length() && start < 10; i++) {
+        for (int i = 0; i < id.length() && start < 100; i++) {
             int digit = Character.digit(id.charAt(i), 10);
             start = digit < 0 ? start : 10 * start + digit;
         }

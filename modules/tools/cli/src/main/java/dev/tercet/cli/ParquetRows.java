@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
@@ -8,12 +9,14 @@ import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -49,6 +52,7 @@ final class ParquetRows {
             if (time != null) {
                 requireKnownZone(file, parquet, when, time.times().zone());
             }
+            Set<String> unsigned = unsignedColumns(parquet.getFileSchema());
             double bytesPerRow =
                     (double) opened.bytes() / parquet.getFileMetaData().numRows();
             try (RowReader rows = parquet.buildRowReader()
@@ -63,11 +67,13 @@ final class ParquetRows {
                     if (row % ROWS_BETWEEN_CHECKS == 1) {
                         requireUnchanged(file, opened);
                     }
-                    Object caller = rows.getValue(columns.get(0));
-                    Object callee = rows.getValue(columns.get(1));
+                    Object caller = valueOf(rows, columns.get(0), unsigned);
+                    Object callee = valueOf(rows, columns.get(1), unsigned);
                     List<Object> times = when.isEmpty()
                             ? List.of()
-                            : when.stream().map(name -> rows.getValue(name)).toList();
+                            : when.stream()
+                                    .map(name -> valueOf(rows, name, unsigned))
+                                    .toList();
                     try {
                         records.add(caller, callee, "", times);
                     } catch (Rejected e) {
@@ -91,6 +97,30 @@ final class ParquetRows {
             throw new IOException(
                     file.label() + " cannot be read as Parquet: " + Objects.toString(e.getMessage(), e.toString()), e);
         }
+    }
+
+    private static Set<String> unsignedColumns(FileSchema schema) {
+        return schema.getRootNode().children().stream()
+                .filter(node -> node instanceof SchemaNode.PrimitiveNode column
+                        && column.logicalType() instanceof LogicalType.IntType type
+                        && !type.isSigned())
+                .map(SchemaNode::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** Hardwood gives the upper half of an unsigned type as negative numbers. */
+    private static Object valueOf(RowReader rows, String column, Set<String> unsigned) {
+        Object value = rows.getValue(column);
+        if (!unsigned.contains(column)) {
+            return value;
+        }
+        return switch (value) {
+            case Byte small -> Byte.toUnsignedLong(small);
+            case Short small -> Short.toUnsignedLong(small);
+            case Integer small -> Integer.toUnsignedLong(small);
+            case Long large when large < 0 -> new BigInteger(Long.toUnsignedString(large));
+            case null, default -> value;
+        };
     }
 
     private static void requireUnchanged(InputFile file, InputFile.Version opened) {

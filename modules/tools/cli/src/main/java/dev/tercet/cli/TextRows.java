@@ -191,12 +191,12 @@ final class TextRows {
         if (lines.lacksLineEnd() && line.endsWith(row.getLast())) {
             if (columns.reach() == row.size()) {
                 lastField.noteId(earlier);
-                lastField.requireWholeId(later, records.ids(), !layout.isEdgeList());
+                lastField.requireWholeId(later, row.size(), records.ids(), !layout.isEdgeList());
             } else if (when.contains(row.size() - 1)) {
                 lastField.requireWholeTime(row.getLast());
             }
         }
-        lastField.noteTime(row.getLast());
+        lastField.noteRow(row);
         records.add(
                 row.get(columns.first()),
                 row.get(columns.second()),

@@ -21,6 +21,10 @@ final class TrunkPrefixes {
 
     private TrunkPrefixes() {}
 
+    static boolean isCountryCode(int code) {
+        return BY_CODE[code] != null;
+    }
+
     /** Any other number stays as it is, even an invalid one, since the library may not know the newest ranges. */
     static long drop(long number) throws Rejected {
         String digits = Long.toString(number);

@@ -161,6 +161,12 @@ class OrdinaryFilesTest {
         }
     }
 
+    /** The Irish 353851234567 is cut to the length of the Icelandic number above it. */
+    @Test
+    void evenIfAnotherCountrysCodeBeginsAlike() {
+        assertThatThrownBy(() -> read("A,+3546112345\nA,+3538512345")).hasMessageContaining("cut off");
+    }
+
     @Test
     void norDoesOneWhoseIdsHaveManyLengths() throws IOException {
         assertThatThrownBy(() -> read("7,4021\n315,88\n7,40", "--any-id")).hasMessageContaining("cut off");

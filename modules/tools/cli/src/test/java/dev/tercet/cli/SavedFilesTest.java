@@ -21,6 +21,10 @@ class SavedFilesTest {
             trunk-zero.csv --international | 6 triangles among 13 edges
             trunk-zero.csv | 6 triangles among 13 edges
             fastparquet.parquet --international | 6 triangles among 13 edges
+            unsigned.parquet --columns=u8,to8 | 1 triangles among 3 edges
+            unsigned.parquet --columns=u16,to16 | 1 triangles among 3 edges
+            unsigned.parquet --columns=u32,to32 | 1 triangles among 3 edges
+            unsigned.parquet --columns=u64,to64 | 1 triangles among 3 edges
             no-break-spaces.csv --region=NO | 6 triangles among 13 edges
             guarded-as-text.csv --international | 6 triangles among 13 edges
             int64-local.parquet --time-column=start --time-zone=+01:00 | from 2027-01-08T15:05:00Z
@@ -48,6 +52,35 @@ class SavedFilesTest {
         Run run = count(arguments);
         assertThat(run.exitCode()).isEqualTo(Exit.BAD_INPUT.code());
         assertThat(run.err()).contains(cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2026-12-25 15:45:00 | 2026-12-2 | false
+            2026-12-25 15:45:00 | 2026-12-25 | false
+            2026-12-25 15:45:00 | 2026-12-25 15:4 | false
+            25/12/2026 15:45 | 25/12/20 | false
+            25/12/2026 | 25/12/20 | false
+            25/12/2026 9:58:00 PM | 25/12/2026 10:05:00 | false
+            2026-12-25T15:45:00+01:00 | 2026-12-25T15:45:00 | false
+            2026-12-25 15:45:00 | 2026-12-25 15:45 | true
+            2026-12-25 15:45:00.125 | 2026-12-25 15:45:01.5 | true
+            25/12/2026 10:05:00 AM | 25/12/2026 1:05:00 PM | true
+            2026-12-25T15:45:00+01:00 | 2026-12-25T15:45:00Z | true
+            """)
+    void aLastTimeWithoutALineEndMayHaveLostOnlyItsSeconds(
+            String above, String last, boolean isTaken, @TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("calls.csv"), "source,target,at\n1,2," + above + "\n2,3," + last);
+        Run run = Run.tercet("count", file, "--time-column=at", "--time-zone=UTC", "--date-order=dmy", "--backfill");
+        assertThat(run.out() + run.err()).contains(isTaken ? "among 2 edges" : "may be cut off");
+    }
+
+    /** The last row was 12 34 0.5. */
+    @Test
+    void aLastRowThatHasLostItsWeightIsNotCounted(@TempDir Path folder) throws IOException {
+        Run run = Run.tercet("count", Files.writeString(folder.resolve("cut"), "1 3 0.5\n1 12 1.5\n3 40 0.5\n12 3"));
+        assertThat(run.exitCode()).isEqualTo(Exit.BAD_INPUT.code());
+        assertThat(run.err()).contains("may be cut off");
     }
 
     @Test
