@@ -219,6 +219,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Retention could not be turned off after seven changes](retention-could-not-be-turned-off.md)
 - [After one short overload, an idle cluster went on refusing a producer of large batches](retries-kept-a-producer-out.md)
 - [A new keeper of the tickets let in a second slow batch](new-keeper-admitted-a-second-batch.md)
+- [A site whose large batches were all refused kept the other sites' out](refused-site-kept-the-turn.md)
 - [Batches that each take seconds to count can make T stale](slow-batch-in-every-lane.md) (**open**)
 - [A costly batch can escape the sample that should refuse it](costly-batch-escapes-the-sample.md) (**open**)
 - [An idle cluster refused large batches that came together](idle-cluster-refused-large-batches.md)

@@ -28,3 +28,6 @@ The lulls are only in memory, so they do not help after all nodes have restarted
 So `epochsThatWereEmptyNeedNotHaveBeenCountedEverywhere` keeps one duty behind on purpose, and fails without the fix. `aBatchThatOnlySomeDutiesHaveCountedCanBeGivenUp` is expected to fail.
 
 The scene of a lost site and, 5 s later, one more lost disk ended in this wait in one of two runs. That disk had held the lane's third copy, and status named `accept-loss`, which the run did not try.
+
+**On real processes,** with three sites of two nodes, the command was later tried after all three copies of a lane's end were lost: once with the three disks emptied while the lane was idle, and once with only the bookies' folders deleted under 12 batches a second.
+It succeeded both times, and T was fresh at the next look, 8 s later. Once the batches with the printed stamps had been sent again, every node's count was exact, also after a restart of all nodes.

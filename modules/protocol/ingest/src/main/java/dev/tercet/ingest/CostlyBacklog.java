@@ -42,7 +42,7 @@ final class CostlyBacklog {
      * @param stamp the batch's, or the latest that it can get
      * @param issuedStamp the agreed time of its issue. A batch with a clearly earlier stamp was a resend, and times nothing
      */
-    private record Ticket(int site, long steps, long backlog, long issuedMillis, long stamp, long issuedStamp) {}
+    private record Ticket(long steps, long backlog, long issuedMillis, long stamp, long issuedStamp) {}
 
     /**
      * How ingest goes on while something else than counting holds T.
@@ -64,7 +64,7 @@ final class CostlyBacklog {
     private final LongPredicate mustNotBeFirst;
     private final SequencedMap<Long, Ticket> tickets = new LinkedHashMap<>();
     private final Deque<Waiting> queue = new ArrayDeque<>();
-    private final Map<Integer, Long> lastSavedBySite = new HashMap<>();
+    private final Map<Integer, Long> lastNumberBySite = new HashMap<>();
     private long lastNumber;
     private long backlog;
     private long limit;
@@ -110,7 +110,9 @@ final class CostlyBacklog {
             long nowMillis = scheduler.monotonicMillis();
             allowance.take(nowMillis, steps, allowancePerS.applyAsDouble(steps));
             long stamp = nowStamp + nowMillis - askedMillis;
-            tickets.put(++lastNumber, new Ticket(site, steps, backlog, nowMillis, stamp + replyMillis, stamp));
+            tickets.put(++lastNumber, new Ticket(steps, backlog, nowMillis, stamp + replyMillis, stamp));
+            // A site whose lane refuses every batch must not keep the turn.
+            lastNumberBySite.put(site, lastNumber);
             return lastNumber;
         } finally {
             queue.remove(batch);
@@ -125,11 +127,8 @@ final class CostlyBacklog {
             tickets.remove(number);
             backlog -= ticket.steps;
         } else if (ticket != null) {
-            lastSavedBySite.merge(ticket.site, number, Math::max);
             tickets.put(
-                    number,
-                    new Ticket(
-                            ticket.site, ticket.steps, ticket.backlog, ticket.issuedMillis, stamp, ticket.issuedStamp));
+                    number, new Ticket(ticket.steps, ticket.backlog, ticket.issuedMillis, stamp, ticket.issuedStamp));
         }
     }
 
@@ -172,7 +171,7 @@ final class CostlyBacklog {
     }
 
     private Waiting next() {
-        return Collections.min(queue, Comparator.comparingLong(batch -> lastSavedBySite.getOrDefault(batch.site, 0L)));
+        return Collections.min(queue, Comparator.comparingLong(batch -> lastNumberBySite.getOrDefault(batch.site, 0L)));
     }
 
     private void wakeFirst() {

@@ -3,6 +3,7 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
@@ -115,6 +116,26 @@ class NarrowUplinkTest {
             assertThat(cluster.world.await(resent).stamp()).isEqualTo(stamp);
             assertCountedOnce(cluster, 2, stamp, 100_000);
             assertCountedOnce(cluster, 3, cluster.world.await(small).stamp(), 10);
+        }
+    }
+
+    /** Each batch of site c gets a ticket from site a, and hands it back a round trip later. */
+    @Test
+    void aSiteWhoseLargeBatchesAreAllRefusedLeavesTurnsForTheOthers() {
+        try (Cluster cluster = wide()) {
+            cluster.millisPerBatch = 1_000;
+            cluster.world.starveLink(2, 0, 2);
+            cluster.world.starveLink(2, 1, 2);
+            Ingest.Batch tooLarge = Cluster.batch(null, 1, 200_000);
+            Senders others = new Senders(cluster, 20_000, 1, 100);
+            for (int tick = 0; tick < 600; tick++) {
+                var _ = cluster.send("c-1", tooLarge);
+                if (tick >= 200 && tick % 40 == 0) {
+                    others.send("b-1");
+                }
+                cluster.world.runFor(50);
+            }
+            assertThat(others.saved("b-1")).as("of ten batches").isGreaterThan(7);
         }
     }
 
