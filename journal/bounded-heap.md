@@ -115,6 +115,7 @@ Now all of them charge `HeapBudget`, which has three quarters of the heap. So do
 | **A part that is kept for each use, and a shared rest** | Chosen. The largest batch, answer and reply always fit |
 
 The older limits stay, since they divide a use fairly among tokens and peers. The cost is one short lock for each call, batch and chunk of a feed. The tests are `HeapBudgetTest` and `RequestRoomTest`.
+While the shared rest is used up, one token can hold all that is kept for batches or answers, and the others are then refused with `buffers_full`.
 
 ## What is still not bounded
 

@@ -1,6 +1,6 @@
 # After a restart, a dispute could be ended while graphs still differed
 
-**Found by** a tester, by reading the code. It was not seen on real processes.
+**Found by** a tester, by reading the code. A developer then staged it on real processes, with graphs from a copy of the cluster that had taken another batch. A few seconds after all nodes had restarted, `end-dispute` succeeded.
 
 **Cause.** The registry remembers a dispute, but only the replicas' memory knew that they differed. `end-dispute` took silence for agreement. After a restart, entries were not compared for 10 s. A sample of dates was lost for good, since no new one is taken while counting stands still.
 
@@ -8,4 +8,4 @@
 
 **Cost.** The operator waits for 20 s after starting a node that has kept its graphs. A node that is down is not waited for, and is compared when it returns.
 
-**Tests.** `DisagreementTest.aRestartDoesNotHideThatGraphsDiffer`, and `DamageTest.aDifferenceOfDatesOutlastsARestart`.
+**Tests.** `DisagreementTest.aRestartDoesNotHideThatGraphsDiffer`, and `DamageTest.aDifferenceOfDatesOutlastsARestart`. In the same run on real processes, the command was now refused until the wrong node had been emptied.
