@@ -323,6 +323,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [One analyst's searches looked like a lost site to everybody](overload-reported-as-a-lost-site.md)
 - [A node that was paused put an erased number back on a list](paused-node-listed-an-erased-number.md)
 - [Removed nodes could take confirmed notes with them](removed-node-took-its-alerts.md)
+- [A restored cluster never scanned what it took before its last site started](restored-cluster-skipped-its-first-scans.md)
 - [Nothing bounded the heap that a question about rings took](ring-question-unbounded.md)
 - [A search for rings stopped all listings, surges and alerts](ring-search-blocked-reads.md)
 - [Rings arrived up to 21 s stale](rings-arrived-stale.md)

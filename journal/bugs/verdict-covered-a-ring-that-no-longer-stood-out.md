@@ -9,7 +9,8 @@ A closed alert stayed `benign` although a newcomer was linked to all its members
 **Fix.** Each scan also asks which members of the last day's closed alerts have closed triangles, and reads those rings (`Joiners`). A number that has been linked to a member since the ring formed, and is linked to three quarters of them, has joined. Hubs, allowed numbers and backfills do not count. If the alert has no room, the joiners get one of their own.
 
 The first form looked only at the last window, so a tester's number that joined before the verdict was never seen. A ring is now also read when its alert has just been closed.
+The next tester's number joined in the ring's own minute, and the verdict came when the graph no longer had its stamps. The start of that minute was before the ring had formed, so it did not count. The end of the minute is now used.
 
-**Tests.** `AlertsTest.aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut`, `andThoughManyOtherGroupsFormAtThatMoment` and `thoseWhoJoinAFullRingWithAVerdictGetAnAlert`.
+**Tests.** `AlertsTest.aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut`, the two after it, and `thoseWhoJoinAFullRingWithAVerdictGetAnAlert`.
 
 **Cost.** Each scan looks up the members of those alerts, as it does the watched numbers.

@@ -1,6 +1,7 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Answers;
+import dev.tercet.model.Dates;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -93,11 +94,13 @@ record Joiners(
                 .toList();
     }
 
-    /** The stamp of a number's latest live link to a member, or its minute if that is no longer known. */
-    private static long lastLink(long number, Summary alert, Neighbourhood around) {
+    /** The stamp of a number's latest live link to a member, or the end of its minute if that is no longer known. */
+    private long lastLink(long number, Summary alert, Neighbourhood around) {
         return around.recentOf(number).values().stream()
                 .filter(link -> alert.members().contains(link.otherThan(number)))
-                .mapToLong(link -> Math.max(link.stamp(), link.minute()))
+                .mapToLong(link -> link.stamp() == Link.OLD
+                        ? Math.min(stamp, Dates.stampOf(link.date() + Dates.MINUTE) - 1)
+                        : link.stamp())
                 .reduce(Link.OLD, Math::max);
     }
 

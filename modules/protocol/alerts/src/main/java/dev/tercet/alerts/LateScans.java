@@ -15,6 +15,9 @@ final class LateScans {
     /** Scans beyond the history must cover time at least this many times as fast as it passes. */
     private static final int LEAST_SPEED = 2;
 
+    /** Of the longest hold that is allowed. The rest leaves the scans time to get going. */
+    private static final double HELD_SHARE = 0.9;
+
     private final Scheduler scheduler;
     private final ClusterState state;
     private final AgreedClock clock;
@@ -46,12 +49,16 @@ final class LateScans {
         if (through > 0
                 && now < giveUpMillis
                 && dueMillis > Math.max(timetable.wayBackMillis() / 2, 2 * timetable.stepMillis())) {
-            state.exportHolds().renewEverywhere(network, neededEpoch());
+            // A hold that reaches back too far, as to an old backup, would lapse as soon as T leaps.
+            long longestMillis =
+                    (long) (HELD_SHARE * 1_000 * state.exportHolds().longestS());
+            state.exportHolds()
+                    .renewEverywhere(network, epochNeededAfter(Math.max(through, clock.nowMillis() - longestMillis)));
         }
     }
 
-    boolean mayGoOn() {
-        return scheduler.monotonicMillis() < giveUpMillis && state.exportHolds().oldest() <= neededEpoch();
+    boolean mayGoOn(long after) {
+        return scheduler.monotonicMillis() < giveUpMillis && state.exportHolds().oldest() <= epochNeededAfter(after);
     }
 
     /** For when no replica has kept what they need. */
@@ -59,7 +66,7 @@ final class LateScans {
         giveUpMillis = scheduler.monotonicMillis();
     }
 
-    private long neededEpoch() {
-        return state.record().settings().epochAt(through - timetable.windowS() * 1000L);
+    private long epochNeededAfter(long stamp) {
+        return state.record().settings().epochAt(stamp - timetable.windowS() * 1000L);
     }
 }

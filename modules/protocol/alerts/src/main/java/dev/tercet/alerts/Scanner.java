@@ -66,6 +66,7 @@ final class Scanner {
         this.lifecycle = lifecycle;
 
         this.position = new Document<>(platform, "alerts-scanned", Position.class, new Position(0, null));
+        this.scannedThrough = firstStamp();
     }
 
     void run(BooleanSupplier isInCharge) {
@@ -91,7 +92,7 @@ final class Scanner {
                     }
                     scheduler.sleep(timetable.stepMillis());
                     late.note(scannedThrough, newest());
-                    if (!late.mayGoOn()) {
+                    if (!late.mayGoOn(scannedThrough)) {
                         expireWithoutAScan(detector);
                     }
                 }
@@ -129,8 +130,9 @@ final class Scanner {
     }
 
     private Position learn(Position latest) {
-        costlyFailures = latest.scannedThrough == scannedThrough ? costlyFailures : 0;
-        scannedThrough = latest.scannedThrough;
+        long through = Math.max(latest.scannedThrough, firstStamp());
+        costlyFailures = through == scannedThrough ? costlyFailures : 0;
+        scannedThrough = through;
         standIn = latest.standIn;
         return latest;
     }
@@ -224,8 +226,10 @@ final class Scanner {
         }
         long next = Math.min(newest, scannedThrough + timetable.windowS() * 1000L);
         long oldest = newest - timetable.wayBackMillis();
-        if (next < oldest && late.mayGoOn()) {
-            next = quietThrough(next) < next ? next : Math.max(next, quietThrough(oldest));
+        if (next < oldest) {
+            next = Math.max(next, quietThrough(newest));
+        }
+        if (next < oldest && late.mayGoOn(next - timetable.windowS() * 1000L)) {
             // A scan from before an erasure that the store has forgotten could bring its number back.
             oldest = Math.min(oldest, store.index().manifest().value().erasedThrough());
         }
@@ -244,13 +248,23 @@ final class Scanner {
 
     /** The last stamp up to this one before which the graph has not changed since the last scan, as in a stop. */
     private long quietThrough(long stamp) {
-        List<Answers.Point> points = graph.growth(stamp, (int) Math.ceilDiv(stamp - scannedThrough, 1000));
-        Answers.Point first = points.getFirst();
-        return points.stream()
-                .takeWhile(point -> point.edges() == first.edges() && point.triangles() == first.triangles())
-                .toList()
-                .getLast()
-                .stamp();
+        long quiet = scannedThrough;
+        // The points of a long span are far apart, so each round looks more closely at what is left.
+        for (long from = 0; from < quiet && quiet < stamp; ) {
+            from = quiet;
+            List<Answers.Point> points = graph.growth(stamp, (int) Math.ceilDiv(stamp - from, 1000));
+            Answers.Point first = points.getFirst();
+            quiet = points.stream()
+                    .takeWhile(point -> point.edges() == first.edges() && point.triangles() == first.triangles())
+                    .mapToLong(Answers.Point::stamp)
+                    .reduce(from, Math::max);
+        }
+        return quiet;
+    }
+
+    /** That of the backup from which the cluster was restored, or else 0. */
+    private long firstStamp() {
+        return state.record().settings().stampOf(state.record().firstEpoch());
     }
 
     private long historyMillis() {

@@ -478,12 +478,7 @@ class AlertsTest {
     void aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut(boolean joinsFirst) {
         start(20);
         raise(0);
-        List<Long> members = ring(0, 8);
-        List<Long> couples = ring(1, 6);
-        Edges calls = clique(ring(0, 9));
-        for (int i = 0; i < couples.size(); i++) {
-            calls.addAll(star(couples.get(i), List.of(couples.get(i ^ 1), members.get(i), members.get(i + 1))));
-        }
+        Edges calls = aJoinerAmongCouples();
 
         if (joinsFirst) {
             save(calls);
@@ -496,6 +491,33 @@ class AlertsTest {
         Alerts.Alert alert = ask("c-1", alerts -> alerts.get(1)).alert();
         assertThat(alert.state()).isEqualTo(State.NEW);
         assertThat(alert.members()).isEqualTo(ring(0, 9));
+    }
+
+    @Test
+    void andThoughItJoinedInTheRingsOwnMinuteAndItsStampsAreForgotten() {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
+        start(20);
+        world.runFor(60_000 - world.nowMillis() % 60_000 + 2_000);
+        raise(0);
+        save(aJoinerAmongCouples());
+        world.runFor(120_000);
+        assertThat(ask("c-1", alerts -> alerts.get(1)).alert().members()).isEqualTo(ring(0, 8));
+
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(ask("c-1", alerts -> alerts.get(1)).alert().members()).isEqualTo(ring(0, 9));
+    }
+
+    /** These keep the grown ring from standing out. */
+    private static Edges aJoinerAmongCouples() {
+        List<Long> members = ring(0, 8);
+        List<Long> couples = ring(1, 6);
+        Edges calls = clique(ring(0, 9));
+        for (int i = 0; i < couples.size(); i++) {
+            calls.addAll(star(couples.get(i), List.of(couples.get(i ^ 1), members.get(i), members.get(i + 1))));
+        }
+        return calls;
     }
 
     @Test

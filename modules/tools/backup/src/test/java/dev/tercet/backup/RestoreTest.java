@@ -1298,6 +1298,35 @@ class RestoreTest {
         aRingThatSpansARestoreRaisesAnAlertUnlessItBeganInABackfill(false);
     }
 
+    @Test
+    void aRestoredClusterScansWhatItTookBeforeItsLastSiteStarted() {
+        startAll();
+        Edges contacts = new Edges(0);
+        LongStream.rangeClosed(2, 21).forEach(contact -> contacts.add(1, contact));
+        ingest(contacts);
+        backUpWithAges(_ -> {});
+        long nowMillis = world.nowMillis();
+        world.close();
+        world = new World(2, topology);
+        world.runFor(nowMillis - world.nowMillis() + 30 * 86_400_000L);
+        world.machines().forEach(machine -> restore(machine, 8));
+        world.cutSite(2);
+        world.machines().forEach(this::start);
+        world.runFor(30_000);
+        Machine scanner = world.machine("a-1");
+        scanner.run(() -> engines.get("a-1").watchForRings((_, _) -> CompletableFuture.completedFuture(null)));
+        askAlerts("a-1", alerts -> alerts.add(Alerts.ListName.WATCH, 1, "", "nils"));
+        ingest(Edges.wrap(LongStream.rangeClosed(2, 21).toArray()));
+        world.runFor(60_000);
+
+        world.heal();
+        world.runFor(60_000);
+
+        assertThat(askAlerts("b-1", alerts -> alerts.feed(0, 10)).alerts())
+                .anyMatch(alert -> alert.members().size() == 21);
+        assertThat(scanner.platform().counters().get(Counter.ALERT_SCAN_GAPS)).isZero();
+    }
+
     private Alerts.Alert alertOfRing(int members) {
         world.machine("a-1")
                 .run(() -> engines.get("a-1").watchForRings((_, _) -> CompletableFuture.completedFuture(null)));
