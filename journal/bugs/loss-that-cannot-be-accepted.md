@@ -31,3 +31,6 @@ The scene of a lost site and, 5 s later, one more lost disk ended in this wait i
 
 **On real processes,** with three sites of two nodes, the command was later tried after all three copies of a lane's end were lost: once with the three disks emptied while the lane was idle, and once with only the bookies' folders deleted under 12 batches a second.
 It succeeded both times, and T was fresh at the next look, 8 s later. Once the batches with the printed stamps had been sent again, every node's count was exact, also after a restart of all nodes.
+
+It refused in three other scenes, as described above: when a site had been cut off while the lost batches came, and when all nodes were killed at the moment of the loss, whether the lane was idle or not.
+The manual's backup and restore then worked. After the kill of all nodes, that backup's watermark was 7 and 9 s before T, so it lacked edges that answers had already counted, and the command said so.

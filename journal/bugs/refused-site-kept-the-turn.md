@@ -10,4 +10,4 @@ One site's links carried 2 Mbit/s, and its producers kept sending batches of a m
 
 **Cost.** A site whose lane refuses a batch for a passing reason waits for the others before it gets its next ticket. In `FloodTest` every site still saved batches in every flood, with each of thirteen seeds.
 
-**Test.** `NarrowUplinkTest.aSiteWhoseLargeBatchesAreAllRefusedLeavesTurnsForTheOthers`. Without the fix, one batch of ten got in.
+**Test.** `NarrowUplinkTest.aSiteWhoseLargeBatchesAreAllRefusedLeavesTurnsForTheOthers`. Without the fix, one batch of ten got in. With it, the sound site of the real scene saved all its batches, and waited for at most 4.9 s.
