@@ -13,7 +13,7 @@ A later tester found three more cuts that got through, on real processes.
 | The last line | Cause | Now |
 |---|---|---|
 | `2026-12-2` or `25/12/20` below whole times, or `10:05:00` below `9:58:00 PM` | Only a lost zone or half of the day was looked for, and only below a time of the same width | A time that is the start of the one above is rejected, unless it has lost only its seconds |
-| An Irish number, cut to the length of an Icelandic one above it | Lengths were compared by the first two digits | They are compared by the whole country code |
+| An Irish number, cut to the length of an Icelandic one above it | Lengths were compared by the first two digits | They are compared by the whole country code. An invalid number is in doubt whenever more digits would make it valid |
 | `12 3` in a list whose rows have weights, in `count` | The missing field was not noticed | An id is in doubt if its row has fewer fields than the one above |
 
 | Option that was not taken | Why |

@@ -77,16 +77,16 @@ final class LastField {
         boolean isValid = PhoneNumbers.isValid(number);
         long seen = lengthsLike(id);
         long length = lengthBit(id);
-        boolean hasUsualLength = (seen & length) != 0;
-        if (!isValid && seen >= length) {
-            return Long.highestOneBit(seen) > length;
+        boolean looksWhole = isValid && (seen & length) != 0;
+        if (!isValid && Long.highestOneBit(seen) > length) {
+            return true;
         }
         return IntStream.rangeClosed(1, MOST_LOST_DIGITS).anyMatch(lost -> {
             try {
                 long longer = ids.read(id + "2".repeat(lost));
                 return PhoneNumbers.isValid(longer)
                         && ((seen & (length << lost)) != 0
-                                || (!hasUsualLength && Long.toString(longer).startsWith(Long.toString(number))));
+                                || (!looksWhole && Long.toString(longer).startsWith(Long.toString(number))));
             } catch (Rejected _) {
                 return false;
             }

@@ -161,9 +161,10 @@ class OrdinaryFilesTest {
         }
     }
 
-    /** The Irish 353851234567 is cut to the length of the Icelandic number above it. */
+    /** An Irish number is cut to the length of an Icelandic one, and a Brazilian mobile to that of a landline. */
     @Test
-    void evenIfAnotherCountrysCodeBeginsAlike() {
+    void evenIfANumberAboveBeginsAlikeAndIsAsShort() {
+        assertThatThrownBy(() -> read("A,+551123456789\nA,+551191234567")).hasMessageContaining("cut off");
         assertThatThrownBy(() -> read("A,+3546112345\nA,+3538512345")).hasMessageContaining("cut off");
     }
 
