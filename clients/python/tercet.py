@@ -182,8 +182,6 @@ class Client:
         if not international and not _are_plain_pairs(records):
             if not all(str(number).startswith("+") for side in (0, 1) for number in frame.iloc[:, side]):
                 raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
-        if international or not all(map(pd.api.types.is_integer_dtype, frame.dtypes)):
-            _refuse_trunk_zeros(pairs.ravel())
         if batch < 1:
             raise ValueError("a batch holds at least one record")
         minutes = None if called_at is None else _minutes(_for_each_row(called_at, records, frame.index))
@@ -833,22 +831,9 @@ def _numbers(column):
     if not valid.all():
         row = int(np.argmin(valid.to_numpy(dtype=bool)))
         raise ValueError(f"row {column.index[row]}: {column.iloc[row]} is not an international number, as an integer or digits")
-    numbers = column.astype("int64").to_numpy()
-    if not pd.api.types.is_integer_dtype(column):
-        # Digits alone are let through, so that a false number can still be looked up and erased.
-        _refuse_trunk_zeros(numbers[np.array([text[0] == "+" for text in column], dtype=bool)])
-    return numbers
-
-
-def _refuse_trunk_zeros(numbers: np.ndarray) -> None:
-    """Only a number's length and first five digits matter, so each such start is looked at once."""
-    powers = 10 ** np.arange(16, dtype="int64")
-    scales = powers[np.maximum(np.searchsorted(powers, numbers, side="right") - 5, 0)]
-    starts = numbers // scales * scales
-    for start in pd.unique(starts):
-        if _TRUNK_ZERO.match(f"+{start}"):
-            found = numbers[starts == start][0]
-            raise ValueError(f"+{found} has a 0 after its country code, so it is not the subscriber's own number; take the 0 out")
+    if not pd.api.types.is_integer_dtype(column) and (found := next(filter(_TRUNK_ZERO.match, column), None)):
+        raise ValueError(f"{found} has a 0 after its country code, so it is not the subscriber's own number; take the 0 out")
+    return column.astype("int64").to_numpy()
 
 
 def _frame(rows, columns, watermark, dtype=None):

@@ -430,7 +430,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Unsigned ids in Parquet were read as negative numbers](unsigned-parquet-ids-were-negative.md)
 - [Joined files were read by the first one's columns](joined-files-gave-false-edges.md)
 - [The Kafka source committed past messages that it never sent](kafka-source-trusted-offsets.md)
-- [A number's spelling decided whose it was](one-number-had-two-readings.md)
+- [A number's spelling decided whose it was](one-number-had-two-readings.md) (**open**)
 - [A Kafka replay that was read differently undid an erasure](replay-that-was-read-differently-undid-an-erasure.md)
 - [An ingest that was stopped by a signal did not say what it had saved](stopped-ingest-said-nothing.md)
 - [Text from a file reached a spreadsheet as a formula](text-reached-a-spreadsheet-as-a-formula.md)

@@ -10,7 +10,7 @@
 
 A tester found two faults in the fix. `erase +4402079460958` succeeded and left the edges that a file had saved without the 0, so the command now fails and names that number. And any points were taken for groups, even in `22.01.2027`. Without a `+`, only the North American and French groups are now.
 
-Python's check then still needed a `+`, so a table of integers or plain digits saved the false number, as a tester showed on real processes. `ingest` now checks all but plain pairs of integers without `international=True`. Its test is `test_times_and_numbers_that_the_command_would_not_save_are_refused`.
+**Still open.** Python's check needs a `+`, so a table of integers or plain digits saves the false number, as a tester showed on real processes. We made `ingest` check those too, and took it back, because it refused tables of pseudonyms, which the manual allows and which can have any digits. `test_a_national_zero_is_refused_without_a_plus_too` is marked as expected to fail.
 
 **Test.** `EraseSpellingTest`, `SubscriberReaderTest.spacesDoNotDecideWhoseNumberItIs`, and the two after it.
 

@@ -70,7 +70,8 @@ final class Delivery {
         List<Destination.Share> shares = new ArrayList<>();
         long records = 0;
         // One such slice can make its whole bundle go under other names.
-        boolean mayBeRenamed = cuts.stream().anyMatch(cut -> cut.mayBeRenamedAt(destination.now()));
+        boolean mayBeRenamed =
+                cuts.stream().anyMatch(cut -> cut.mayBeRenamedAt(destination.now()) || (!isWhole && cut.hasRepeats()));
         Map<Long, Long> erased = erasedNumbers(mayBeRenamed);
         for (Partition.Cut cut : cuts) {
             boolean isNew = !cut.slice().wasAcknowledged();

@@ -105,7 +105,8 @@ final class GroupOffsets {
         }
         try {
             Set<TopicPartition> all = allPartitions();
-            Set<TopicPartition> unmarked = lostPlaces.see(endsIn(consumer.committed(all, TIMEOUT), all));
+            Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(all, TIMEOUT);
+            Set<TopicPartition> unmarked = lostPlaces.see(endsIn(offsets, all), neverRead(offsets, all));
             unclaimed = nanos.getAsLong() - startNanos >= CHECK_EVERY.toNanos() ? unmarked : Set.of();
         } catch (KafkaException e) {
             throwUnlessPassing(e);
@@ -166,6 +167,20 @@ final class GroupOffsets {
             throwUnlessPassing(e);
             return Map.of();
         }
+    }
+
+    /** Those without an offset, in topics that the group is not new to. A new group has no offsets, or ones with repeats. */
+    private Set<TopicPartition> neverRead(
+            Map<TopicPartition, OffsetAndMetadata> offsets, Set<TopicPartition> partitions) {
+        Map<String, Boolean> isSettled = new HashMap<>();
+        offsets.forEach((partition, offset) -> {
+            if (offset != null && offset.metadata().endsWith(mark)) {
+                isSettled.merge(partition.topic(), positionAt(offset).repeats().since() > 0, Boolean::logicalAnd);
+            }
+        });
+        return partitions.stream()
+                .filter(partition -> offsets.get(partition) == null && isSettled.getOrDefault(partition.topic(), false))
+                .collect(Collectors.toSet());
     }
 
     /** How far each partition may have been sent. An offset without the cluster's name was set by hand, and does not say. */

@@ -36,7 +36,7 @@ final class LostPlaces {
      * Notes how far the brokers say that each partition may have been sent, and returns those that are unknown. One that
      * first appears in a later call has been added to its topic, and was never read.
      */
-    Set<TopicPartition> see(Map<TopicPartition, Long> ends) {
+    Set<TopicPartition> see(Map<TopicPartition, Long> ends, Set<TopicPartition> neverRead) {
         Set<TopicPartition> unknown = new HashSet<>();
         ends.forEach((partition, end) -> {
             named.merge(partition, end, Math::max);
@@ -45,7 +45,9 @@ final class LostPlaces {
             }
         });
         if (firstEnds == null) {
-            firstEnds = endsOf(unknown);
+            firstEnds = endsOf(unknown.stream()
+                    .filter(partition -> !neverRead.contains(partition))
+                    .collect(Collectors.toSet()));
         }
         return unknown;
     }

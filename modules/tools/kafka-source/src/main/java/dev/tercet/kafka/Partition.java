@@ -42,6 +42,11 @@ final class Partition {
             return slice.isReadDifferently() || (slice.mayBeForgottenAt(now) && !slice.wasAcknowledged());
         }
 
+        /** A replay may then leave out other records than before, and so get a new stamp for all the rest. */
+        boolean hasRepeats() {
+            return !messages.isEmpty() && messages.getFirst().original().offset() < repeats.before();
+        }
+
         /** The erasures from this stamp on would be undone if the message were saved again. */
         long mayBeSavedSince(Message message, boolean mayBeRenamed) {
             return Math.min(

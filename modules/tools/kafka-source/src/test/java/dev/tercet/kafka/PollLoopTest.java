@@ -683,6 +683,49 @@ class PollLoopTest {
     }
 
     @Test
+    void orThatHasNoOffsetYetBesideOneThatHas() throws InterruptedException {
+        startBesideAPartitionAt("tercet cluster production");
+        restartAndSaveASlowCallOfAnErasedNumber();
+    }
+
+    @Test
+    void unlessThatOneIsStillInANewGroupsBacklog() throws InterruptedException {
+        startBesideAPartitionAt("repeats before 9 since 0; tercet cluster production");
+        deadTopic = this::keep;
+        erased.put(6L, STAMP);
+        backlog = 2;
+        replaySetsTheErasedNumberAside();
+    }
+
+    private void startBesideAPartitionAt(String metadata) {
+        TopicPartition other = new TopicPartition("calls", 1);
+        consumer.assign(List.of(CALLS, other));
+        consumer.seek(other, 5);
+        consumer.commitSync(Map.of(other, new OffsetAndMetadata(5, metadata)));
+        loop = loop("production");
+    }
+
+    @Test
+    void aReplayOfTheSliceInWhichABacklogEndsUndoesNoErasure() throws InterruptedException {
+        clusterMillis = () -> STAMP;
+        deadTopic = this::keep;
+        backlog = 1;
+        loop = loop("production");
+        confirmed = new CompletableFuture<>();
+        poll("6,7", "6,8", "1,2");
+        stepUntil(progress -> progress.records() == 3);
+        crashAfterSending();
+        erased.put(6L, STAMP + 1_000);
+        // A batch that has lost a record no longer matches its receipt.
+        receipts.clear();
+        saved.clear();
+
+        poll("6,7", "6,8", "1,2");
+        stepUntil(_ -> committed() == 3);
+        assertThat(saved).containsExactly("1,2");
+    }
+
+    @Test
     void aPartitionThatIsAddedHoldsNoRepeats() throws InterruptedException {
         erased.put(3L, STAMP);
         backlog = 1;
