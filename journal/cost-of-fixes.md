@@ -59,7 +59,7 @@ We later repeated both commands with `789b7753` and `f7a6685a`, which has furthe
 - A search for rings fails if it needs [over 10 s](bugs/ring-search-blocked-reads.md) or [too much heap](bugs/ring-question-unbounded.md). Scans that are far behind [skip a stretch](bugs/scans-never-caught-up.md), whose rings raise no alert.
 - During an outage, what the remaining sites cannot count is [refused at once](bugs/overload-during-an-outage.md), where it used to be buffered.
 - Of three batches of a million records at once, an idle cluster on four cores [refused two](bugs/idle-cluster-refused-large-batches.md) until it had counted the first. All were counted after 15.7 s instead of 9.9. On two cores, T was 9.3 s old instead of 20.2.
-- Under load, a slow batch can be refused [in a failover's first seconds](bugs/new-keeper-admitted-a-second-batch.md).
+- Under load, a slow batch can be refused [just after the keeper of the tickets has changed](bugs/new-keeper-admitted-a-second-batch.md).
 - During and after a fault, large batches can be [refused](bugs/large-batches-as-an-outage-begins.md) if the cluster has taken more than seems countable.
 - Behind a slow append, a busy lane's batches [wait for one more round trip](bugs/small-batches-on-a-narrowing-uplink.md), and on a slow link they are refused up to a second sooner.
 - After a majority has formed again, the lanes of a site that is still away are [taken over up to 12 s later](bugs/returning-site-took-a-lane.md).

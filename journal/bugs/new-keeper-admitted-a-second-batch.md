@@ -6,10 +6,12 @@ A batch that took 11 s to count had just been acknowledged when the node that ke
 
 **Cause.** Tickets are only in their keeper's memory, and an empty backlog takes a batch of any size. The rule that looks at the lanes instead applies only once T is 7.5 s old.
 
-**Fix.** An empty backlog no longer admits a slow batch while counting has stood still for 1 s and the lanes hold over half as many records as it has. A keeper that has just started cannot know what they hold, so it waits until T has passed their first reports.
+**Fix.** For 15 s after a node has become the keeper, or has been paused, its empty backlog no longer admits a slow batch while counting has stood still for 1 s and the lanes hold over half as many records as it has. A keeper that has just started cannot know what they hold, so it waits until T has passed their first reports.
 
 A first version ended these waits once T was late, since the older rule then takes over. But a batch that was already waiting at the keeper had passed that rule, and got in at just that moment.
 
-**Cost.** Under load, a slow batch can be refused in the first 7.5 s of any node's failover, where one used to get in. Until a speed has been shown, every batch of over 100,000 records is taken for slow.
+A second version applied the rule to every keeper, new or not. On four overloaded cores `OverloadTest` then saved no batch of a million records at all, against two without the rule.
+
+**Cost.** Under load, a slow batch can be refused in the 15 s after the keeper has changed, where one used to get in. Until a speed has been shown, every batch of over 100,000 records is taken for slow.
 
 **Test.** `UnweighedBatchesTest.aNewKeeperLetsNoSlowBatchInBehindOneThatItDoesNotKnow`, with a keeper that stays away and one that restarts. It fails without the fix.

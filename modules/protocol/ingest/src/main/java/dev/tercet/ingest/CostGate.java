@@ -71,6 +71,7 @@ final class CostGate {
 
     /** To be called several times a second. */
     void refresh() {
+        large.refresh();
         long counted = health.counted.stamp();
         costlyBacklog.observe(counted, new Relief(health.controller.isStalledByAFault(), 0, false));
         boolean isOutage = health.controller.isBehindAnOutage();
@@ -132,7 +133,9 @@ final class CostGate {
     /** Until T is late, only the tickets keep slow batches apart, and a new keeper knows none of the earlier ones. */
     private boolean mayFollowAnUnknownOne(long records) {
         boolean isStill = health.counted.stillMillis() >= tuning.stalledMillis;
-        return isSlow(records) && (health.throughput.mayHoldUnheard() || (isStill && followsAnother(records)));
+        return large.isNewKeeper()
+                && isSlow(records)
+                && (health.throughput.mayHoldUnheard() || (isStill && followsAnother(records)));
     }
 
     private boolean isSlow(long records) {

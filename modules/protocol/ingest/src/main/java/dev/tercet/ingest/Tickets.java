@@ -45,6 +45,8 @@ final class Tickets {
     private final CrossSiteCalls calls;
     private final ClusterHealth health;
     private final CostlyBacklog backlog;
+    private long refreshedMillis;
+    private long keeperSinceMillis;
 
     /** @param sharedFromFormat until this is final, each node keeps a backlog of its own */
     Tickets(
@@ -66,6 +68,23 @@ final class Tickets {
         this.calls = calls;
         this.health = health;
         this.backlog = backlog;
+        refreshedMillis = platform.scheduler().monotonicMillis();
+        keeperSinceMillis = refreshedMillis;
+    }
+
+    /** To be called several times a second. A node that has been paused may have looked dead to the others. */
+    void refresh() {
+        long nowMillis = platform.scheduler().monotonicMillis();
+        boolean wasPaused = nowMillis - refreshedMillis > platform.tuning().deadlines().nodeSilenceMillis;
+        if (wasPaused || !keeperOutside(List.of()).equals(state.self())) {
+            keeperSinceMillis = nowMillis;
+        }
+        refreshedMillis = nowMillis;
+    }
+
+    /** Whether another node may have issued tickets so lately that T can still be fresh without their batches. */
+    boolean isNewKeeper() {
+        return refreshedMillis - keeperSinceMillis < platform.tuning().deadlines().freshMillis;
     }
 
     void serve(Network network) {
