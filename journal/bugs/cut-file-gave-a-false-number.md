@@ -14,7 +14,7 @@ A later tester found three more cuts that got through, on real processes.
 |---|---|---|
 | `2026-12-2` or `25/12/20` below whole times, or `10:05:00` below `9:58:00 PM` | Only a lost zone or half of the day was looked for, and only below a time of the same width | A time that is the start of the one above is rejected, unless it has lost only its seconds |
 | An Irish number, cut to the length of an Icelandic one above it | Lengths were compared by the first two digits | They are compared by the whole country code. An invalid number is in doubt whenever more digits would make it valid |
-| `12 3` in a list whose rows have weights, in `count` | The missing field was not noticed | An id is in doubt if its row has fewer fields than the one above |
+| `12 3` in a list whose rows have weights, in `count` | The missing field was not noticed | An id is in doubt if its row has fewer fields than all above it |
 
 | Option that was not taken | Why |
 |---|---|
@@ -22,7 +22,7 @@ A later tester found three more cuts that got through, on real processes.
 | Compare only at the end | The row at the seam has been sent by then |
 | Reject every last line without a line end | Editors and many programs save whole files so |
 
-**Test.** `OrdinaryFilesTest.aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails`, and the three after it. `SavedFilesTest.aLastTimeWithoutALineEndMayHaveLostOnlyItsSeconds`, and the one after it.
+**Test.** `OrdinaryFilesTest.aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails`, and the three after it. `SavedFilesTest.aLastTimeWithoutALineEndMayHaveLostOnlyItsSeconds`, and the two after it.
 
 **Cost.** A whole file that ends without a line end, in a number of a country whose numbers vary in length, may have that line rejected. A cut between rows cannot be seen without gzip. With `--any-id`, a whole file needs its last line end unless its last id is among the longest.
 

@@ -18,6 +18,10 @@ final class LastField {
     private static final int ENOUGH_IDS = 5;
 
     private static final int LONG_ID_DIGITS = 7;
+
+    /** Of a second, after seconds since 1970, a time without delimiters, or a clock with points. */
+    private static final String FRACTION = "(?<=0{10}|[ a]0?0\\.00\\.00)[.,]0*$";
+
     private static final Pattern ENDS_IN_SECONDS = Pattern.compile(".*0:00:[0.,]+");
     private static final Pattern HAS_MINUTES = Pattern.compile(".*0:00(:[0.,]*)?");
 
@@ -27,7 +31,7 @@ final class LastField {
     private long allLengths;
     private long idsSeen;
     private String lastTime = "";
-    private int lastWidth;
+    private int leastWidth;
 
     void noteId(String id) {
         long length = lengthBit(id);
@@ -38,7 +42,7 @@ final class LastField {
 
     void noteRow(List<String> row) {
         lastTime = row.getLast();
-        lastWidth = row.size();
+        leastWidth = leastWidth == 0 ? row.size() : Math.min(leastWidth, row.size());
     }
 
     /**
@@ -52,7 +56,7 @@ final class LastField {
                 && allLengths > lengthBit(id)
                 && SubscriberReader.digits(id) >= 0;
         boolean isShorterThanOne = Long.highestOneBit(allLengths) > lengthBit(id);
-        boolean mayBeStartOfId = width < lastWidth || (isSaved ? isShorterThanOne : isShorterThanAll);
+        boolean mayBeStartOfId = width < leastWidth || (isSaved ? isShorterThanOne : isShorterThanAll);
         if (ids.areTelephoneNumbers() ? mayBeStartOfNumber(id, ids) : mayBeStartOfId) {
             throw new Rejected("the file ends in what may be the start of a longer number" + REMEDY);
         }
@@ -63,7 +67,7 @@ final class LastField {
         String usual = shape(lastTime);
         String last = shape(time);
         boolean isShorter = parts(usual).equals(parts(last))
-                ? lastPart(last) < lastPart(usual)
+                ? lastDigits(last) < lastDigits(usual)
                 : parts(usual).startsWith(parts(last));
         if (isShorter
                 && !(ENDS_IN_SECONDS.matcher(usual).matches()
@@ -102,7 +106,11 @@ final class LastField {
     }
 
     private static String shape(String time) {
-        return time.strip().replaceAll("[0-9]", "0").replaceAll("\\p{L}", "a").replace('-', '+');
+        return time.strip()
+                .replaceAll("[0-9]", "0")
+                .replaceAll("\\p{L}", "a")
+                .replace('-', '+')
+                .replaceFirst(FRACTION, "");
     }
 
     /** One character for each number or word, since days, hours and names vary in length. */
@@ -110,9 +118,9 @@ final class LastField {
         return shape.replaceAll("([0a])\\1+", "$1");
     }
 
-    /** The length of its last number or word. */
-    private static int lastPart(String shape) {
-        return shape.length() - shape.replaceFirst("(0+|a+)$", "").length();
+    /** A word that is cut off is no zone, and so is rejected in any case. */
+    private static int lastDigits(String shape) {
+        return shape.length() - shape.replaceFirst("0+$", "").length();
     }
 
     private static long lengthBit(String id) {

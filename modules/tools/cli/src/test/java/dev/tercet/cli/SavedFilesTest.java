@@ -64,6 +64,9 @@ class SavedFilesTest {
             25/12/2026 9:58:00 PM | 25/12/2026 10:05:00 | false
             2026-12-25T15:45:00+01:00 | 2026-12-25T15:45:00 | false
             2026-12-25 15:45:00 | 2026-12-25 15:45 | true
+            1798213500.125 | 1798213501.5 | true
+            25.12.2026 15.45.00.125 | 25.12.2026 15.45.01.5 | true
+            2026-12-25T15:45:00+01:00[Europe/Madrid] | 2026-12-25T15:45:00+01:00[Europe/Oslo] | true
             2026-12-25 15:45:00.125 | 2026-12-25 15:45:01.5 | true
             25/12/2026 10:05:00 AM | 25/12/2026 1:05:00 PM | true
             2026-12-25T15:45:00+01:00 | 2026-12-25T15:45:00Z | true
@@ -75,12 +78,23 @@ class SavedFilesTest {
         assertThat(run.out() + run.err()).contains(isTaken ? "among 2 edges" : "may be cut off");
     }
 
+    @ParameterizedTest
+    @CsvSource({"25/12/2026 9:58:00 PM, 25/12/2026 10:05:00 P", "2026-12-25 15:45:00 UTC, 2026-12-25 15:46:00 U"})
+    void aWordThatIsCutOffAfterATimeIsRejected(String above, String last, @TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("calls.csv"), "source,target,at\n1,2," + above + "\n2,3," + last);
+        Run run = Run.tercet("count", file, "--time-column=at", "--time-zone=UTC", "--date-order=dmy");
+        assertThat(run.exitCode()).isEqualTo(Exit.BAD_INPUT.code());
+        assertThat(run.err()).contains("line 3");
+    }
+
     /** The last row was 12 34 0.5. */
     @Test
     void aLastRowThatHasLostItsWeightIsNotCounted(@TempDir Path folder) throws IOException {
         Run run = Run.tercet("count", Files.writeString(folder.resolve("cut"), "1 3 0.5\n1 12 1.5\n3 40 0.5\n12 3"));
         assertThat(run.exitCode()).isEqualTo(Exit.BAD_INPUT.code());
         assertThat(run.err()).contains("may be cut off");
+        Run whole = Run.tercet("count", Files.writeString(folder.resolve("whole"), "1 2\n2 3 # bridge\n1 3"));
+        assertThat(whole.out()).contains("1 triangles among 3 edges");
     }
 
     @Test
