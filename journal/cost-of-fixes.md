@@ -200,3 +200,13 @@ A third comparison was with `7e9d6616`, which has further fixes and caps the roo
 | Oldest T in seconds | 7.4, 7.1, **7.2** | **5.6**, 5.6, 5.1 |
 
 The rate was lower in each round, and by 8% at the median, while a record took no more processor time. The start probably explains that: in the last round, the first five seconds let in 1.75 million records, against 24 million before.
+
+The last comparison was with `b9bf5ebe`, which adds the tickets for large batches, the heap's budget and the clues from lowered dates. Each run equalled the recount.
+
+| | Before | After |
+|---|---|---|
+| Million records a second | 3.08, **3.57**, 3.66 | **3.45**, 3.63, 3.29 |
+| Thousand records for each second of the nodes' processor time | 135, **154**, 155 | 153, 170, **157** |
+| Oldest T in seconds | 8.5, 7.1, **7.5** | **5.5**, 4.9, 5.5 |
+
+The median rate is 3% lower, which is within the noise. This workload uses neither Kafka nor files, and lowers no date, so those fixes are not in these figures.

@@ -1,6 +1,6 @@
 # A local answer can be older than the default one before it
 
-**This bug is open.** While a site catches up after an outage, one of its nodes gives a default answer, and then a local one at an earlier T. The step back was up to 25 s. Both are exact, and a client that sends `min_watermark`, as ours do, never sees it.
+**This bug is open.** While a site catches up after an outage, one of its nodes gives a default answer, and then a local one at an earlier T. The step back was up to 25 s. A later tester saw one of 8.5 s during a flood, with no site out. Both are exact, and a client that sends `min_watermark`, as ours do, never sees it.
 
 **Found by** a tester, on real processes. It came with [the fix for flapping links](flapping-links-end-local-answers.md).
 

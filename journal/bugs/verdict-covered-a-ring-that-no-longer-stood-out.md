@@ -10,7 +10,8 @@ A closed alert stayed `benign` although a newcomer was linked to all its members
 
 The first form looked only at the last window, so a tester's number that joined before the verdict was never seen. A ring is now also read when its alert has just been closed.
 The next tester's number joined in the ring's own minute, and the verdict came when the graph no longer had its stamps. The start of that minute was before the ring had formed, so it did not count. The end of the minute is now used.
+That tester also read that a verdict in a quiet outage fell into no scan's window. A scan now takes all verdicts since the last one.
 
-**Tests.** `AlertsTest.aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut`, the two after it, and `thoseWhoJoinAFullRingWithAVerdictGetAnAlert`.
+**Tests.** `AlertsTest.aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut`, the three after it, and `thoseWhoJoinAFullRingWithAVerdictGetAnAlert`.
 
 **Cost.** Each scan looks up the members of those alerts, as it does the watched numbers.

@@ -31,8 +31,11 @@ record Joiners(
     /** The members of this many alerts are at most the rows of one scan. */
     private static final int READ_TOGETHER = 16;
 
-    /** @param found the rings of this scan, which may have the same members already */
-    List<Ring> of(List<Summary> closed, List<Ring> found) {
+    /**
+     * @param scanned the stamp of the last scan, which is long ago if quiet time has been passed over
+     * @param found the rings of this scan, which may have the same members already
+     */
+    List<Ring> of(List<Summary> closed, long scanned, List<Ring> found) {
         List<Long> members = ofEach(closed, Summary::members);
         if (members.isEmpty()) {
             return List.of();
@@ -43,15 +46,15 @@ record Joiners(
         // A joiner closes triangles that have two members as their other corners. It may also have come before the
         // verdict.
         return closed.stream()
-                .filter(alert -> wasJustEdited(alert)
+                .filter(alert -> wasJustEdited(alert, scanned)
                         || alert.members().stream().filter(active::contains).count() > 1)
                 .gather(Gatherers.windowFixed(READ_TOGETHER))
                 .flatMap(some -> grown(some, found).stream())
                 .toList();
     }
 
-    private boolean wasJustEdited(Summary alert) {
-        return alert.updated() <= stamp && alert.updated() > stamp - windowS * 1000L;
+    private boolean wasJustEdited(Summary alert, long scanned) {
+        return alert.updated() <= stamp && alert.updated() > Math.min(scanned, stamp - windowS * 1000L);
     }
 
     private List<Ring> grown(List<Summary> alerts, List<Ring> found) {

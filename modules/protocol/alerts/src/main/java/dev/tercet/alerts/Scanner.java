@@ -189,7 +189,7 @@ final class Scanner {
         long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
         Index index = store.index();
         List<Ring> rings = detector.scan(scannedThrough, stamp, oldest, index.lists());
-        List<Ring> joined = detector.joiners(stamp, oldest, index.lists()).of(closedLately(stamp), rings);
+        List<Ring> joined = detector.joiners(stamp, oldest, index.lists()).of(closedLately(stamp), scannedThrough, rings);
         if (detector.wasCutShort()) {
             LOG.debug("The scan for rings at {} left out what cost too much", stamp);
             platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);

@@ -509,6 +509,25 @@ class AlertsTest {
         assertThat(ask("c-1", alerts -> alerts.get(1)).alert().members()).isEqualTo(ring(0, 9));
     }
 
+    @Test
+    void andThoughTheVerdictCameInAQuietOutage() {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
+        start(20);
+        raise(0);
+        save(aJoinerAmongCouples());
+        world.runFor(2 * SCANNED_MILLIS);
+        assertThat(ask("c-1", alerts -> alerts.get(1)).alert().members()).isEqualTo(ring(0, 8));
+        world.cutSite(2);
+        world.runFor(40_000);
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
+        world.runFor(60_000);
+
+        world.heal();
+        world.runFor(60_000);
+
+        assertThat(ask("c-1", alerts -> alerts.get(1)).alert().members()).isEqualTo(ring(0, 9));
+    }
+
     /** These keep the grown ring from standing out. */
     private static Edges aJoinerAmongCouples() {
         List<Long> members = ring(0, 8);
