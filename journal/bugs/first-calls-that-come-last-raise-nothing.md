@@ -12,6 +12,6 @@
 
 **What is left.** A watched number's threshold is still missed, and so is a ring that took many hours. The lowered edge may join two contacts of the watched number, and no node that sees it knows the watch-list. Reading all watched numbers again after any lowered date was considered. It would raise old triangles a second time, because nothing says which dates have changed.
 
-**Tests.** `AlertsTest.firstCallsThatComeAfterLaterOnesRaiseTheirAlert` and `unlessTheyAreABackfill`. `theyAlsoCountTowardsAWatchedNumbersThreshold` is marked `@KnownBug`.
+**Tests.** `AlertsTest.firstCallsThatComeAfterLaterOnesRaiseTheirAlert` and `unlessTheyAreABackfill`. `theyAlsoCountTowardsAWatchedNumbersThreshold` and `andTowardsARingThatTookAllDay` are marked `@KnownBug`.
 
 **Cost.** A row in which a live date is lowered is read once more in that pass. Other records cost nothing more.

@@ -14,8 +14,8 @@ A tester then lost an alert across a stop of all nodes, after which T leapt befo
 
 **Not chosen.** T could wait for the scans, but it must be fresh 30 s after a retirement. Scanning beyond T would need a second store for alerts that nobody may see yet.
 
-**What is left.** The scans still skip ahead, and count a gap, if they cover time less than twice as fast as it passes, if the outage is longer than about a fifth of `erasure_s`, or if a disk is short. Otherwise new rings would wait for hours, or erased numbers would stay.
+**What is left.** The scans still skip ahead, and count a gap, if they cover time less than twice as fast as it passes, or if a disk is short. Of an outage that is longer than about a fifth of `erasure_s`, they cover only the last such stretch. Otherwise new rings would wait for hours, or erased numbers would stay.
 
-**Tests.** `AlertsTest.aWatchedNumberThatPassesItsThresholdEarlyInALongOutageIsRaised` and the one after it.
+**Tests.** `AlertsTest.aWatchedNumberThatPassesItsThresholdEarlyInALongOutageIsRaised` and the three after it.
 
 **Cost.** After a long outage, new alerts wait until the scans have caught up, and the logs of the outage stay on disk as long.

@@ -57,8 +57,17 @@ final class LateScans {
         }
     }
 
-    boolean mayGoOn(long after) {
-        return scheduler.monotonicMillis() < giveUpMillis && state.exportHolds().oldest() <= epochNeededAfter(after);
+    /** Whether the next window can be scanned. */
+    boolean mayGoOn() {
+        return earliest() <= through + timetable.windowS() * 1000L;
+    }
+
+    /** The earliest stamp that can be scanned thanks to a hold, or {@link Long#MAX_VALUE}. */
+    long earliest() {
+        long held = state.exportHolds().oldest();
+        return held == Long.MAX_VALUE || scheduler.monotonicMillis() >= giveUpMillis
+                ? Long.MAX_VALUE
+                : state.record().settings().stampOf(held) + 2_000L * timetable.windowS();
     }
 
     /** For when no replica has kept what they need. */

@@ -92,7 +92,7 @@ final class Scanner {
                     }
                     scheduler.sleep(timetable.stepMillis());
                     late.note(scannedThrough, newest());
-                    if (!late.mayGoOn(scannedThrough)) {
+                    if (!late.mayGoOn()) {
                         expireWithoutAScan(detector);
                     }
                 }
@@ -189,7 +189,8 @@ final class Scanner {
         long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
         Index index = store.index();
         List<Ring> rings = detector.scan(scannedThrough, stamp, oldest, index.lists());
-        List<Ring> joined = detector.joiners(stamp, oldest, index.lists()).of(closedLately(stamp), scannedThrough, rings);
+        List<Ring> joined =
+                detector.joiners(stamp, oldest, index.lists()).of(closedLately(stamp), scannedThrough, rings);
         if (detector.wasCutShort()) {
             LOG.debug("The scan for rings at {} left out what cost too much", stamp);
             platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);
@@ -228,10 +229,9 @@ final class Scanner {
         long oldest = newest - timetable.wayBackMillis();
         if (next < oldest) {
             next = Math.max(next, quietThrough(newest));
-        }
-        if (next < oldest && late.mayGoOn(next - timetable.windowS() * 1000L)) {
             // A scan from before an erasure that the store has forgotten could bring its number back.
-            oldest = Math.min(oldest, store.index().manifest().value().erasedThrough());
+            long erasedThrough = store.index().manifest().value().erasedThrough();
+            oldest = Math.min(oldest, Math.max(late.earliest(), erasedThrough));
         }
         if (graph.isLongAgo(next)) {
             // Each run of failures halves the way back.

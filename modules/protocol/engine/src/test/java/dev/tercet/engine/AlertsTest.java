@@ -451,6 +451,22 @@ class AlertsTest {
     }
 
     @Test
+    void andIfTheOutageOutlastsTheLongestHoldOnTheLogs() {
+        Edges closing = watch(1_000_009_000, new Settings(500, null, null, 30, null).withForgetting(0, 800));
+        world.cutSite(2);
+        world.runFor(10_000);
+        save(Edges.wrap(1_000_008_000, 1_000_008_500));
+        world.runFor(200_000);
+        save(closing);
+        world.runFor(100_000);
+
+        world.heal();
+        world.runFor(60_000);
+
+        assertThat(list("b-2")).hasSize(1);
+    }
+
+    @Test
     void soIsOneThatPassesItJustBeforeALongStopOfAllNodes() {
         save(watchWithAShortHistory(1_000_009_000));
         world.machines().forEach(Machine::kill);
@@ -464,7 +480,11 @@ class AlertsTest {
 
     /** Returns the calls with which the number passes its threshold. */
     private Edges watchWithAShortHistory(long watched) {
-        topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
+        return watch(watched, new Settings(500, null, null, 30, null));
+    }
+
+    private Edges watch(long watched, Settings settings) {
+        topology = Topologies.of(3, 2, settings);
         start(3);
         List<Long> contacts = ring(0, 20);
         world.await(send(new Ingest.Batch(null, 0, star(watched, contacts)).asBackfill()));
@@ -609,6 +629,28 @@ class AlertsTest {
         long first = saveHoursApart(closing);
 
         world.await(send(new Ingest.Batch(null, 0, closing).withCalledAt(first)));
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(list("b-2")).as("the alert of the first calls").hasSize(1);
+    }
+
+    @Test
+    @KnownBug(page = "first-calls-that-come-last-raise-nothing", failsWith = "the alert of the first calls")
+    void andTowardsARingThatTookAllDay() {
+        start(20);
+        long now = save(Edges.wrap(1, 2));
+        List<Long> members = ring(0, 7);
+        world.await(send(
+                new Ingest.Batch(null, 0, clique(members)).withCalledAt(now).asBackfill()));
+        world.runFor(SCANNED_MILLIS);
+
+        // Each member's links are over two hours apart.
+        for (int one = 0; one < members.size(); one++) {
+            for (int other = one + 1; other < members.size(); other++) {
+                Ingest.Batch call = new Ingest.Batch(null, 0, Edges.wrap(members.get(one), members.get(other)));
+                world.await(send(call.withCalledAt(now - other * 7_500_000L - one * 60_000L)));
+            }
+        }
         world.runFor(2 * SCANNED_MILLIS);
 
         assertThat(list("b-2")).as("the alert of the first calls").hasSize(1);
