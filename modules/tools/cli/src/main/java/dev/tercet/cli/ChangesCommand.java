@@ -147,7 +147,7 @@ final class ChangesCommand implements Callable<Void> {
             client.see(confirmedWatermark(client, first == null ? 0 : first.watermark()));
         }
         WatermarkFile seen = target.seen();
-        client.see(seen.read());
+        client.advanceTo(seen.read());
         int spoiltRounds = 0;
         for (FeedPosition since = first; ; ) {
             long startNanos = System.nanoTime();

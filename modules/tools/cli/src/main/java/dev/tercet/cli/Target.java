@@ -96,7 +96,7 @@ final class Target {
     <T> T ask(Function<TercetClient, T> question) {
         TercetClient client = client();
         WatermarkFile seen = seen();
-        client.see(seen.read());
+        client.advanceTo(seen.read());
         T answer = question.apply(client);
         seen.raiseTo(client.watermark());
         return answer;

@@ -52,6 +52,22 @@ final class LostPlaces {
         return unknown;
     }
 
+    /**
+     * For each topic, the number after the last partition whose repeats no commit has recorded yet. Every commit says so,
+     * or the next source would take that partition for one that has never been read.
+     */
+    Map<String, Integer> uncommittedBelow() {
+        Map<String, Integer> below = new HashMap<>();
+        if (firstEnds != null) {
+            firstEnds.forEach((partition, end) -> {
+                if (end > 0 && namedBefore(partition) == UNKNOWN) {
+                    below.merge(partition.topic(), partition.partition() + 1, Math::max);
+                }
+            });
+        }
+        return below;
+    }
+
     long namedBefore(TopicPartition partition) {
         return named.getOrDefault(partition, UNKNOWN);
     }

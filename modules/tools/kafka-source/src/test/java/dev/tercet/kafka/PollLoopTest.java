@@ -684,25 +684,34 @@ class PollLoopTest {
 
     @Test
     void orThatHasNoOffsetYetBesideOneThatHas() throws InterruptedException {
-        startBesideAPartitionAt("tercet cluster production");
-        restartAndSaveASlowCallOfAnErasedNumber();
-    }
-
-    @Test
-    void unlessThatOneIsStillInANewGroupsBacklog() throws InterruptedException {
-        startBesideAPartitionAt("repeats before 9 since 0; tercet cluster production");
-        deadTopic = this::keep;
-        erased.put(6L, STAMP);
-        backlog = 2;
-        replaySetsTheErasedNumberAside();
-    }
-
-    private void startBesideAPartitionAt(String metadata) {
         TopicPartition other = new TopicPartition("calls", 1);
         consumer.assign(List.of(CALLS, other));
         consumer.seek(other, 5);
-        consumer.commitSync(Map.of(other, new OffsetAndMetadata(5, metadata)));
+        consumer.commitSync(Map.of(other, new OffsetAndMetadata(5, "tercet cluster production")));
+        restartAndSaveASlowCallOfAnErasedNumber();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aNewGroupsUnfetchedPartitionIsStillCheckedAfterRestarts(int restarts) throws InterruptedException {
+        deadTopic = this::keep;
+        erased.put(6L, STAMP);
+        backlog = 2;
+        nanos = () -> 0;
+        TopicPartition other = new TopicPartition("calls", 1);
+        consumer.assign(List.of(CALLS, other));
+        consumer.seek(other, 0);
+        for (int run = 1; run <= restarts; run++) {
+            loop = loop("production");
+            long end = 2L * run;
+            consumer.addRecord(new ConsumerRecord<>("calls", 1, end - 1, null, "3,4".getBytes(StandardCharsets.UTF_8)));
+            stepUntil(progress -> progress.records() == 1);
+            loop.finish();
+            assertThat(consumer.committed(Set.of(other)).get(other).offset()).isEqualTo(end);
+        }
+        saved.clear();
         loop = loop("production");
+        replaySetsTheErasedNumberAside();
     }
 
     @Test
