@@ -199,8 +199,10 @@ class ColdStartFaultsTest {
             Files.createDirectory(state.resolve(name));
         }
 
-        cluster.start(0, 1, 2);
+        cluster.launch(0, 1, 2);
+        Thread.sleep(8000);
 
+        assertThat(cluster.hasStarted(0)).as("a start beside the full disk").isTrue();
         Registry registry = cluster.node(0).registry();
         assertThat(answer(() -> registry.read("only on two disks")).bytes()).hasSize(1);
         for (String name : obstacles) {

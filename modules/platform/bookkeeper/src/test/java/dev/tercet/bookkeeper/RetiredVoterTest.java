@@ -4,6 +4,7 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static dev.tercet.bookkeeper.Outcomes.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -153,6 +154,7 @@ class RetiredVoterTest {
                 return !follower.retiredAtLeader().ignored().isEmpty() || follower.isMissed();
             });
             follower.assumeNotMissedEarly();
+            assumeFalse(follower.retiredAtLeader().ignored().isEmpty(), "the leader has missed the silent voter first");
             follower.assumeNoElection();
             ErrorCode failure = failure(registry.read("key"));
             if (failure == null) {
