@@ -8,10 +8,12 @@
 
 **Fix.** A live call that lowers a date now gives a clue, if the same row has other first calls within two hours of it (`LoweredDates`). The scan checks whether those contacts are linked, as it does for any clue. Since the triangles are only guessed, such a clue weighs no more than one known triangle.
 
+The first form read every such row, in every epoch. A tester lowered 10,000 dates a second among 1,000 numbers with 4,000 contacts each, and T went from 0.3 s to 10 s old. A pass now reads 64 contacts for each lowered date, and 8,192 more in all.
+
 **Not chosen.** Intersecting the rows of each such edge would make the clue certain. But it would cost as much as a new edge, and need further rounds between the nodes, and so a new format.
 
-**What is left.** A watched number's threshold is still missed, and so is a ring that took many hours. The lowered edge may join two contacts of the watched number, and no node that sees it knows the watch-list. Reading all watched numbers again after any lowered date was considered. It would raise old triangles a second time, because nothing says which dates have changed.
+**What is left.** A watched number's threshold is still missed, and so is a ring that took many hours. In a large file, so can be one whose members have hundreds of contacts. The lowered edge may join two contacts of the watched number, and no node that sees it knows the watch-list. Reading all watched numbers again after any lowered date was considered. It would raise old triangles a second time, because nothing says which dates have changed.
 
-**Tests.** `AlertsTest.firstCallsThatComeAfterLaterOnesRaiseTheirAlert` and `unlessTheyAreABackfill`. `theyAlsoCountTowardsAWatchedNumbersThreshold` and `andTowardsARingThatTookAllDay` are marked `@KnownBug`.
+**Tests.** `AlertsTest.firstCallsThatComeAfterLaterOnesRaiseTheirAlert` and `unlessTheyAreABackfill`, and `LoweredDatesTest`. `theyAlsoCountTowardsAWatchedNumbersThreshold` and `andTowardsARingThatTookAllDay` are marked `@KnownBug`.
 
-**Cost.** A row in which a live date is lowered is read once more in that pass. Other records cost nothing more.
+**Cost.** A row in which a live date is lowered is read once more in that pass, within that budget. Other records cost nothing more.

@@ -17,6 +17,12 @@ final class LoweredDates {
     /** Scans leave out numbers with more. */
     private static final int MOST_CONTACTS = 4_096;
 
+    /** So much of a row is read for each of its lowered dates, which then costs about as much as a new edge. */
+    private static final int CONTACTS_PER_DATE = 64;
+
+    /** Longer rows share this many in a pass. */
+    private static final int SPARE_CONTACTS = 2 * MOST_CONTACTS;
+
     private static final int MOST_CLUES = 4_096;
     private static final int MOST_APART = 120 * Dates.MINUTE;
 
@@ -48,11 +54,15 @@ final class LoweredDates {
         }
         List<Clue> found = new ArrayList<>();
         Rows rows = new Rows();
+        long spare = SPARE_CONTACTS;
         for (int start = 0, end; start < own.size(); start = end) {
             end = rows.take(group, own, start);
             rows.fetch();
             for (int row = 0; row < rows.size(); row++) {
-                if (rows.degree(row) <= MOST_CONTACTS) {
+                long contacts = rows.degree(row);
+                long beyond = Math.max(0, contacts - (long) CONTACTS_PER_DATE * (rows.to(row) - rows.from(row)));
+                if (contacts <= MOST_CONTACTS && beyond <= spare) {
+                    spare -= beyond;
                     long number = group.sharding.number(rows.key(row));
                     long[] ends = Arrays.copyOfRange(own.neighbours.values, rows.from(row), rows.to(row));
                     strongest(number, ends, liveSides(rows, row, number)).ifPresent(found::add);

@@ -56,10 +56,14 @@ final class Replica implements AutoCloseable {
 
     /** Returns each group's credits. */
     List<Credits> run(Grouping grouping, HalfEpoch half, Edges records) {
+        return run(grouping, half, Valuation.NONE, records);
+    }
+
+    List<Credits> run(Grouping grouping, HalfEpoch half, Valuation valuation, Edges records) {
         sent.clear();
         bytesBetweenGroups = 0;
         List<Edges> dealt = grouping.deal(records);
-        List<Pass> passes = each(grouping, index -> group(grouping, index).begin(half));
+        List<Pass> passes = each(grouping, index -> group(grouping, index).begin(half, valuation));
         var outboxes = each(grouping, index -> passes.get(index).deduplicate(dealt.get(index)));
         for (rounds = 0; !outboxes.getFirst().isEmpty(); rounds++) {
             var last = outboxes;
