@@ -1,324 +1,163 @@
 # Checks of the promises under load
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 [The promises](../docs/guarantees.md) were listed, and are checked, by testers who did not write the system. The numbers here are those of that list.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 A check starts ten nodes as separate processes at the five reference sites. It records every request and reply of producers and analysts while nodes fail under load, recounts the graph, and judges the record.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 Its program is not in this repository. `bin/checker` does the same for the main promises.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 ## The checks
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | Commit | Runs | Result |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 |---|---|---|
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `789b7753` | 17, at 15,000 to 40,000 records/s. They had kills, pauses, cuts, splits, losses of power, wrong clocks and overloads; empty, old, damaged, full and hanging disks; TLS, a graph beyond memory, retirements, changes of plan, retention, erasures and a restore | No batch was lost, no answer was wrong, and T never went back. Freshness and service were broken, as marked below |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `5ca52b65` | One, of 9 million records. A lane's leader died beside a restart; a site was retired, and a voter died beside another's restart; then came random faults, two at a time | No batch was lost, and 21,686 answers were exact. T was at most 9.6 s old without an excuse. Promises 32 and 41 were broken, first in the random part, while two of the four remaining voters were out. The later breaches of those two were [looked for again](bugs/gaps-with-a-site-retired.md) on the simulated runtime, without cuts of links, and not found there |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `01a97901` | Six, at 25,000 records/s, with random faults, TLS, hanging and damaged disks, losses of power, and a change of triples beyond memory. One also had both clients, the command, Kafka, a webhook and tokens | No batch was lost, 118,000 answers were exact, and T never went back. Promise 41 was broken in two ways, both fixed since. Promises 29 and 42 were broken on saturated cores: see [rings](bugs/rings-arrived-stale.md), [replies](bugs/busy-node-replied-late.md) and [a T that is stale again](bugs/fresh-and-stale-again-after-a-stop.md). Overloads, retention, wrong clocks and restores were not tried |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `004d7faf` to `d2753e8d` | Ten. Seven were at the first commit, with a death at a shadow site, a death beside a restart, lost voters, an overload, wrong clocks, a restore, retention, erasures, random faults and a node that paused again and again. The others had bad disks, stops of all nodes and retention | No batch was lost, over 100,000 answers were exact, and T never went back. The pausing node broke promises 29, 32 and 41, which is [fixed](bugs/stuttering-leader.md). Promise 29 was broken in three more runs, and 41 and 42 in one of them, on busy cores. See [the known issues](../README.md#known-issues) |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `c041d34e` to `794260c9` | Seven, at 25,000 records/s, with 93 million records. They had kills, pauses, cuts, lost voters, a retirement, resends, large batches, a change of triples, bad disks, stops of all nodes, an overload and random faults | No batch was lost, 125,837 answers were exact, and T never went back. Only promise 29 was broken, once: T was [15.4 s old after a stop of all nodes](bugs/fresh-and-stale-again-after-a-stop.md), on saturated cores. Retention, wrong clocks and restores were not tried |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `8910f340` | Four, at 25,000 records/s, with 20 million records. They had resends, a retirement, retention, erasures, wrong clocks, a restore, a death beside a restart and lost voters | No promise was broken. 49,801 answers were exact, and T was at most 7.8 s old without an excuse. Overloads, bad disks, stops of all nodes, changes of triples and random faults were not tried |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `b31f5d3f` | Six, at 25,000 records/s, among them an overload, a change of triples up to its switch, a graph beyond memory and random faults. Their records were not kept | No batch was lost, and 120,915 answers were exact. Promise 29 was broken in three runs, 41 in one and 45 in one. The breach of 41 is [fixed](bugs/receipts-left-at-a-stand-in.md). For the others, see [the known issues](../README.md#known-issues) |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `1aa3bf9a` | Six, at 25,000 records/s, with 58 million records. They had random faults, lost voters, a death at a shadow site, a death beside a restart, an overload, a retirement, retention, erasures, bad disks, wrong clocks and stops of all nodes | No batch was lost, 101,265 answers were exact, and T never went back. It was at most 14.2 s old without an excuse. Only promise 41 was broken, once: a lane [acknowledged nothing for 15.01 s](bugs/slow-neighbours-fenced-each-other.md) after a stop of all nodes, on saturated cores |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `1125c34c` | One, of the random faults that had broken promise 41 at `b31f5d3f` | No promise was broken |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `f7a6685a` | Four, at 25,000 records/s, with 70 million records, on busy cores. They had large batches, a death beside a restart, lost voters, random faults, retention, erasures, a restore, a death at a shadow site and an overload | No promise was broken. 71,003 answers were exact, and T was at most 12.9 s old without an excuse. Stops of all nodes, bad disks, wrong clocks and changes of triples were not tried |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `980155e9` | Two, with storing replicas and following tallies. One had five sites at 20,000 records/s, with random faults, a death beside a restart, a retirement and lost voters. The other had three sites at 6,000 records/s and [small limits](#small-limits), with retention, erasures, empty and old disks, stops of all nodes and a restore. Both also recounted a table that was kept from the feed of changes, and a service's look-ups | No promise was broken. 40,926 answers were exact, and T was at most 14.9 s old without an excuse, on saturated cores. Overloads, wrong clocks and changes of triples were not tried |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `e8dd7f06` | One, with three sites at 3,000 records/s, small limits, and shadow sites that copy. It had a death beside a restart, and a site that crashed in its replay | No batch was lost, 5,696 answers were exact, and T never went back. **Promises 29 and 41 were broken**: after two nodes restarted, T was 21 to 46 s old for about three minutes. The six nodes got under two cores, beside other programs. That is the likely cause. Promise 32 was broken too, first while two of the three sites' first nodes restarted and there was no quorum |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `e8dd7f06` | The same schedule and seed once more, with a share of 32 cores, to tell starvation from a bug | No promise was broken, 4,351 answers were exact, and T was at most 8.5 s old while no site was out. One run makes starvation likely, and does not prove it. Another cluster with copying shadows had stood still for two minutes on the same crowded cores |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `e49df64d` | One, with three sites at 3,000 records/s, default settings and a new seed. It had faults of disks, and a death beside a restart | No promise was broken, and 4,682 answers were exact |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `4fa48be3` | One, with three sites at 4,000 records/s, small limits and retention. Four times a busy number was erased, and two sites each lost a node at once. One returned on its own, an empty or an old disk | No promise was broken. 4,323 answers were exact, and T was at most 5.6 s old |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `4fa48be3` | Two, on [starved cores](#starved-cores), with and without shadow sites that copy | No batch was lost, and 15,964 answers were exact. **Both broke promises 29 and 41**, and the one without copying also 32 and 42 |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `45f92cee` | One, with three sites at 4,000 records/s, small limits and retention. It had three backups from every machine at once, while a worker or a machine died, then random faults, and a restore | No batch was lost, and 5,840 answers and the restored graph were exact. **Promises 29, 32 and 41 were broken**, by 0.3, 3.1 and 4.3 s. Each first breach came while two of the three voters were dead, paused or out of reach. The later ones were not read |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `5b6cb09d` | One, with three sites, default settings and admission by one debt. It had floods with batches of a million records, and full lanes during a cut | No promise was broken. 10.8 million records were saved, 5,653 answers were exact, and T was at most 13.7 s old |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `7b4ed316` | One, with five sites at 3,000 records/s, small limits and random faults. The ten nodes shared four cores, without the optimizing compiler. It was cut short after six minutes, for lack of time | No batch was lost, 5,989 answers were exact, and T never went back. **Promises 29 and 41 were broken**: T was 15 s old before the first fault, and 21 s at most |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `127c404c` | One, with three sites at 4,000 records/s, default settings and retention, on six cores that the whole test suite was using too. It had two deaths at once with empty and old disks, two stops of all nodes, backups from every machine, a site that crashed in its replay, and a restore | No batch was lost, 13,680 answers and the restored graph were exact, and T never went back. **Promises 29, 32 and 41 were broken**: T was 15.7 s old after a third node's death, and sites went up to 20 s without an answer and 22 s without an acknowledgement, first just after a stop of all nodes. The cores were 98% busy, which is the likely cause |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `919ae595` | Three, on six cores at 8,000 to 20,000 records/s, with 27 million records. They had a death at a shadow site, narrow links, a finished change of triples, tallies that spill, retention, erased hubs, and lanes and voters under two faults. Two were interrupted near their ends | No batch was lost, and 151,061 answers were exact. Promise 45 was broken once, by [moves that did not end](bugs/moves-with-nothing-left.md) in five minutes on narrow links. Promise 29 was broken once, with T 42.5 s old on cores that were 98% busy. The judge also counted one 410 that the manual allows |
 | `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 ### Small limits
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 A run of minutes never has enough changes for a saved layer, nor enough repeats for a shadow site to copy. So some runs used a build that differs in its tuning alone, and saves layers after 2,000 changes for each thread.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 Layers were then saved, taken by twins and loaded, and none failed to fit its log in the two runs whose counters were read. At `e8dd7f06`, shadow sites also copied whatever it cost, with a sample every 10 s.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 **No check has exercised either under the default limits.**
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 ### Starved cores
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 Was the stale T at `e8dd7f06` the fault of shadow sites that copy? Its record shows T 13 s old before the first fault, and 739 ms for a round trip that should take 40.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 So its schedule was run twice more, side by side, with a new seed and six nodes on two cores each.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | Build | Median age of T | Oldest T | Longest wait for an acknowledgement |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 |---|--:|--:|--:|
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | Small limits, and shadow sites that copy whatever it costs | 9.7 s | 52.6 s | 24.0 s |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | Default, which does not copy at this rate | 8.1 s | 32.4 s | 28.0 s |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 Starvation alone makes T stale. One pair cannot say whether copying makes it worse: that build also saves layers all the time, other nodes died in it, and it ran longer, on a larger graph. The standstill of two minutes did not recur, and stays unexplained.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 ### Dates, deadlines and the feed
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 A second program sends dated batches to six nodes at three sites, each with a `not_after`. It abandons a quarter of its requests, and settles them by `through`. Meanwhile it erases numbers, grows a hub of 81,000 contacts, and runs `tercet changes`.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 A model then judges every `first_seen`, every `closed_at` and the rounds of the feed, also for past stamps and after a restore from an incremental backup.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | Commit | Faults | Saved batches | Answers judged | Wrong |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 |---|---|--:|--:|--:|
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `7c5a55c5`, without the feed | Kills of a node, a site and all nodes; a pause; a cut; empty, old and damaged disks | 3,931 | 2,231 | 0 |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `ecaabc13` | The same | 3,144 | 1,899 | 0 |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `6fd99677`, with small limits | The same | 2,821 | 1,631 | 0 |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `c530da8f`, with small limits | Two orderly stops, and two deaths at once | 2,480 | 1,270 | 0 |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 ### Single trials on real processes
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | Commit | Trial | Result |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 |---|---|---|
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `7c5a55c5` | The 67 scripts for the bugs of `789b7753`, on two or three cores each | All kept their promise. One had to be changed first: it read Kafka's offsets at once, and those are now committed 10 s later |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `7c5a55c5` | All disks go back by 5 s under a running `ingest` | It found the 1,000 lost records, sent them again and said so |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `7c5a55c5` | A revoked token is tried while its node starts on an old disk, starts while cut off, and starts with all others | It got only 401 and 503, and saved nothing |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `fb93c299` | 72 ways to write a time in a file | Packed dates such as `01082027100500` were saved as times since 1970, in spite of `--date-order`. `9dd66a87` is the fix. The others were right or rejected |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `6fd99677` | A service's token on every route, and ID tokens from a mock provider | The service was refused every change but the listing of its own token. Forged, expired and revoked sign-ins were refused. But a renewed sign-in outlived `token revoke-older`, and names such as `o'brien@halvard.no` could not sign in. `7b9a7676` is the fix for both. Neither that fix nor the one above was tried again here |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `7acabab5`; `80197733` with small limits | Six nodes of `7af7dd32`, and six of `789b7753`, were killed while edges were expiring, and started in these two builds. They had a hub, erasures, alerts with verdicts, lists and a revoked token. Twice, two nodes then died, and one returned empty | Each gave the old answers to 450 questions about the past, and kept its alerts, lists, erasures, receipts and revocation. Every edge left within its slack, and every subscriber's counts were exact |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | The same | Incremental backups of those two clusters, and of one of `7b2bb8de`, were restored | All 85,529 subscribers, all edges, the alerts and the lists were as before |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `45f92cee` | `/v1/changes` with the old cluster's watermarks, after a restore | Every node said 410, also with `consistency=local` |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `45f92cee` | Bad input at the port for calls between nodes | A missing or foreign certificate, clear text and random frames did no harm. A peer with a node's certificate could exhaust the heap, by announcing large pieces or by not reading the answers to its pings. Both were bounded afterwards, and not tried again here |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `127c404c` | A backup of 197,000 edges, 87 minutes old, was restored with a retention of one day. The three nodes got 0.7 cores in all | T had covered only 41 of those minutes after nine, and the trial was stopped. That is over a hundred times slower than [the manual's figure](../docs/backup.md#retention) for a window of 30 days. We do not know how much is due to the short window, and how much to starvation |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 ## How each promise is judged
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 "Kept" says only that no run broke the promise. Sharper tests have broken several of them; see [the bugs](bugs/README.md). Promises 63 and up are not judged yet.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | Promise | How the record is checked | At `789b7753` |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 |--:|---|---|
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | | **Saved once acknowledged** | |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 1 | Each batch has a witness edge, asked for during the run and at its end; every count includes the batch | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 2 | No batch is both first sent and acknowledged within such a fault | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 3 | It lies between the first attempt that was not refused and the reply | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 4 | Unknown and saved batches are sent again; only minutes of the promised hour are covered | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 5 | Such batches are sent, and their witnesses must not appear | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 6 | Look-ups at all sites against acknowledgements and witnesses | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 7 | Some are never sent again, and must get a 200 or 404 at the end | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 8 | `records` in the reply, and the recount | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 9 | Each node's file system is shut down without a flush | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 10 | Files are flipped, cut short and deleted; a foreign folder is not tried | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 11 | Promises 12 to 21 while a site crashes in its replay, and while all nodes are killed; the outage is one minute, not ten | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | | **Exact at the watermark** | |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 12 | Every answer is recounted; such triangles are planted every second | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 13 | Recounted; the largest hub has about 100,000 contacts | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 14 | Recounted | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 15 | Recounted | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 16 | Asked back to the run's start; a 410 is a breach | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 17 | Asked with the newest stamp, and with the newest T | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 18 | Recounted | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 19 | Recounted; the pages are asked at different nodes | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 20 | The same | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 21 | Recounted | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 22 | Each event's `since` is the last id; watchers move every 5 to 20 s | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 23 | Recounted, unless a member was erased or retention is on | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 24 | Digests of subscribers (over HTTP, during faults) and of both tables (by the command, at the end) | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 25 | Cannot be in a run of minutes | not checked |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | | **The watermark** | |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 26 | All default answers, in real-time order | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 27 | The same for each node, across restarts | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 28 | Against the time of arrival | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 29 | Every default answer, but for the excuses above | **broken** |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 30 | No answer passes the moment of the loss by over 2 s | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 31 | The first fresh answer afterwards | **broken** |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 32 | Gaps between 200s at each site; every node is asked twice a second | **broken** |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 33 | The same, with `consistency=local` | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 34 | At most one question in twenty of a kind fails | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 35 | No question fails when there has been no fault for 30 s, except as `too_costly` | **broken** |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 36 | No running, connected node of the majority goes 60 s without a default answer | **broken** |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 37 | Not exercised, since the check speaks HTTP itself | not checked |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | | **Refusal** | |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 38 | Some refused batches are never sent again; witnesses, look-ups and the recount | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 39 | Such batches are sent at every site | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 40 | Every error reply. `site_unreachable` is a breach if all sites are up and nothing has changed for 15 s. The lanes are filled too | **broken** |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 41 | Gaps for even and odd sequences apart; every node gets tiny batches of both | **broken** |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 42 | Every batch under 100,000 records, with 0.5 s for the checker | **broken** |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 43 | No producer gets only 429s for 60 s while T is under 5 s old, no site is out and nobody floods | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | | **Operation** | |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 44 | The processes are watched | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 45 | Status must say so within five minutes | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 46 | Never `fresh` when stale, nor `redundant` 15 s after a kill or cut; a T that is 30 s old has a named cause | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 47 | Their exit codes | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 48 | Cannot be on one small machine | not checked |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 49 | Not a property of clients' histories | not checked |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | | **Forgetting** | |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 50 | By fingerprint, at the end | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 51 | Recounted by the documented rule | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 52 | Recounted by the documented formula, for one setting | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 53 | Cannot be in a run of minutes, or from outside | not checked |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 54 | Not exercised | not checked |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | | **Alerts** | |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 55 | It is in every later reply, a note exactly once | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 56 | It never leaves the feed, nor gets a 404 | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 57 | Each is in the recount at its stamp, and not before | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 58 | A judgement, and no firm promise | not checked |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 59 | Not exercised | not checked |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | | **Backup and access** | |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 60 | Its watermark against the stamps | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 61 | Both of its exports against the recount | kept |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | 62 | Not exercised; every token here is honest | not checked |
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 ## Recovery times
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 [Evidence](evidence.md#combined-faults-on-separate-machines) and [past runs](past-runs.md) have the runs on the present storage, including those that missed a limit. [The times for each fault](evidence.md#recovery-from-each-fault) were measured on the storage before it.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 At 2M records/s, T was fresh [12 s](past-runs.md#faults-and-overload) after the start of a site that had been down for ten minutes, and 41 s after a power loss everywhere. That took [88 s](evidence.md#two-faults-at-once-on-5-january-2027) when a site was still catching up and a disk was lost too.
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 A full disk (3.9 s) and a site destroyed and retired (fresh after 18 s, with 10M records) were last measured
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 [on an earlier version](evidence.md).
-| `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |

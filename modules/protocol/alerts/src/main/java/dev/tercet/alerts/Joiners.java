@@ -1,7 +1,6 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Answers;
-import dev.tercet.model.Dates;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,22 +88,31 @@ record Joiners(
                 .filter(ring -> ring.isPartOf(alert))
                 .forEach(ring -> ring.members().forEach(linksByNumber::remove));
         double needed = Math.max(FEWEST_LINKS, LINKED_SHARE * alert.members().size());
+        long lastCall = lastCallOf(alert, around);
         return linksByNumber.entrySet().stream()
                 .filter(links -> links.getValue() >= needed)
                 .map(Map.Entry::getKey)
-                .filter(number -> lastLink(number, alert, around) > alert.formed())
+                .filter(number -> linksOf(number, alert, around)
+                        .anyMatch(link ->
+                                link.stamp() == Link.OLD ? link.minute() >= lastCall : link.stamp() > alert.formed()))
                 .limit(Ring.MAX_MEMBERS / 2)
                 .toList();
     }
 
-    /** The stamp of a number's latest live link to a member, or the end of its minute if that is no longer known. */
-    private long lastLink(long number, Summary alert, Neighbourhood around) {
+    /** The minute of the call with which the ring formed. That of a file is long before the alert's stamp. */
+    private static long lastCallOf(Summary alert, Neighbourhood around) {
+        return alert.members().stream()
+                .flatMap(member -> linksOf(member, alert, around))
+                .mapToLong(Link::minute)
+                .filter(minute -> minute <= alert.formed())
+                .max()
+                .orElse(alert.formed());
+    }
+
+    /** A number's live links to the members. Those that arrived long ago have no stamps. */
+    private static Stream<Link> linksOf(long number, Summary alert, Neighbourhood around) {
         return around.recentOf(number).values().stream()
-                .filter(link -> alert.members().contains(link.otherThan(number)))
-                .mapToLong(link -> link.stamp() == Link.OLD
-                        ? Math.min(stamp, Dates.stampOf(link.date() + Dates.MINUTE) - 1)
-                        : link.stamp())
-                .reduce(Link.OLD, Math::max);
+                .filter(link -> alert.members().contains(link.otherThan(number)));
     }
 
     /** If there is no room for all, the joiners come first, and so get an alert of their own. */
@@ -119,9 +127,9 @@ record Joiners(
                 around.linksAmong(members),
                 List.of(),
                 joiners.stream()
-                        .mapToLong(number -> lastLink(number, alert, around))
-                        .max()
-                        .orElseThrow(),
+                        .flatMap(number -> linksOf(number, alert, around))
+                        .mapToLong(link -> Math.max(link.stamp(), link.minute()))
+                        .reduce(alert.formed(), Math::max),
                 alert.score(),
                 alert.closed(),
                 "A ring of " + alert.members().size() + " numbers that had a verdict has gained " + joiners.size()

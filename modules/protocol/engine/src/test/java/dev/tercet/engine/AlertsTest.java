@@ -530,6 +530,23 @@ class AlertsTest {
     }
 
     @Test
+    void andThoughItCameInALaterFile() {
+        topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
+        start(20);
+        long called = save(Edges.wrap(1, 2)) - 3_600_000;
+        world.await(send(new Ingest.Batch(null, 0, clique(ring(0, 8))).withCalledAt(called)));
+        world.runFor(SCANNED_MILLIS);
+        world.await(send(new Ingest.Batch(null, 0, aJoinerAmongCouples()).withCalledAt(called + 120_000)));
+        world.runFor(120_000);
+        assertThat(ask("c-1", alerts -> alerts.get(1)).alert().members()).isEqualTo(ring(0, 8));
+
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.BENIGN, null, null, null), "nils"));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(ask("c-1", alerts -> alerts.get(1)).alert().members()).isEqualTo(ring(0, 9));
+    }
+
+    @Test
     void andThoughTheVerdictCameInAQuietOutage() {
         topology = Topologies.of(3, 2, new Settings(500, null, null, 30, null));
         start(20);
