@@ -10,7 +10,9 @@ A batch that took 11 s to count had just been acknowledged when the node that ke
 
 A first version ended these waits once T was late, since the older rule then takes over. But a batch that was already waiting at the keeper had passed that rule, and got in at just that moment.
 
-A second version applied the rule to every keeper, new or not. On four overloaded cores `OverloadTest` then saved no batch of a million records at all, against two without the rule.
+A second version applied the rule to every keeper, new or not. On four overloaded cores `OverloadTest` then saved no batch of a million records at all, against two without the rule. Each was one run.
+That test passes on the nine cores that it uses in `bin/test`. On four cores of a busy machine it still failed with the final rule, since one site [acknowledged nothing](large-batches-as-an-outage-begins.md) for 19.9 s.
+With the tickets as they were before this fix and [that of the turns](refused-site-kept-the-turn.md), it failed there in three runs of three, with gaps of 35 to 49 s, and T up to 48 s old.
 
 **Cost.** Under load, a slow batch can be refused in the 15 s after the keeper has changed, where one used to get in. Until a speed has been shown, every batch of over 100,000 records is taken for slow.
 
