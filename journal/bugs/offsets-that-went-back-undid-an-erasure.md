@@ -10,7 +10,7 @@ A number was erased after its group had committed past its last record. It came 
 
 The rule is the same for every message that may have been saved before. If one of its numbers has been erased since the earliest time at which that can have happened, those records are left out, and the message goes to the dead letters. A partition without an offset counts as a new group's only if its topic has no other offsets, or if those say so. Every commit does, until each partition with such a backlog has an offset of its own.
 
-A tester found two faults in our first version, on real processes. Every partition without an offset was suspected, so a producer's token stopped after an upgrade or when partitions were added. And a crash at the end of a backlog undid an erasure: the replay left out some of a slice's records, so the rest got a new stamp. The whole of such a slice is now checked. A reviewer then saw that a new group's source could finish one partition and end before it had fetched another, which was then not checked. That is why the commits name such partitions.
+A tester found two faults in our first version, on real processes. Every partition without an offset was suspected, so a producer's token stopped after an upgrade or when partitions were added. And a crash at the end of a backlog undid an erasure: the replay left out some of a slice's records, so the rest got a new stamp. The whole of such a slice is now checked. A reviewer then saw that a new group's source could finish one partition and end before it had fetched another, which was then not checked. That is why the commits name such partitions. They also say how many partitions have offsets, since the tester showed the same after `--delete-offsets` for one of them.
 
 | Attempt | What came of it |
 |---|---|
@@ -18,7 +18,7 @@ A tester found two faults in our first version, on real processes. Every partiti
 | Check every backlog if the token is an operator's | It covered lost commits, but a plain restart then lost calls. With dead letters it would lose none, but every restart would keep true calls out of the count |
 | Stop at the first such message | Not built. One erased number would hold up a whole partition, and nobody could tell the source which of its calls to take |
 
-**Still open.** If the brokers lose commits and every source that saw them has ended, the offsets are, byte for byte, those of a plain restart. So are they if one partition's offset is deleted. The cluster cannot say more, since it forgets its receipts within two hours and does not know their partitions. Kafka's usual three copies of the offsets make such a loss rare.
+**Still open.** If the brokers lose commits and every source that saw them has ended, the offsets are, byte for byte, those of a plain restart. So are they if a partition's offset is deleted, and no other partition has been committed since it and all lower ones had offsets. The cluster cannot say more, since it forgets its receipts within two hours and does not know their partitions. Kafka's usual three copies of the offsets make such a loss rare.
 
 **Tests.** `PollLoopTest.anOffsetThatWasResetByHandUndoesNoErasureWhateverTheProducersClock` and those after it, of which `norDoThoseThatTheyLoseWhileItIsDown` is marked `@KnownBug`. With a real broker and a real cluster, a reset and a new group each left the number erased though its timestamps were two minutes ahead. Later calls with slow timestamps were in the dead letters after a reset, and were counted after a plain restart.
 

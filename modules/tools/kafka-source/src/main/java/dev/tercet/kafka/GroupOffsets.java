@@ -32,14 +32,15 @@ import org.slf4j.LoggerFactory;
  * cluster's name. A group that two clusters share would give each of them only a part of the topic.
  *
  * <p>An offset's metadata also lists the {@link Slice}s after it that may have been sent:
- * {@code [sending SLICES; to SITE; ][repeats before OFFSET since STAMP; ][new below PARTITION; ]MARK}. The last
- * part says that the topic's lower partitions may hold repeats even if they have no offset yet.
+ * {@code [sending SLICES; to SITE; ][repeats before OFFSET since STAMP; ][check below PARTITION; ]MARK}. The last
+ * part says that the topic's lower partitions may hold repeats even if they have no offset.
  */
 final class GroupOffsets {
     private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
     private static final String MARK = "tercet cluster ";
     private static final Pattern METADATA = Pattern.compile("(?:sending (?<slices>[^;]+); )?(?:to (?<site>[^;]+); )?"
-            + "(?:repeats before (?<before>\\d+) since (?<since>\\d+); )?(?:new below (?<below>\\d+); )?(?<mark>" + MARK
+            + "(?:repeats before (?<before>\\d+) since (?<since>\\d+); )?(?:check below (?<below>\\d+); )?(?<mark>"
+            + MARK
             + ".*)");
     private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
     private static final Duration CHECK_EVERY = Duration.ofSeconds(10);
@@ -171,20 +172,20 @@ final class GroupOffsets {
         }
     }
 
-    /** Those without an offset in a topic that the group has read, unless they had a backlog when it was new. */
+    /** Those without an offset in a topic that the group has read, unless its commits say that they may hold repeats. */
     private static Set<TopicPartition> neverRead(
             Map<TopicPartition, OffsetAndMetadata> offsets, Set<TopicPartition> partitions) {
-        Map<String, Integer> newBelow = new HashMap<>();
+        Map<String, Integer> checkBelow = new HashMap<>();
         offsets.forEach((partition, offset) -> {
             Matcher metadata = METADATA.matcher(offset == null ? "" : offset.metadata());
             if (metadata.matches()) {
                 String below = metadata.group("below");
-                newBelow.merge(partition.topic(), below == null ? 0 : Integer.parseInt(below), Math::max);
+                checkBelow.merge(partition.topic(), below == null ? 0 : Integer.parseInt(below), Math::max);
             }
         });
         return partitions.stream()
                 .filter(partition -> offsets.get(partition) == null
-                        && partition.partition() >= newBelow.getOrDefault(partition.topic(), Integer.MAX_VALUE))
+                        && partition.partition() >= checkBelow.getOrDefault(partition.topic(), Integer.MAX_VALUE))
                 .collect(Collectors.toSet());
     }
 
@@ -311,7 +312,7 @@ final class GroupOffsets {
             return;
         }
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>();
-        Map<String, Integer> newBelow = lostPlaces.uncommittedBelow();
+        Map<String, Integer> checkBelow = lostPlaces.checkBelow();
         positions.forEach((partition, position) -> {
             String sending =
                     position.slices.isEmpty() ? "" : "sending " + Slice.encode(position.slices) + "; to " + site + "; ";
@@ -319,8 +320,8 @@ final class GroupOffsets {
             String repeats = left.equals(Repeats.NONE)
                     ? ""
                     : "repeats before " + left.before() + " since " + left.since() + "; ";
-            Integer below = newBelow.get(partition.topic());
-            String others = below == null ? "" : "new below " + below + "; ";
+            Integer below = checkBelow.get(partition.topic());
+            String others = below == null ? "" : "check below " + below + "; ";
             marked.put(
                     partition,
                     new OffsetAndMetadata(

@@ -53,11 +53,20 @@ final class LostPlaces {
     }
 
     /**
-     * For each topic, the number after the last partition whose repeats no commit has recorded yet. Every commit says so,
-     * or the next source would take that partition for one that has never been read.
+     * For each topic, the number below which a partition without an offset may hold repeats: its offset has been deleted,
+     * or its backlog is yet to be committed. Every commit says so, or the next source would take it for one never read.
      */
-    Map<String, Integer> uncommittedBelow() {
+    Map<String, Integer> checkBelow() {
         Map<String, Integer> below = new HashMap<>();
+        for (String topic : named.keySet().stream().map(TopicPartition::topic).collect(Collectors.toSet())) {
+            int withOffsets = 0;
+            while (namedBefore(new TopicPartition(topic, withOffsets)) != UNKNOWN) {
+                withOffsets++;
+            }
+            if (withOffsets > 1) {
+                below.put(topic, withOffsets);
+            }
+        }
         if (firstEnds != null) {
             firstEnds.forEach((partition, end) -> {
                 if (end > 0 && namedBefore(partition) == UNKNOWN) {

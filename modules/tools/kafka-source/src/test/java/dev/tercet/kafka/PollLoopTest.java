@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,9 @@ class PollLoopTest {
                     if (fetchFailure != null) {
                         throw fetchFailure;
                     }
-                    return super.committed(partitions, timeout);
+                    var offsets = new HashMap<>(super.committed(partitions, timeout));
+                    offsets.keySet().removeAll(deletedOffsets);
+                    return offsets;
                 }
 
                 @Override
@@ -104,6 +107,7 @@ class PollLoopTest {
     /** Where each partition ends when a source asks. */
     private long backlog;
 
+    private final Set<TopicPartition> deletedOffsets = new HashSet<>();
     private boolean commitsFail;
     private KafkaException fetchFailure;
     private Optional<Uuid> topicId = Optional.of(new Uuid(1, 1));
@@ -712,6 +716,25 @@ class PollLoopTest {
         saved.clear();
         loop = loop("production");
         replaySetsTheErasedNumberAside();
+    }
+
+    @Test
+    void soIsOneWhoseOffsetWasDeleted() throws InterruptedException {
+        deadTopic = this::keep;
+        oneMessageInEachOf(2);
+        stepUntil(progress -> progress.records() == 2);
+        loop.finish();
+        deletedOffsets.add(CALLS);
+        erased.put(6L, STAMP);
+        saved.clear();
+        backlog = 2;
+        consumer.seek(CALLS, 0);
+        loop = loop("production");
+        poll("1,2", "5,6");
+        deletedOffsets.clear();
+        stepUntil(_ -> committed() == 2);
+        assertThat(saved).containsExactly("1,2");
+        assertThat(letters).containsExactly("5,6");
     }
 
     @Test
