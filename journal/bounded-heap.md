@@ -106,7 +106,7 @@ A hub's expiry was [spread over more epochs](bugs/hub-expires-in-one-epoch.md) l
 
 Each buffer had its own limit, and nothing added them up: a quarter of the heap for batches, an eighth for answers, a third for large reads and half for other nodes' calls. That is 121% before any counting. A review found this by reading, and no node was seen to die of it.
 
-Now all of them charge `HeapBudget`, which has three quarters of the heap. So do the epochs that a feed's reader holds, and the credits that wait for the tallies. Those cannot be refused, so they overdraw it, and the others give way.
+Now all of them charge `HeapBudget`, which has three quarters of the heap, and leaves at least 128 MB of a small one. So do [large batches while they are encoded](bugs/encoding-filled-the-heap.md), the epochs that a feed's reader holds, and the credits that wait for the tallies. Those cannot be refused, so they overdraw it, and the others give way.
 
 | Option, compared by reasoning | Why not, or why |
 |---|---|
@@ -115,11 +115,12 @@ Now all of them charge `HeapBudget`, which has three quarters of the heap. So do
 | **A part that is kept for each use, and a shared rest** | Chosen. The largest batch, answer and reply always fit |
 
 The older limits stay, since they divide a use fairly among tokens and peers. The cost is one short lock for each call, batch and chunk of a feed. The tests are `HeapBudgetTest` and `RequestRoomTest`.
-While the shared rest is used up, one token can hold all that is kept for batches or answers, and the others are then refused with `buffers_full`.
+A token's half [shrinks with the shared rest](bugs/one-token-held-the-kept-heap.md).
 
 ## What is still not bounded
 
 - Clients' connections, tunnels, gateways and the indexes of shard files are outside the budget.
 - The buffers of each leader, tally and gateway have fixed sizes, so a small heap holds only so many parts. [A node checks that when it starts](bugs/heap-too-small-for-its-parts.md).
 - The packed credits, at a few bytes for each subscriber, and the rows of one shard of a tally.
-- The deltas on the way forward after a long rewind, if the disk has filled up meanwhile.
+- The encoding of batches of up to 10,000 records, at half a megabyte for each of at most 256 threads.
+- The deltas on the way forward after a long rewind, [if the disk has filled up meanwhile](bugs/long-rewind-passes-the-budget.md).

@@ -105,7 +105,7 @@ We later repeated both commands with `789b7753` and `f7a6685a`, which has furthe
 - Each lane [notes its progress in the registry](bugs/two-old-disks-beside-an-absent-spare.md) with up to two small writes a second, and a takeover needs one more read.
 - The voters [keep a record of their past](bugs/old-copy-that-has-run.md), which takes one more document in the registry and one more write a second.
 - A rewind that would pass the memory budget [rewrites shards to temporary files](bugs/long-rewind-passes-the-budget.md), which takes time and up to their size in disk.
-- With less than about 1 GB of disk free, [such a rewind stays in memory](bugs/spills-filled-the-disk.md), and one that has spilled begins again below about 256 MB.
+- With less than about 1 GB of disk free, [such a rewind stays in memory](bugs/spills-filled-the-disk.md) as long as it fits. Beyond that it spills down to 640 MB free, [which can make long exports and late scans fail](bugs/long-rewind-passes-the-budget.md), and then waits for room. One that has spilled begins again below about 256 MB.
 - A rename of a file [waits for a listing of the data folder](bugs/listing-raced-with-renames.md) that is under way.
 - A node with a memory budget under 64 MB [writes to disk more often](bugs/small-node-passed-its-budget.md).
 - While rewrites are behind, the caches [leave more room for new changes](bugs/epochs-outran-the-rewrites.md).

@@ -138,7 +138,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Four seconds without a file descriptor deleted the graph](io-error-taken-for-damage.md)
 - [The command never tried its later URLs](later-urls-were-never-tried.md)
 - [With retention on, a site that stayed away filled the other sites' heaps](leavers-filled-the-heap.md)
-- [A long rewind took a node past its memory budget](long-rewind-passes-the-budget.md)
+- [A long rewind took a node past its memory budget](long-rewind-passes-the-budget.md) (**open**)
 - [An erasure that was lost with its lane stayed listed as done](lost-erasure-stays-listed.md)
 - [One bad record cost a whole log, and nobody looked for it](one-bad-record-cost-a-whole-log.md)
 - [One refusal just before a site's loss was noticed shut a lane for 15 s](one-refusal-hid-an-outage.md)
@@ -191,6 +191,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 - [A paused node's old erasure took later records](abandoned-erasure-took-later-records.md)
 - [A new cluster on few cores let in more than it could count](cold-lanes-let-in-too-much.md)
+- [Encoding the largest batches ran a node out of a small heap](encoding-filled-the-heap.md)
 - [Large batches that came together ran a duty out of heap](epoch-without-a-limit.md)
 - [After a restart, expiry made T stale](expiry-after-a-restart.md)
 - [After a restore or an upgrade, expiry can make T stale](expiry-after-a-restore.md) (**open**)
@@ -525,6 +526,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A stranger's unread replies made a node refuse scrapes](stranger-blocked-scrapes.md)
 - [Strangers at several addresses could make a node refuse scrapes](strangers-block-scrapes-together.md)
 - ["Token nils is revoked", and it still worked](tokens-that-could-not-be-revoked.md)
+- [On a crowded heap, one token could hold all the room for batches or answers](one-token-held-the-kept-heap.md)
 - [Replies that nobody read could fill the heap](unread-replies.md)
 - [Hundreds of large calls filled a node's heap](large-calls-filled-the-heap.md)
 - [The warm-up's ports took anybody on the machine](warm-up-took-anybody.md)

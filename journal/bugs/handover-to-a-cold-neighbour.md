@@ -8,7 +8,7 @@ At the real size, 2M records a second held for under 13 minutes, and batches wer
 
 **Fix.** A node whose hot replicas have more bytes on disk than it has memory must be ten times as slow as its team mates, and not twice. That is what a cold cache costs at worst.
 
-**Cost.** Such a node sets its team's pace while it is two to ten times as slow. That is still open. A cure would warm the neighbour's cache before the handover, and was not built.
+**Cost.** Such a node sets its team's pace while it is two to ten times as slow. Under load its site then falls behind, stops counting, and copies the other site's results. That is still open. A cure would warm the neighbour's cache before the handover, and was not built.
 
 At first status did not mark it either, because the mark was also the order to hand over. Now it reports `SLOW_BUT_WARM`, which status shows as `slow` and no election heeds. That needs format 10.
 A first attempt cleared the mark whenever the node led nothing, which is just what happens while its site stops to catch up. It now lasts for two minutes, or until the node shows a normal speed.

@@ -16,4 +16,4 @@ The limits are far apart, so a rewind that begins again does not lose its spills
 
 **Test.** `SpillRoomTest`, on a disk that counts nameless files. The fix was not tried with a small disk on real processes.
 
-**Cost.** With less than about 1 GB free, a long rewind stayed in memory, until [a later fix](long-rewind-passes-the-budget.md) let it use half of that reserve. One that loses its spills is done again. Between 512 MB and 256 MB, batches are refused until the rewind has ended.
+**Cost.** With less than about 1 GB free, a long rewind stayed in memory, until [a later fix](long-rewind-passes-the-budget.md) let it use that reserve down to 640 MB. One that loses its spills is done again. Between 512 MB and 256 MB, batches are refused until the rewind has ended.

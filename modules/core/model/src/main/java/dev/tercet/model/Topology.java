@@ -24,6 +24,9 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
 
     private static final long BASE_HEAP_MB = 96;
 
+    /** However few parts a node leads, it must also read and encode the largest batches. */
+    public static final long LEAST_HEAP_MB = 352;
+
     public Topology(List<Site> sites, List<Link> links, @Nullable Settings settings) {
         this.sites = sites;
         this.links = links;
@@ -150,9 +153,8 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
      * its site is whole, which usually has two duties. So no failure elsewhere can keep the node from starting.
      */
     public long leastHeapMb(String node) {
-        return BASE_HEAP_MB
-                + HEAP_MB_PER_PART
-                        * Math.ceilDiv(2 * parts(), nodeNames(siteOf(node)).size());
+        int led = Math.ceilDiv(2 * parts(), nodeNames(siteOf(node)).size());
+        return Math.max(LEAST_HEAP_MB, BASE_HEAP_MB + HEAP_MB_PER_PART * led);
     }
 
     /** What to ask the JVM for, since some collectors keep a part of the heap to themselves. */

@@ -10,22 +10,31 @@ import org.junit.jupiter.api.Test;
 class HeapBudgetTest {
     private static final long MB = 1 << 20;
 
-    private final HeapBudget heap = new HeapBudget(384 * MB);
+    private final HeapBudget heap = new HeapBudget(768 * MB);
 
     @Test
     void allUsesTogetherLeaveAQuarterOfTheHeap() {
-        assertThat(Arrays.stream(Use.values()).mapToLong(this::fill).sum()).isEqualTo(288);
+        assertThat(Arrays.stream(Use.values()).mapToLong(this::fill).sum()).isEqualTo(576);
     }
 
     @Test
     void countingLeavesTheOthersOnlyWhatIsKeptForThemUntilItIsDone() {
-        heap.take(Use.COUNTING, 200 * MB);
+        heap.take(Use.COUNTING, 400 * MB);
 
-        assertThat(fill(Use.BATCHES)).isEqualTo(48);
-        assertThat(fill(Use.CALLS)).isEqualTo(64);
+        assertThat(fill(Use.BATCHES)).isEqualTo(96);
+        assertThat(fill(Use.CALLS)).isEqualTo(128);
         assertThat(fill(Use.READS)).isZero();
-        heap.take(Use.COUNTING, -200 * MB);
-        assertThat(fill(Use.READS)).isEqualTo(152);
+        heap.take(Use.COUNTING, -400 * MB);
+        assertThat(fill(Use.READS)).isEqualTo(304);
+    }
+
+    @Test
+    void aSmallHeapKeepsMoreThanAQuarterForWhatIsNotAddedUp() {
+        HeapBudget small = new HeapBudget(240 * MB);
+
+        assertThat(small.roomFor(Use.BATCHES) + 32 * MB + 40 * MB)
+                .as("batches, and what is kept for answers and calls")
+                .isEqualTo((240 - 128) * MB);
     }
 
     private long fill(Use use) {

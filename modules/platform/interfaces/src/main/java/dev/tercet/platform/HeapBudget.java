@@ -9,13 +9,14 @@ import java.util.function.LongConsumer;
  */
 public final class HeapBudget {
     public enum Use {
-        /** The largest batch always fits. */
+        /** The largest batch always fits in one token's half of this. */
         BATCHES(8, 32 << 20),
         /** So does the largest answer. */
-        ANSWERS(16, 16 << 20),
+        ANSWERS(16, 32 << 20),
         /** Other nodes' requests, and the replies to them. The largest reply must fit, since counting may wait for it. */
         CALLS(6, 16 << 20),
         READS(Long.MAX_VALUE, 0),
+        ENCODING(Long.MAX_VALUE, 0),
         COUNTING(Long.MAX_VALUE, 0);
 
         private final long keptDivisor;
@@ -30,6 +31,9 @@ public final class HeapBudget {
     /** The rest is for the passes, which have a fixed size, and for the libraries and the collector. */
     private static final double ACCOUNTED_SHARE = 0.75;
 
+    /** Those take this much even of a small heap, where each large array also wastes up to a region of the collector. */
+    private static final long LEAST_UNACCOUNTED_BYTES = 128 << 20;
+
     /** A real node's. Each simulated one has its own. */
     public static final HeapBudget OF_THIS_PROCESS =
             new HeapBudget(Runtime.getRuntime().maxMemory());
@@ -42,7 +46,7 @@ public final class HeapBudget {
 
     public HeapBudget(long heapBytes) {
         this.heapBytes = heapBytes;
-        sharedBytes = (long) (ACCOUNTED_SHARE * heapBytes);
+        sharedBytes = Math.min((long) (ACCOUNTED_SHARE * heapBytes), heapBytes - LEAST_UNACCOUNTED_BYTES);
         for (Use use : Use.values()) {
             sharedBytes -= keptBytes(use);
         }
@@ -50,6 +54,12 @@ public final class HeapBudget {
 
     public long heapBytes() {
         return heapBytes;
+    }
+
+    /** The most that a use could hold just now, with what it already holds. */
+    public synchronized long roomFor(Use use) {
+        long ownBytes = Math.max(keptBytes(use), held[use.ordinal()]);
+        return Math.max(keptBytes(use), ownBytes + sharedBytes);
     }
 
     public synchronized boolean tryTake(Use use, long bytes) {

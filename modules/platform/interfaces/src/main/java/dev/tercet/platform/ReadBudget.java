@@ -31,7 +31,11 @@ public final class ReadBudget {
     public ReadBudget(Platform platform) {
         this.platform = platform;
         this.tuning = platform.tuning().query();
-        this.heap = new HeapRoom(platform.scheduler(), platform.heap(), platform.heapBytes() / tuning.readsHeapDivisor);
+        this.heap = new HeapRoom(
+                platform.scheduler(),
+                platform.heap(),
+                HeapBudget.Use.READS,
+                platform.heapBytes() / tuning.readsHeapDivisor);
         this.costlyThreads = Math.max(1, platform.threads() / 3);
         this.allThreads = Math.max(costlyThreads + 1, platform.threads() / 2);
     }

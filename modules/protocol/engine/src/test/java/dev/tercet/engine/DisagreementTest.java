@@ -2,6 +2,7 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
@@ -12,6 +13,8 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.FolderCheck;
 import dev.tercet.platform.LabelledDisk;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -43,14 +46,28 @@ class DisagreementTest {
         world.machines().forEach(Machine::kill);
         world.machines().forEach(cluster::start);
 
+        List<TercetException> refusals = new ArrayList<>();
         for (int attempt = 0; attempt < 40; attempt++) {
             world.runFor(1_000);
             if (cluster.statusIfUp().isPresent()) {
-                assertThatThrownBy(() -> cluster.operate(Operations::endDispute))
-                        .isInstanceOf(TercetException.class);
+                refusals.add(
+                        catchThrowableOfType(TercetException.class, () -> cluster.operate(Operations::endDispute)));
             }
         }
+        assertThat(refusals)
+                .doesNotContainNull()
+                .map(Throwable::getMessage)
+                .anyMatch(why -> why.contains("yet to compare"));
         assertDisputed();
+
+        victim.wipe();
+        world.runFor(10_000);
+        cluster.start(victim);
+        world.runFor(35_000);
+        cluster.operate(Operations::endDispute);
+        cluster.awaitWhole();
+        cluster.grow(5);
+        cluster.assertExact();
     }
 
     @Test

@@ -10,6 +10,8 @@ import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.HeapBudget;
+import dev.tercet.platform.HeapRoom;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
@@ -59,6 +61,7 @@ final class BatchRouter {
     private final ClusterHealth health;
     private final Leadership leadership;
     private final EdgeCodec codec;
+    private final HeapRoom encodingRoom;
     private int nextLane;
 
     BatchRouter(
@@ -80,6 +83,8 @@ final class BatchRouter {
         this.health = health;
         this.leadership = leadership;
         codec = new EdgeCodec(state.homes());
+        encodingRoom = new HeapRoom(
+                scheduler, platform.heap(), HeapBudget.Use.ENCODING, platform.heapBytes() / tuning.encodingHeapDivisor);
     }
 
     void serve() {
@@ -158,11 +163,17 @@ final class BatchRouter {
     private StoredBatch encode(Ingest.Batch batch, Deadline deadline) {
         long seed = state.record().seed();
         boolean hasSmallHeap = health.hasSmallHeap();
+        Supplier<StoredBatch> encoding = () -> scheduler.offload(() -> {
+            StoredBatch stored = StoredBatch.encode(batch, codec, seed);
+            return hasSmallHeap ? stored.withSmallHeap() : stored;
+        });
+        int records = batch.records().size();
+        // The room is held by the task that encodes, since that goes on after its batch has been refused.
         CompletableFuture<StoredBatch> encoded = platform.scope()
-                .async(() -> scheduler.offload(() -> {
-                    StoredBatch stored = StoredBatch.encode(batch, codec, seed);
-                    return hasSmallHeap ? stored.withSmallHeap() : stored;
-                }));
+                .async(() -> records <= tuning.smallEncodingRecords
+                        ? encoding.get()
+                        : encodingRoom.holding(
+                                records * tuning.encodingBytesPerRecord, deadline.remainingMillis(), encoding));
         try {
             return scheduler.await(encoded, deadline.remainingMillis());
         } catch (TercetException tooSlow) {

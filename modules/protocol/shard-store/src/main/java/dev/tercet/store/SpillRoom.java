@@ -24,9 +24,9 @@ final class SpillRoom {
 
     /** Whether the reserve and room for any rewrite will be left when all drafts that are under way have been written. */
     boolean allowsDrafts() {
-        // A rewind that would have to stop may take all the room that does not make lanes refuse batches.
+        // A rewind that would have to stop may take part of the reserve.
         long reserveBytes = node.memory.isFullOfRewinds()
-                ? platform.tuning().admission().minFreeDiskBytes
+                ? platform.tuning().engine().leastSpareDiskBytes
                 : platform.tuning().engine().spareDiskBytes;
         long neededBytes = node.draftBytes + rewriteBytes() + reserveBytes;
         return freeBytes() >= neededBytes;

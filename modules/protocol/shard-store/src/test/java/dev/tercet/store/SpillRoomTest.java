@@ -3,6 +3,7 @@ package dev.tercet.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.function.BooleanSupplier;
@@ -17,8 +18,8 @@ class SpillRoomTest {
     private static final long MEMORY_BYTES = 200_000;
     private static final long RESERVE_BYTES = Tuning.SHIPPED.engine().spareDiskBytes;
 
-    /** With less, lanes refuse batches. */
-    private static final long LEAST_FREE_BYTES = Tuning.SHIPPED.admission().minFreeDiskBytes;
+    /** A quarter more than the amount below which lanes refuse batches. */
+    private static final long LEAST_FREE_BYTES = Tuning.SHIPPED.admission().minFreeDiskBytes * 5 / 4;
 
     private final Rig rig = new Rig(9, false);
     private final Machine machine = rig.machine("a-1");
@@ -53,10 +54,32 @@ class SpillRoomTest {
         assertAllSpillsTogetherLeave(RESERVE_BYTES, epochBackBy(55));
     }
 
-    /** Without these spills it would have to stop. */
+    /** The room does not suffice for all of its spills, so it stops on the way. */
     @Test
     void aRewindThatFillsTheMemorySpillsIntoTheReserveButLeavesTheLanesTheirRoom() {
         assertAllSpillsTogetherLeave(LEAST_FREE_BYTES, rig.archived());
+    }
+
+    /** Without these spills it would have to stop. */
+    @Test
+    void aRewindThatFillsTheMemoryArrivesIfPartOfTheReserveSuffices() {
+        machine.fillDisk(LEAST_FREE_BYTES + (1 << 20));
+
+        machine.run(() -> store.seek(rig.archived()));
+
+        assertThat(store.deltaBytes()).isLessThan(MEMORY_BYTES);
+        assertThat(disk.namelessBytes()).as("what was spilled").isPositive();
+        assertThat(disk.freeBytes()).isGreaterThanOrEqualTo(LEAST_FREE_BYTES);
+        assertThat(machine.call(() -> Rig.readRows(store)).value()).isEqualTo(Rig.rowsAt(rig.archived()));
+    }
+
+    @Test
+    void spillsLeaveTheLogsRoomToGrowBeforeBatchesAreRefused() {
+        machine.fillDisk(LEAST_FREE_BYTES);
+
+        assertThatThrownBy(() -> machine.run(() -> store.seek(rig.archived())))
+                .hasMessageContaining("no room for a rewind");
+        assertThat(disk.namelessBytes()).isZero();
     }
 
     /** With more room on the disk, this rewind would spill. */
@@ -120,6 +143,27 @@ class SpillRoomTest {
         rig.assertAllExact();
     }
 
+    /** The disk has too little room for another spill, and too much for the earlier ones to be given up. */
+    @Test
+    @KnownBug(page = "long-rewind-passes-the-budget", failsWith = "the deltas on the way forward")
+    void theWayForwardStaysWithinTheBudgetOnADiskThatHasFilledMeanwhile() {
+        machine.run(() -> store.seek(rig.archived()));
+        machine.fillDisk(LEAST_FREE_BYTES);
+
+        var seeking = machine.start(() -> {
+            store.seek(rig.sealed());
+            return true;
+        });
+
+        rig.await("it has arrived, or stopped for room", () -> {
+            assertThat(store.deltaBytes()).as("the deltas on the way forward").isLessThan(MEMORY_BYTES);
+            return seeking.isDone();
+        });
+        machine.freeDisk();
+        rig.resume("a-1");
+        rig.assertAllExact();
+    }
+
     private void assertAllSpillsTogetherLeave(long freeBytes, long epoch) {
         long fileBytes = rig.shardFiles("a-1").stream()
                 .mapToLong(path -> machine.disk().read(path).length)
@@ -130,6 +174,7 @@ class SpillRoomTest {
             return true;
         });
         awaitLeaving(freeBytes, "the rewind has ended", seeking::isDone);
+        assertThat(store.deltaBytes()).as("the deltas after the rewind").isLessThan(MEMORY_BYTES);
         assertThat(disk.namelessBytes()).as("what was spilled").isPositive();
         rig.resume("a-1");
         awaitLeaving(freeBytes, "a-1 has computed it all again", () -> store.position() == rig.sealed());

@@ -116,7 +116,7 @@ final class Metrics {
 
     /** A quota of bytes, which shares the heap with the node's other buffers. */
     Quota quota(String what, long bytes, HeapBudget.Use use) {
-        return gauged(what, new Quota(what, bytes, change -> HeapBudget.OF_THIS_PROCESS.tryTake(use, change)));
+        return gauged(what, new Quota(what, bytes, HeapBudget.OF_THIS_PROCESS, use));
     }
 
     private Quota gauged(String what, Quota quota) {

@@ -2,9 +2,11 @@ package dev.tercet.http;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.HeapBudget;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * A limit on a resource that requests hold while they run. One holder, which is a token or a client's address, may take at most half, so that a greedy client leaves room for the rest.
@@ -13,6 +15,7 @@ final class Quota {
     private final String what;
     private final long capacity;
     private final LongPredicate charge;
+    private final LongSupplier room;
     private final Map<String, Long> usedByHolder = new HashMap<>();
     private long used;
 
@@ -39,11 +42,17 @@ final class Quota {
     }
 
     Quota(String what, long capacity) {
-        this(what, capacity, _ -> true);
+        this(what, capacity, _ -> true, () -> capacity);
+    }
+
+    /** A quota of bytes, which shrinks while the node's other buffers hold the heap. So does one holder's half. */
+    Quota(String what, long bytes, HeapBudget heap, HeapBudget.Use use) {
+        this(what, bytes, change -> heap.tryTake(use, change), () -> Math.min(bytes, heap.roomFor(use)));
     }
 
     /** @param charge is told of every change, and may refuse an increase */
-    Quota(String what, long capacity, LongPredicate charge) {
+    private Quota(String what, long capacity, LongPredicate charge, LongSupplier room) {
+        this.room = room;
         this.charge = charge;
         this.what = what;
         this.capacity = capacity;
@@ -56,7 +65,7 @@ final class Quota {
     }
 
     long mostForOne() {
-        return capacity / 2;
+        return room.getAsLong() / 2;
     }
 
     synchronized double fullness() {
@@ -76,7 +85,7 @@ final class Quota {
 
     private synchronized void change(String holder, long amount) {
         long own = usedByHolder.getOrDefault(holder, 0L) + amount;
-        if (own > mostForOne() || used + amount > capacity || !charge.test(amount)) {
+        if ((amount > 0 && own > mostForOne()) || used + amount > capacity || !charge.test(amount)) {
             throw full();
         }
         used += amount;

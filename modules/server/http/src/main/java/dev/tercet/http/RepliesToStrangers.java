@@ -58,7 +58,7 @@ final class RepliesToStrangers {
 
     private synchronized Unread admit(String address, Unread reply, List<Unread> dropped) {
         byAddress.requireRoomOf(address, reply.bytes);
-        while (unreadBytes + reply.bytes > replies.mostForOne()) {
+        while (!unread.isEmpty() && unreadBytes + reply.bytes > replies.mostForOne()) {
             dropped.add(unread.getFirst());
             dropped.getLast().close();
         }

@@ -145,7 +145,7 @@ public final class Node {
                     name + " has a heap of " + (heapBytes >> 20) + " MB, and needs " + neededMb
                             + " MB for its share of "
                             + topology.parts() + " parts; set TERCET_JAVA_OPTS=-Xmx" + Topology.heapOptionMb(neededMb)
-                            + "m or more, or give its site more nodes");
+                            + "m or more" + (neededMb > Topology.LEAST_HEAP_MB ? ", or give its site more nodes" : ""));
         }
     }
 

@@ -45,10 +45,20 @@ class NodeTest {
     }
 
     @Test
+    void evenOnePartNeedsRoomForTheLargestBatches() {
+        Topology onePart = Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 16));
+
+        assertThatThrownBy(() -> Node.requireHeapForStatedParts(onePart, "a-1", 224 << 20))
+                .hasMessageContaining("needs 352 MB")
+                .hasMessageEndingWith("-Xmx402m or more");
+    }
+
+    @Test
     void aFileThatLeavesThePartsOutIsCheckedForThoseOfTheFounding() {
-        Topology grown = Topologies.of(3, 4, Settings.DEFAULT);
-        Node.requireHeapForStatedParts(grown, "a-1", 256 << 20);
-        Node.requireHeapForFoundedParts(grown, Settings.DEFAULT.withParts(4, 16), "a-1", 256 << 20);
+        // By default it would have four parts, which need 608 MB.
+        Topology unstated = Topologies.of(3, 1, Settings.DEFAULT);
+        Node.requireHeapForStatedParts(unstated, "a-1", 352 << 20);
+        Node.requireHeapForFoundedParts(unstated, Settings.DEFAULT.withParts(2, 16), "a-1", 352 << 20);
 
         Topology shrunk = Topologies.of(3, 2, Settings.DEFAULT);
         assertThatThrownBy(() ->

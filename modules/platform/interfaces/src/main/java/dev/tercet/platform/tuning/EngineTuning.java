@@ -32,6 +32,9 @@ public final class EngineTuning extends DerivedSection {
     /** Moves and the spills of a rewind leave this much of a disk free. It is twice the amount at which ingest is refused. */
     public final long spareDiskBytes = 1L << 30;
 
+    /** A rewind that would otherwise stop leaves only this much, so that the logs can grow before ingest is refused. */
+    public final long leastSpareDiskBytes = 640 << 20;
+
     /**
      * How much of its files each part reads in a second for a change of plan. That is about 150,000 edges, which is
      * meant to leave a leader most of its time for the records.

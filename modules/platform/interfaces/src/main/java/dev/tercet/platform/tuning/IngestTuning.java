@@ -131,6 +131,15 @@ public final class IngestTuning extends DerivedSection {
     /** The receipts that one lane keeps: about 120 MB, or 270 batches a second. */
     public final int maxReceipts = 2_000_000;
 
+    /** The heap that a record takes while it is encoded: itself, two copies for the sort, and the output. */
+    public final long encodingBytesPerRecord = 64;
+
+    /** Large batches that are being encoded share this part of the heap. On a small heap, they go one at a time. */
+    public final int encodingHeapDivisor = 8;
+
+    /** A batch of up to this size takes half a megabyte to encode, and never waits for larger ones. */
+    public final int smallEncodingRecords = 10_000;
+
     IngestTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder(
