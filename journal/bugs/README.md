@@ -164,7 +164,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A somewhat slow node handed a graph beyond memory to a neighbour that was slower still](handover-to-a-cold-neighbour.md) (**open**)
 - [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
 - [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)
-- [After a restart, a dispute could be ended while graphs still differed](restart-hid-a-dispute.md)
+- [After a restart, a dispute could be ended while graphs still differed](restart-hid-a-dispute.md) (**open**)
 - [Once the wrong node of a dispute was emptied, status blamed the right ones](status-blamed-the-right-nodes.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](swapped-disk.md)
 - [A cache that was resized never filled](resized-cache-never-filled.md)
@@ -387,7 +387,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A damaged gzip file was read in part, and the command succeeded](gzip-file-read-in-part.md)
 - [The Kafka source created a mistyped topic](kafka-created-a-mistyped-topic.md)
 - [The Kafka source read messages with another context's schema](kafka-used-another-contexts-schema.md) (**open**)
-- [The Kafka source turned good topics into dead letters](kafka-threw-good-topics-away.md)
+- [The Kafka source turned good topics into dead letters](kafka-threw-good-topics-away.md) (**open**)
 - [The Kafka source read without a bound while it could send nothing](kafka-read-without-a-bound.md)
 - [The Kafka source did not start with a short timeout](kafka-refused-a-short-timeout.md)
 - [A replay from Kafka brought an erased number back](kafka-replay-undoes-an-erasure.md)

@@ -28,6 +28,6 @@ The common cause is that nothing limited the share of dead letters. Besides, one
 
 `PollLoopTest.norAtALongerOneThatAHealthyPartitionHadOutweighed` and the three after it cover these.
 
-**Cost.** A hundred bad messages at the end of a quiet topic show as lag until its next good message, and a restart meanwhile repeats their dead letters. If the topic has dropped them by then, that restart stops with `history_gone`. Over 2,000 bad messages in a row in one partition stop the source, even if the others are healthy.
+**Cost.** A hundred bad messages at the end of a quiet topic show as lag until its next good message, and a restart meanwhile repeats their dead letters. If the topic has dropped them by then, that restart stops with `history_gone`. That is an open bug, which `PollLoopTest.norAtOneThatTheTopicHasDroppedSince` shows. With several sources, only a good message at the same source ends the wait. Over 2,000 bad messages in a row in one partition stop the source, even if the others are healthy.
 
 **Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted`, `theFirstMessagesOfANewFormatAreSavedOnceTheOptionsArePutRight` and `aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted`.

@@ -6,6 +6,8 @@
 
 **Fix.** A replica that starts during a dispute reports that it is waking, until it has had its checksum for two rounds of comparisons. `end-dispute` refuses while any replica wakes. A sample that has differed is saved beside the replica, and is compared again in a dispute.
 
+**What is left.** The next tester's wrong graph was behind the others. After a restart each replica has only the checksum of its own last epoch, so none could be compared, and `end-dispute` succeeded. The dispute came back within seconds, and no wrong answer was seen. Saving a checksum that has differed, as is done for dates, has not been tried. `DisagreementTest.norThatAWrongGraphWhichIsBehindDiffers` is marked `@KnownBug`.
+
 **Cost.** The operator waits for 20 s after starting a node that has kept its graphs. A node that is down is not waited for, and is compared when it returns.
 
 **Tests.** `DisagreementTest.aRestartDoesNotHideThatGraphsDiffer`, and `DamageTest.aDifferenceOfDatesOutlastsARestart`. In the same run on real processes, the command was now refused until the wrong node had been emptied.

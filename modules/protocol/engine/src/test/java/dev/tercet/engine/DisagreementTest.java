@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.TercetException;
@@ -81,6 +82,26 @@ class DisagreementTest {
 
         assertThat(cluster.status().heldBackBy())
                 .noneMatch(cause -> cause.detail().contains("odd ones out"));
+    }
+
+    @Test
+    @KnownBug(page = "restart-hid-a-dispute", failsWith = "the refusal to end the dispute")
+    void norThatAWrongGraphWhichIsBehindDiffers() {
+        cluster.grow(40);
+        world.runFor(60_000);
+        forgeGraphs();
+        cluster.grow(20);
+        cluster.start(victim);
+        world.runFor(40_000);
+        assertDisputed();
+
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(cluster::start);
+        world.runFor(40_000);
+
+        assertThat(catchThrowableOfType(TercetException.class, () -> cluster.operate(Operations::endDispute)))
+                .as("the refusal to end the dispute")
+                .isNotNull();
     }
 
     private void beginADisputeOfGraphs() {

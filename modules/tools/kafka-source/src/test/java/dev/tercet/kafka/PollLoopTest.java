@@ -40,6 +40,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -1018,6 +1019,24 @@ class PollLoopTest {
             long bad = (long) each * round;
             stepUntil(progress -> progress.records() == good && progress.deadLetters() == bad);
         }
+    }
+
+    @Test
+    @KnownBug(page = "kafka-threw-good-topics-away", failsWith = "the start after the topic has dropped them")
+    void norAtOneThatTheTopicHasDroppedSince() throws InterruptedException {
+        readGoodMessagesAndThenARunOfBadOnes();
+        nanos = () -> System.nanoTime() + Duration.ofDays(7).toNanos();
+        loop.step();
+        loop.close();
+
+        loop = loop("production");
+        if (committed() < 1_600) {
+            fetchFailure = new OffsetOutOfRangeException(Map.of(CALLS, committed()));
+        }
+
+        assertThatCode(loop::step)
+                .as("the start after the topic has dropped them")
+                .doesNotThrowAnyException();
     }
 
     private void readGoodMessagesAndThenARunOfBadOnes() throws InterruptedException {
