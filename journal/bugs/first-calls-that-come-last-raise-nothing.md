@@ -12,7 +12,7 @@ The first form read every such row, in every epoch. A tester lowered 10,000 date
 
 **Not chosen.** Intersecting the rows of each such edge would make the clue certain. But it would cost as much as a new edge, and need further rounds between the nodes, and so a new format.
 
-**What is left.** A watched number's threshold is still missed, and so is a ring that took many hours. In a large file, so can be one whose members have hundreds of contacts. A tester also lost 3 of 20 quick rings whose members called outsiders in the same minute, since each row gives only one clue. The lowered edge may join two contacts of the watched number, and no node that sees it knows the watch-list. Reading all watched numbers again after any lowered date was considered. It would raise old triangles a second time, because nothing says which dates have changed.
+**What is left.** A watched number's threshold is still missed, and so is a ring that took many hours. In a large file, so can be one whose members have hundreds of contacts. A tester also lost 3 of 20 quick rings whose members called outsiders in the same minute, since each row gives only one clue. In a file of 400,000 calls, the same tester lost all 20 rings that had formed within 15 minutes, probably because ordinary rows' clues displaced theirs. With 150,000 calls, all 20 rings of one minute were found. The lowered edge may join two contacts of the watched number, and no node that sees it knows the watch-list. Reading all watched numbers again after any lowered date was considered. It would raise old triangles a second time, because nothing says which dates have changed.
 
 **Tests.** `AlertsTest.firstCallsThatComeAfterLaterOnesRaiseTheirAlert` and `unlessTheyAreABackfill`, and `LoweredDatesTest`. `theyAlsoCountTowardsAWatchedNumbersThreshold` and `andTowardsARingThatTookAllDay` are marked `@KnownBug`.
 

@@ -12,6 +12,8 @@ The first form looked only at the last window, so a tester's number that joined 
 The next tester's number joined in the ring's own minute, and the verdict came when the graph no longer had its stamps. The start of that minute was before the ring had formed, so it did not count. Comparing the end of the minute still missed a joiner in a later file, whose calls were all before the alert's stamp. Such a link is now compared with the ring's own last call.
 That tester also read that a verdict in a quiet outage fell into no scan's window. A scan now takes all verdicts since the last one.
 
+**What is left.** By reading, a number whose calls were all before the ring's last one is no joiner once its stamps are forgotten, even if its file came later.
+
 **Tests.** `AlertsTest.aVerdictIsReopenedForANewMemberThoughTheRingNoLongerStandsOut`, the four after it, and `thoseWhoJoinAFullRingWithAVerdictGetAnAlert`.
 
 **Cost.** Each scan looks up the members of those alerts, as it does the watched numbers.
