@@ -201,7 +201,7 @@ A third comparison was with `7e9d6616`, which has further fixes and caps the roo
 
 The rate was lower in each round, and by 8% at the median, while a record took no more processor time. The start probably explains that: in the last round, the first five seconds let in 1.75 million records, against 24 million before.
 
-The last comparison was with `b9bf5ebe`, which adds the tickets for large batches, the heap's budget and the clues from lowered dates. Each run equalled the recount.
+A fourth comparison was with `b9bf5ebe`, which adds the tickets for large batches, the heap's budget and the clues from lowered dates. Each run equalled the recount.
 
 | | Before | After |
 |---|---|---|
@@ -210,3 +210,13 @@ The last comparison was with `b9bf5ebe`, which adds the tickets for large batche
 | Oldest T in seconds | 8.5, 7.1, **7.5** | **5.5**, 4.9, 5.5 |
 
 The median rate is 3% lower, which is within the noise. This workload uses neither Kafka nor files, and lowers no date, so those fixes are not in these figures.
+
+The last was with `978fa6b0`, in which large batches also wait for room before they are encoded. Each run equalled the recount.
+
+| | Before | After |
+|---|---|---|
+| Million records a second | 3.58, **3.58**, 3.74 | 2.80, **3.30**, 3.50 |
+| Thousand records for each second of the nodes' processor time | 147, **158**, 163 | 143, **149**, 163 |
+| Oldest T in seconds | 7.8, 6.8, **7.1** | 6.7, **6.4**, 5.7 |
+
+The rate was lower in each round, and by 8% at the median. The host was busy during the new commit's first run. These runs cannot tell how much of that is the wait for room.
