@@ -15,7 +15,7 @@ TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 THREAD_KINDS = {"work": "work-", "turns": "ForkJoinPool", "jit": r"C\d Compiler", "gc": "G1 |GC Thread|VM Thread",
                 "network": "rpc-|net-|tunnels"}
 # Every node has these for each of the others.
-LEFT_OUT = re.compile(r"_bucket|^tercet_(member|scrub_checked|http_|link_round|clock_skew|buffer_)")
+LEFT_OUT = re.compile(r"^tercet_(member|scrub_checked|http_|link_round|clock_skew|buffer_)")
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("pid", type=int)

@@ -2,6 +2,7 @@
 """Sums up what sample.py noted, in one line for each node. Given several, it adds their mean and their greatest.
 
 Processors are in cores, and traffic in MB/s. Memory is in MB, and the leaders' stages in percent of one leader's time.
+Stalls are counted by the hour, and the time that they took is in percent.
 """
 import argparse
 import gzip
@@ -44,6 +45,8 @@ def figures(rise: Figures, last: Figures) -> dict[str, Figures]:
                  "rewritten": rise["rewritten_bytes"] / 1e6, "files_gb": last["file_bytes"] / 1e9,
                  "free_gb": last["disk_free_bytes"] / 1e9},
         "stages": labelled(rise, "leader_seconds_total", 0.01),
+        "stalls": labelled(rise, "stall_seconds_count", 1 / 3600),
+        "stalled": labelled(rise, "stall_seconds_sum", 0.01),
         "memory": labelled(last, "memory_held_bytes", 1e6) | {
             "resident": last["resident_bytes"] / 1e6,
             "old_heap": labelled(last, "jvm_memory_used_bytes", 1e6).get("G1 Old Gen", 0)},
@@ -61,7 +64,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("samples", type=Path, nargs="+")
 parser.add_argument("--until", type=float, default=time.time(), help="in seconds since 1970. Default: now")
 parser.add_argument("--seconds", type=float, default=60)
-parser.add_argument("--show", default="cpu,disk,stages", help="some of cpu, disk, stages, memory, fetched and hourly")
+parser.add_argument("--show", default="cpu,disk,stages", help="some of cpu, disk, stages, stalls, stalled, memory, fetched and hourly")
 arguments = parser.parse_args()
 
 nodes = []

@@ -1,9 +1,11 @@
 package dev.tercet.http;
 
 import dev.tercet.platform.Counters;
+import dev.tercet.platform.Stall;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -128,6 +130,11 @@ public final class ApiServer implements AutoCloseable {
     /** Adds the protocol's counters to {@code /metrics}. The server starts first, so it gets them later. */
     public void expose(Counters counters) {
         metrics.expose(counters);
+    }
+
+    /** Counts a stall in {@code /metrics}. */
+    public void stalled(Stall stall, Duration length) {
+        metrics.stalls(stall).record(length);
     }
 
     /** Adds a certificate's expiry to {@code /metrics}. */

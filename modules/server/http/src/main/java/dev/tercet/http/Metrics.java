@@ -7,6 +7,7 @@ import dev.tercet.platform.Counters;
 import dev.tercet.platform.FeedContent;
 import dev.tercet.platform.HeapBudget;
 import dev.tercet.platform.Stage;
+import dev.tercet.platform.Stall;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -27,9 +28,8 @@ import java.util.stream.LongStream;
 /** What Prometheus sees. No label holds a subscriber, a producer or anything else that a client chooses. */
 final class Metrics {
     static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
-    private static final Duration[] BUCKETS = LongStream.of(5, 25, 50, 100, 250, 500, 1_000, 2_000, 5_000, 15_000)
-            .mapToObj(Duration::ofMillis)
-            .toArray(Duration[]::new);
+    private static final Duration[] BUCKETS = millis(5, 25, 50, 100, 250, 500, 1_000, 2_000, 5_000, 15_000);
+    private static final Duration[] STALL_BUCKETS = millis(100, 250, 500, 1_000, 2_000, 5_000);
 
     private record Served(String route, int status) {}
 
@@ -65,6 +65,13 @@ final class Metrics {
         for (ErrorCode code : ErrorCode.values()) {
             failures(code.id(), code == ErrorCode.IN_DOUBT ? "unknown" : "refused");
         }
+        for (Stall stall : Stall.values()) {
+            stalls(stall);
+        }
+    }
+
+    private static Duration[] millis(long... lengths) {
+        return LongStream.of(lengths).mapToObj(Duration::ofMillis).toArray(Duration[]::new);
     }
 
     /** Each becomes a series such as {@code tercet_disk_retries_total}. */
@@ -152,6 +159,14 @@ final class Metrics {
     synchronized byte[] scrape() {
         gauges.show(status.get());
         return registry.scrape().getBytes(StandardCharsets.UTF_8);
+    }
+
+    Timer stalls(Stall stall) {
+        return Timer.builder("tercet.stall")
+                .description("Spells of 50 ms or more in which this node's process or its disk stood still")
+                .tag("of", stall.id())
+                .serviceLevelObjectives(STALL_BUCKETS)
+                .register(registry);
     }
 
     private Counter failures(String code, String outcome) {

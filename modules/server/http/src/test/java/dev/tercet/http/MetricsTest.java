@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.model.Build;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.FeedContent;
+import dev.tercet.platform.Stall;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.MatchResult;
@@ -40,6 +42,17 @@ class MetricsTest extends Served {
         counters.fetch(FeedContent.CREDITS, 70);
         assertThat(metric("tercet_feed_fetched_bytes_total{kind=\"credits\"}")).isEqualTo(70);
         assertThat(metric("tercet_feed_fetched_bytes_total{kind=\"changes\"}")).isZero();
+    }
+
+    @Test
+    void showsHowOftenAndHowLongTheNodeStoodStill() throws IOException {
+        server.stalled(Stall.DISK, Duration.ofMillis(200));
+        server.stalled(Stall.DISK, Duration.ofMillis(1_300));
+        assertThat(metric("tercet_stall_seconds_count{of=\"disk\"}")).isEqualTo(2);
+        assertThat(metric("tercet_stall_seconds_sum{of=\"disk\"}")).isEqualTo(1.5);
+        assertThat(metric("tercet_stall_seconds_bucket{of=\"disk\",le=\"1.0\"}"))
+                .isEqualTo(1);
+        assertThat(metric("tercet_stall_seconds_count{of=\"process\"}")).isZero();
     }
 
     @Test
