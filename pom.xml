@@ -52,6 +52,9 @@
     <build.id>dev</build.id>
     <!-- Matters of taste, and what we do on purpose: callbacks on futures, arrays in messages, ordinals as indexes, comparing by identity. -->
     <lint.disabled>-Xep:OperatorPrecedence:OFF -Xep:MissingSummary:OFF -Xep:LongDoubleConversion:OFF -Xep:StringSplitter:OFF -Xep:AssignmentExpression:OFF -Xep:AnnotateFormatMethod:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:UndefinedEquals:OFF -Xep:ImmutableEnumChecker:OFF -Xep:CanonicalDuration:OFF -Xep:ThreadPriorityCheck:OFF</lint.disabled>
+    <!-- Error Prone leaves these tests out, because they are older than its check of tests. Add nothing here. -->
+    <lint.older.tests>alerts/(City|Country|DetectorTest|Province)|backup/(RestoreTest|S3SettingsTest|WholeExchangesTest)|bookkeeper/(Disks|LedgersTest)|cli/(ExportCommandTest|ForgettingCommandsTest|IngestCommandTest|IngestFilesTest|MessagesTest|SchemaRegistryTest|StandIn)|client/TransportTest|cluster/ScrubberTest|e2e/(AnalystAnswersTest|Stranger)|engine/(MovedExportTest|PrivacyTest|SlowTransferTest|UnpacedWorkTest)|feed/LogRepairTest|graph/(LayerTest|ValuesTest)|ingest/(AdmissionTest|ReceiptsTest)|jvm/BlockReadTest|kafka/(AlertTopicTest|ClusterDestinationTest)|model/(CreditCodecTest|EdgeCodecTest)|runner/WorkerTest|simulation/PlantedBugs|tally/(RowBenchmark|TombstonesTest)|workload/WorkloadsTest</lint.older.tests>
+    <errorprone.version>2.53.0</errorprone.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.jvm.flags>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/java.nio=ALL-UNNAMED --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -Xmx${test.heap}</test.jvm.flags>
@@ -407,12 +410,29 @@
                     <path>
                       <groupId>com.google.errorprone</groupId>
                       <artifactId>error_prone_core</artifactId>
-                      <version>2.53.0</version>
+                      <version>${errorprone.version}</version>
                     </path>
                     <path>
                       <groupId>com.uber.nullaway</groupId>
                       <artifactId>nullaway</artifactId>
                       <version>0.14.4</version>
+                    </path>
+                  </annotationProcessorPaths>
+                </configuration>
+              </execution>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <compilerArgs combine.children="append">
+                    <arg>-XDcompilePolicy=simple</arg>
+                    <arg>--should-stop=ifError=FLOW</arg>
+                    <arg>-Xplugin:ErrorProne -XepExcludedPaths:.*/(${lint.older.tests})\.java ${lint.disabled}</arg>
+                  </compilerArgs>
+                  <annotationProcessorPaths combine.children="append">
+                    <path>
+                      <groupId>com.google.errorprone</groupId>
+                      <artifactId>error_prone_core</artifactId>
+                      <version>${errorprone.version}</version>
                     </path>
                   </annotationProcessorPaths>
                 </configuration>
