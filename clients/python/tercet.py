@@ -44,7 +44,6 @@ _PROBE_EVERY_S = 1
 _PROBE_TIMEOUT_S = 3
 # A node sends something every 2 s, even while T stands still.
 _WATCH_SILENCE_S = 4.5
-_LONGEST_EPOCH_MS = 1_000
 _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 2.0
 _TOO_NARROW = "is too narrow for this batch"
@@ -148,7 +147,6 @@ class Client:
         self.patience_s = patience_s
         self.watermark = 0
         self._latest_t = 0
-        self._own_stamp = 0
 
     @classmethod
     def from_cluster(cls, folder, site=None, **options):
@@ -314,7 +312,7 @@ class Client:
         pages = list(_pages(lambda cursor: self._ask("/v1/changes", since=since, at=at, cursor=cursor)))
         rows = {row[0]: row for page in pages for row in page["rows"]}
         frame = _frame(list(rows.values()), pages[0]["columns"], pages[0]["watermark"], "int64")
-        frame.attrs["position"] = pages[0].get("position", pages[0]["watermark"])
+        frame.attrs["position"] = pages[0]["position"]
         return frame
 
     def watch(self, numbers: typing.Iterable[int | str] | int = (), after: int | None = None) -> typing.Iterator[Json]:
@@ -430,7 +428,6 @@ class Client:
 
     def _include(self, stamp: int) -> None:
         """Makes later questions wait for a batch or an erasure of this client's."""
-        self._own_stamp = max(self._own_stamp, stamp)
         self.watermark = max(self.watermark, stamp)
 
     def _reader(self) -> Client:
@@ -611,14 +608,14 @@ class Client:
 
         def ask(url):
             try:
-                return self._ask_node(url, path, query)
+                return self._request(url + path, query)
             except TercetError as error:
                 if error.code != "no_quorum":
                     raise
             # It may be only this node that has lost the others.
             for other in self._urls[1:]:
                 try:
-                    answer = self._ask_node(other, path, query)
+                    answer = self._request(other + path, query)
                 except TercetError as error:
                     if not error.temporary:
                         raise
@@ -626,7 +623,7 @@ class Client:
                     self._urls.sort(key=lambda one: one != other)
                     return answer
             # The site is cut off. Its own answer is still exact, and min_watermark keeps it from going backward.
-            return self._ask_node(url, path, {**query, "consistency": "local"})
+            return self._request(url + path, {**query, "consistency": "local"})
 
         answer = self._retry(ask)
         self._see(answer["watermark"])
@@ -634,17 +631,6 @@ class Client:
         if self._review() and "at" not in query and "cursor" not in query:
             return self._ask(path, **query)
         return answer
-
-    def _ask_node(self, url: str, path: str, query: Json) -> Json:
-        try:
-            return self._request(url + path, query)
-        except TercetError as error:
-            least = query.get("min_watermark", 0)
-            if error.code != "watermark_behind" or path != "/v1/changes" or not self._own_stamp < least <= self._latest_t:
-                raise
-        # If the node itself is not behind, it is a restored cluster's feed, which ends in the epoch before a frozen T.
-        self._request(url + "/v1/count", _given(min_watermark=least, timeout_ms=0, consistency=query.get("consistency")))
-        return self._request(url + path, {**query, "min_watermark": max(self._own_stamp, least - _LONGEST_EPOCH_MS)})
 
     def _retry(self, call, patience_s=None):
         deadline = time.monotonic() + (self.patience_s if patience_s is None else patience_s)

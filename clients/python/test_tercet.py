@@ -107,35 +107,6 @@ class StandInTest(unittest.TestCase):
             tercet.Client([doubtful, working]).call("POST", "/v1/replan")
         self.assertEqual(len(sent), 3)
 
-    def restored(self, frozen_t: int) -> str:
-        """A restored cluster, whose feed ends 7 ms after the epoch before its frozen T. A batch gets that T as its stamp."""
-
-        def reply(path: str) -> tuple[int, object]:
-            least = int(urllib.parse.parse_qs(urllib.parse.urlsplit(path).query).get("min_watermark", ["0"])[0])
-            is_feed = path.startswith("/v1/changes")
-            if least > (frozen_t - 250 if is_feed else frozen_t):
-                return 503, {"code": "watermark_behind", "detail": "T stands still"}
-            if is_feed:
-                return 200, {"watermark": frozen_t - 243, "columns": ["subscriber", "triangles", "contacts"], "rows": [[1, 0, 1]], "next": None}
-            return 200, {"watermark": frozen_t, "stamp": frozen_t}
-
-        return str(self.serve(reply))
-
-    def test_changes_follow_another_question_while_a_restored_clusters_t_is_frozen(self) -> None:
-        client = tercet.Client([self.restored(5_000)], patience_s=0)
-        client.count()
-        self.assertEqual([client.changes().attrs["watermark"] for _ in range(2)], [4_757, 4_757])
-        self.assertEqual(client.watermark, 5_000)
-
-        client.ingest([(1, 2)])
-        self.assertRaisesRegex(tercet.TercetError, "watermark_behind", client.changes)
-
-    def test_changes_do_not_come_from_a_node_that_is_behind(self) -> None:
-        client = tercet.Client([self.restored(5_000), self.restored(4_750)], patience_s=0)
-        client.count()
-        client._urls.reverse()
-        self.assertEqual(client.changes().attrs["watermark"], 4_757)
-
     def test_later_questions_wait_until_an_erasure_is_done(self):
         replies = {"/livez": {"live": True}, "/v1/subscribers/47?": {"stamp": 700, "done": 900}}
         client = tercet.Client(self.serve(lambda path: (200, replies[path])))
@@ -492,6 +463,7 @@ class ClientTest(unittest.TestCase):
     def test_listings_changes_watches_and_lists(self):
         a, b, c = (65_000_001_000 + i for i in range(3))
         snapshot = self.client.changes().attrs
+        self.assertRaisesRegex(tercet.TercetError, "WATERMARK@CLUSTER", self.client.changes, snapshot["watermark"])
         start = snapshot["watermark"]
         self.assertRaisesRegex(tercet.TercetError, "history_gone", self.client.changes, f"{start}@another")
         stamp = self.client.ingest([(a, b), (b, c), (a, c)])

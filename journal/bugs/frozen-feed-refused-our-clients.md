@@ -16,3 +16,5 @@ Python's `changes()` failed with `watermark_behind` if the client had asked anyt
 **Tests.** `test_changes_follow_another_question_while_a_restored_clusters_t_is_frozen` in Python, `TercetClientTest.aRestoredClustersFeedMayEndJustBeforeAFrozenWatermark`, and the one after each.
 
 **Cost.** Such a round comes only after the first request has waited for its 5 s. Its watermark is less than an epoch before that of the client's last answer. `tercet changes` still waits if an earlier command has seen that T, because the file in which commands keep it may hold a batch's stamp.
+
+**Since.** The feed [resumes only from a position](old-watermark-after-a-restore.md#only-positions), so it no longer trails a frozen T. This fix and its tests have been deleted.

@@ -57,8 +57,12 @@ The command notes the last 4,096 positions that it has printed, so `--after STAM
 
 **Cost.** Java's `ChangeFeed` takes positions in place of stamps, and it and the command need upgraded nodes.
 
-## What a bare watermark cannot prove
+## Only positions
 
-Two unrelated clusters give the same numbers, so the request of a reader who has moved is, byte for byte, that of one who has not. No node can refuse the first and serve the second.
-So two running clusters still take each other's bare watermarks if neither was restored, if `epoch_ms` is 1, or if both were restored and have the same mark, as one pair in `epoch_ms` - 1 does. `RestoreTest.soIsThatOfAnUnrelatedCluster` shows it.
-A Kafka topic holds the cluster's whole name, and is refused in any case. A watch sends whole counts in each event, so it carries nothing over.
+Two unrelated clusters give the same watermarks, so the request of a reader who has moved is, byte for byte, that of one who has not. While bare watermarks were accepted, two running clusters took each other's if neither was restored, if `epoch_ms` was 1, or if both had the same mark.
+
+So the option that was turned down above was taken after all: any `since` but 0 must be a position. A release has given positions since format 10, so every reader has one. That deleted `Progress.began`, the marks in a restored cluster's watermarks, the command's file of printed positions, and [the clients' second question for a feed that trailed a frozen T](frozen-feed-refused-our-clients.md).
+
+**Tests.** `RestoreTest.thePositionOfAClusterThatStillRunsIsRefused` replaces the tests of watermarks that are named above. `ChangesCommandTest`, `OtherSystemsTest` and Python's tests show the refusal.
+
+**Cost.** A reader that has kept only the watermark must add `@` and the cluster's name once. While a restored cluster has nodes of both releases, a round can fail with a 400, since an older node wants a marked stamp. The next start goes on.

@@ -1,6 +1,5 @@
 package dev.tercet.cluster;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
 
@@ -13,21 +12,9 @@ import dev.tercet.platform.Registry;
  *     trimmed through it. It is never past T.
  * @param disputed two tallies have disagreed. Nobody can tell which was right, so nothing is answered and T stands
  *     still until an operator has stepped in, even if one of the two goes away.
- * @param began the epoch at which T first moved. An earlier watermark is that of another cluster, such as the one whose
- *     backup this one was restored from. It is 0 until then, and in a cluster that an earlier release founded.
  */
-public record Progress(
-        long version,
-        long watermark,
-        long archived,
-        boolean disputed,
-        Schedule schedule,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long began) {
+public record Progress(long version, long watermark, long archived, boolean disputed, Schedule schedule) {
     public static final String KEY = "progress";
-
-    public Progress(long version, long watermark, long archived, boolean disputed, Schedule schedule) {
-        this(version, watermark, archived, disputed, schedule, 0);
-    }
 
     /** What holds before anything was published. */
     public static Progress initial(ClusterRecord record) {

@@ -44,12 +44,7 @@ final class Disputes {
             }
             requireAgreement(present.watermark());
             Progress next = new Progress(
-                    present.version() + 1,
-                    present.watermark(),
-                    present.archived(),
-                    false,
-                    present.schedule(),
-                    present.began());
+                    present.version() + 1, present.watermark(), present.archived(), false, present.schedule());
             if (scheduler.await(registry.write(Progress.KEY, Json.write(next), present.registryVersion()))) {
                 state.learn(next);
                 LOG.warn("An operator has ended the dispute between tallies");

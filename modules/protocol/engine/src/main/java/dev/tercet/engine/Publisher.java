@@ -1,6 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.Agreement;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Frontier;
@@ -36,7 +35,6 @@ final class Publisher {
     private final EngineTuning tuning;
     private final ClusterState state;
     private final Peers peers;
-    private final AgreedClock clock;
     private final Horizon horizon;
     private long ownVersion = Long.MIN_VALUE;
 
@@ -46,8 +44,8 @@ final class Publisher {
         this.tuning = platform.tuning().engine();
         this.state = membership.state();
         this.peers = membership.peers();
-        this.clock = membership.clock();
-        this.horizon = new Horizon(state, new LaneTime(state, peers, clock), leaps, pacer, tuning.horizonMillis);
+        this.horizon =
+                new Horizon(state, new LaneTime(state, peers, membership.clock()), leaps, pacer, tuning.horizonMillis);
     }
 
     void run() {
@@ -118,21 +116,8 @@ final class Publisher {
         boolean isSame = watermark == present.watermark() && !isArchivedDue && disputed == present.disputed();
         return isSame && !horizon.isDue(present)
                 ? Optional.empty()
-                : Optional.of(new Progress(
-                        present.version() + 1,
-                        watermark,
-                        archived,
-                        disputed,
-                        horizon.next(present),
-                        began(present, watermark)));
-    }
-
-    /** While a backup's edges expire, T creeps through the time in which the old cluster ran, so the clock counts too. */
-    private long began(Progress present, long watermark) {
-        long lateStamp = clock.isKnown() ? clock.nowMillis() - platform.tuning().deadlines().lateMillis : 0;
-        return present.watermark() == state.record().firstEpoch() && watermark > present.watermark()
-                ? Math.max(watermark, state.record().settings().epochAt(lateStamp))
-                : present.began();
+                : Optional.of(
+                        new Progress(present.version() + 1, watermark, archived, disputed, horizon.next(present)));
     }
 
     /** How many reachable sites are more central than this one. */

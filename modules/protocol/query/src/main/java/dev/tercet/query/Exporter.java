@@ -108,7 +108,7 @@ final class Exporter {
     /** The hold is on the earlier stamp, because a tally remembers who has left only as far back as its log goes. */
     Answers.ExportPage changes(@Nullable FeedPosition since, int limit, @Nullable String cursorText, Moment moment) {
         Answers.ExportPage page = since == null
-                ? page(ExportTable.SUBSCRIBERS, limit, cursorText, endOfRound(cursorText, moment))
+                ? page(ExportTable.SUBSCRIBERS, limit, cursorText, moment)
                 : changedAfter(since, limit, cursorText, moment);
         return new Answers.ExportPage(
                 page.watermark(), page.columns(), page.rows(), page.next(), watermarks.positionAt(page.watermark()));
@@ -119,24 +119,13 @@ final class Exporter {
         watermarks.requireOwn(position);
         long since = position.watermark();
         Watermarks.Mark from = watermarks.resolve(new Moment(moment.local(), 0, since, moment.timeoutMs()));
-        return page(
-                ExportTable.SUBSCRIBERS,
-                limit,
-                cursorText,
-                endOfRound(cursorText, moment),
-                (mark, after, rows, isFirst) -> {
-                    if (mark.stamp() < since) {
-                        throw new TercetException(
-                                ErrorCode.BAD_REQUEST, "since must not be later than " + mark.stamp());
-                    }
-                    hold(from, isFirst);
-                    return source.changedSubscribers(from.epoch(), mark.epoch(), after, rows);
-                });
-    }
-
-    /** A later page has its watermark in its cursor. */
-    private Moment endOfRound(@Nullable String cursorText, Moment moment) {
-        return cursorText == null || SHARE.matcher(cursorText).matches() ? watermarks.endOfRound(moment) : moment;
+        return page(ExportTable.SUBSCRIBERS, limit, cursorText, moment, (mark, after, rows, isFirst) -> {
+            if (mark.stamp() < since) {
+                throw new TercetException(ErrorCode.BAD_REQUEST, "since must not be later than " + mark.stamp());
+            }
+            hold(from, isFirst);
+            return source.changedSubscribers(from.epoch(), mark.epoch(), after, rows);
+        });
     }
 
     private Answers.ExportPage page(

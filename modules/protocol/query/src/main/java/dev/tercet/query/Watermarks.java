@@ -25,14 +25,12 @@ final class Watermarks {
     private final Barrier barrier;
     private final Scheduler scheduler;
     private final LocalWatermark local;
-    private final long lateMillis;
 
     Watermarks(Platform platform, ClusterState state, LocalWatermark local) {
         this.state = state;
         this.barrier = new Barrier(platform, state);
         this.scheduler = platform.scheduler();
         this.local = local;
-        this.lateMillis = platform.tuning().deadlines().lateMillis;
     }
 
     /** Fails with NO_QUORUM or WATERMARK_BEHIND, or as {@link #requireAgreement} does. */
@@ -95,62 +93,11 @@ final class Watermarks {
 
     /** Fails with HISTORY_GONE if a reader must have had its rows from another cluster. */
     void requireOwn(FeedPosition position) {
-        if (position.cluster() == null) {
-            requireOwnWatermark(position.watermark());
-        } else if (!position.equals(positionAt(position.watermark()))) {
+        if (!position.equals(positionAt(position.watermark()))) {
             throw new TercetException(
                     ErrorCode.HISTORY_GONE,
                     "this cluster's feed did not give the position " + position + ", so start from a new snapshot");
         }
-    }
-
-    private void requireOwnWatermark(long stamp) {
-        long began = state.record().settings().stampOf(state.progress().began());
-        if (stamp < began) {
-            throw new TercetException(
-                    ErrorCode.HISTORY_GONE,
-                    "this cluster was restored or founded at " + began + ", so start from a new snapshot");
-        }
-        if (!isFeedStamp(stamp)) {
-            throw new TercetException(
-                    ErrorCode.HISTORY_GONE,
-                    "this cluster's feed did not give the watermark " + stamp + ", so start from a new snapshot");
-        }
-    }
-
-    /**
-     * The moment at which a round of the feed ends. A stamp just after T has the same rows as T, but may be given only
-     * once T has passed it. So while T stands still, a restored cluster's feed stays one epoch behind.
-     */
-    Moment endOfRound(Moment moment) {
-        if (moment.at() != null && !isFeedStamp(moment.at())) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "at must be a watermark of this cluster's feed");
-        }
-        if (moment.at() != null || feedOffset() == 0) {
-            return moment;
-        }
-        long epoch = resolve(moment).epoch();
-        boolean isEarlierEnough =
-                epoch > Math.max(neededEpoch(moment), state.progress().began());
-        state.changed()
-                .await(
-                        () -> state.progress().watermark() > epoch,
-                        isEarlierEnough ? Math.min(lateMillis, moment.timeoutMs()) : moment.timeoutMs());
-        long last = isEarlierEnough && state.progress().watermark() <= epoch ? epoch - 1 : epoch;
-        return new Moment(true, 0, state.record().settings().stampOf(last) + feedOffset(), 0);
-    }
-
-    private boolean isFeedStamp(long stamp) {
-        return stamp % state.record().settings().epochMs() == feedOffset();
-    }
-
-    /**
-     * How many milliseconds after an epoch's end the feed's watermarks lie. A reader may resume with a bare stamp, so
-     * this is what tells a restored cluster from the original (journal/bugs/old-watermark-after-a-restore.md).
-     */
-    private long feedOffset() {
-        long choices = state.record().settings().epochMs() - 1L;
-        return firstStamp() == Long.MIN_VALUE || choices == 0 ? 0 : 1 + clusterTag() % choices;
     }
 
     long confirmedStamp() {

@@ -139,9 +139,9 @@ class RestoreTest {
                 ask(answers -> answers.contacts(number, 1, null, moment)).next();
         String triangle =
                 ask(answers -> answers.triangles(number, 1, null, moment)).next();
-        long round = endOfRound(0);
+        FeedPosition round = positionAfter(null);
         List<Function<Answers, Object>> sequels = List.of(
-                answers -> answers.changes(bare(round), 10, null, moment),
+                answers -> answers.changes(round, 10, null, moment),
                 answers -> answers.export(ExportTable.SUBSCRIBERS, 1, old.next(), moment),
                 answers -> answers.contacts(number, 1, contact, moment),
                 answers -> answers.triangles(number, 1, triangle, moment));
@@ -153,26 +153,26 @@ class RestoreTest {
         world.runFor(lostAt + 5_000 - world.nowMillis());
         world.machines().forEach(machine -> restore(machine, 8));
         startAll();
-        long own = endOfRound(0);
+        FeedPosition own = positionAfter(null);
         ingest(graph.grow(10));
 
         assertThat(sequels)
                 .allSatisfy(sequel -> assertThatThrownBy(() -> ask(sequel))
                         .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE));
-        assertThat(ask(answers -> answers.changes(bare(own), 10, null, moment)).watermark())
-                .isGreaterThan(own);
+        assertThat(ask(answers -> answers.changes(own, 10, null, moment)).watermark())
+                .isGreaterThan(own.watermark());
     }
 
     /** The two worlds cover the same time, as two clusters do that run side by side. */
     @ParameterizedTest
-    @CsvSource({"false, true", "true, false", "true, true"})
-    void theWatermarkOfAClusterThatStillRunsIsRefused(boolean isFirstRestored, boolean isSecondRestored) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void thePositionOfAClusterThatStillRunsIsRefused(boolean isFirstRestored, boolean isSecondRestored) {
         if (isFirstRestored) {
             world.machines().forEach(machine -> restore(machine, 7));
         }
         startAll();
         world.runFor(20_000);
-        long foreign = endOfRound(0);
+        FeedPosition foreign = positionAfter(null);
 
         world.close();
         world = new World(2, topology);
@@ -180,35 +180,13 @@ class RestoreTest {
             world.machines().forEach(machine -> restore(machine, 8));
         }
         startAll();
-        long own = endOfRound(0);
-        assertThat(own).isLessThan(foreign);
-        world.runFor(foreign + 2_000 - world.nowMillis());
-
-        assertThatThrownBy(() -> endOfRound(foreign))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE)
-                .hasMessageContaining("did not give");
-        assertThat(endOfRound(own)).isGreaterThan(foreign);
-    }
-
-    @Test
-    @KnownBug(page = "old-watermark-after-a-restore", failsWith = "Expecting code to raise a throwable")
-    void soIsThatOfAnUnrelatedCluster() {
-        theWatermarkOfAClusterThatStillRunsIsRefused(false, false);
-    }
-
-    @Test
-    void thePositionOfAnUnrelatedClusterIsRefused() {
-        startAll();
-        world.runFor(20_000);
-        FeedPosition foreign = positionAfter(null);
-
-        world.close();
-        world = new World(2, topology);
-        startAll();
         FeedPosition own = positionAfter(null);
+        assertThat(own.watermark()).isLessThan(foreign.watermark());
         world.runFor(foreign.watermark() + 2_000 - world.nowMillis());
 
-        assertThatThrownBy(() -> positionAfter(foreign)).hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+        assertThatThrownBy(() -> positionAfter(foreign))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE)
+                .hasMessageContaining("did not give");
         assertThat(positionAfter(own).watermark()).isGreaterThan(foreign.watermark());
     }
 
@@ -218,16 +196,13 @@ class RestoreTest {
         startAll();
         ingest(graph.grow(100));
         long counted = ask(answers -> answers.count(moment)).watermark();
-        long round = endOfRound(0);
-        assertThat(round).isGreaterThan(counted);
-        assertThatThrownBy(() -> ask(answers -> answers.changes(null, 1, null, Moment.asOf(counted))))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+        FeedPosition round = positionAfter(null);
+        assertThat(round.watermark()).isGreaterThanOrEqualTo(counted);
 
         List.of("c-1", "c-2").forEach(name -> world.machine(name).losePower());
         world.runFor(10_000);
         long frozen = ask(answers -> answers.count(Moment.LATEST)).watermark();
-        assertThat(endOfRound(endOfRound(round)))
-                .isStrictlyBetween(frozen - topology.settings().epochMs(), frozen);
+        assertThat(positionAfter(positionAfter(round)).watermark()).isEqualTo(frozen);
     }
 
     @Test
@@ -240,17 +215,8 @@ class RestoreTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
     }
 
-    private static FeedPosition bare(long watermark) {
-        return new FeedPosition(watermark, null);
-    }
-
     private FeedPosition positionAfter(FeedPosition since) {
         return ask(answers -> answers.changes(since, 1, null, Moment.LATEST)).position();
-    }
-
-    private long endOfRound(long since) {
-        return ask(answers -> answers.changes(since == 0 ? null : bare(since), 1, null, Moment.LATEST))
-                .watermark();
     }
 
     @ParameterizedTest

@@ -44,7 +44,7 @@ final class ChangesCommand implements Callable<Void> {
     @Option(
             names = "--after",
             paramLabel = "POSITION",
-            description = "Resume after the round with this position, or this watermark. A topic has its own.")
+            description = "Resume after the round with this position. A topic has its own.")
     private @Nullable String after;
 
     @Option(names = "--once", description = "End after one round.")
@@ -75,7 +75,6 @@ final class ChangesCommand implements Callable<Void> {
     private Output output;
 
     private final AtomicLong completed = new AtomicLong();
-    private final PrintedPositions printed = new PrintedPositions(WatermarkFile.cached("positions"));
 
     private interface Round {
         /**
@@ -102,15 +101,15 @@ final class ChangesCommand implements Callable<Void> {
     }
 
     private void run() throws IOException, InterruptedException {
+        FeedPosition asked = after == null || after.equals("0") ? null : FeedPosition.parse(after);
         // A mistyped address fails here. From then on, the feed outwaits any outage.
         Operations.Identity cluster = target.client().identity();
         ChangeFeed feed = new ChangeFeed(target.clients(shares, FOR_EVER));
         if (topic == null) {
-            FeedPosition first = after == null || after.equals("0") ? null : printed.resolve(after);
             try (PrintedRows sink = new PrintedRows(output)) {
                 follow(
                         cluster,
-                        first,
+                        asked,
                         (since, end) -> print(feed, sink, since, end),
                         _ -> true,
                         end -> learnReader(feed, sink, end));
@@ -119,16 +118,16 @@ final class ChangesCommand implements Callable<Void> {
         }
         try (ChangeTopic sink = new ChangeTopic(kafka.settings(), topic, cluster)) {
             OptionalLong own = sink.watermark();
-            FeedPosition first =
-                    own.isEmpty() ? null : notLaterThanAsked(new FeedPosition(own.getAsLong(), cluster.name()));
+            FeedPosition first = own.isEmpty() || "0".equals(after)
+                    ? null
+                    : notLaterThan(asked, new FeedPosition(own.getAsLong(), cluster.name()));
             follow(cluster, first, (since, end) -> publish(feed, sink, since, end), sink::endRound, _ -> {});
         }
     }
 
     /** The topic says whose rows it has, and going on from a later position than its own would leave a gap in it. */
-    private FeedPosition notLaterThanAsked(FeedPosition own) {
-        FeedPosition asked = after == null ? own : FeedPosition.parse(after);
-        return asked.watermark() < own.watermark() ? asked : own;
+    private static FeedPosition notLaterThan(@Nullable FeedPosition asked, FeedPosition own) {
+        return asked != null && asked.watermark() < own.watermark() ? asked : own;
     }
 
     /**
@@ -144,7 +143,7 @@ final class ChangesCommand implements Callable<Void> {
             throws InterruptedException {
         TercetClient client = target.client(FOR_EVER);
         if (first != null || topic != null) {
-            client.see(confirmedWatermark(client, first == null ? 0 : first.watermark()));
+            client.advanceTo(confirmedWatermark(client, first == null ? 0 : first.watermark()));
         }
         WatermarkFile seen = target.seen();
         client.advanceTo(seen.read());
@@ -222,7 +221,6 @@ final class ChangesCommand implements Callable<Void> {
             }
         }
         sink.endRound();
-        printed.add(end);
         return true;
     }
 

@@ -16,13 +16,9 @@ import java.util.UUID;
 record WatermarkFile(Path file) {
     /** @param key names the cluster. A token does that best, because it is the same whichever node is asked. */
     static WatermarkFile of(String key) {
-        return new WatermarkFile(cached(UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)) + ".watermark"));
-    }
-
-    /** A file among those that this user's commands share. */
-    static Path cached(String name) {
         String cache = System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
-        return Path.of(cache, "tercet", name);
+        String name = UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)) + ".watermark";
+        return new WatermarkFile(Path.of(cache, "tercet", name));
     }
 
     long read() {

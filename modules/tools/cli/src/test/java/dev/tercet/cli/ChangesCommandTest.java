@@ -29,6 +29,13 @@ class ChangesCommandTest {
         assertThat(run.out().lines().skip(7).limit(3)).containsExactlyInAnyOrder("1,0,2", "2,0,0", "4,0,0");
     }
 
+    @Test
+    void aWatermarkAloneIsRefusedSinceItNamesNoCluster(@TempDir Path folder) throws IOException {
+        Run run = follow(folder, "--after=1", false);
+        assertThat(run.err()).contains("WATERMARK@CLUSTER");
+        assertThat(run.out()).isEmpty();
+    }
+
     /** The third round finds its changes gone, and another cluster's answer ends the one after the snapshot. */
     private static Run follow(Path folder, String after, boolean losesASnapshot) throws IOException {
         AtomicInteger rounds = new AtomicInteger();

@@ -20,8 +20,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -52,14 +52,14 @@ public final class TercetClient extends Requests {
     private final Rotation nodes;
     private final Rotation homeNodes;
     private final Duration timeout;
-    private final LeastWatermark highest;
+    private final AtomicLong highest;
     private final AttemptLimits limits;
 
     public TercetClient(List<NodeClient> nodes) {
-        this(nodes, DEFAULT_TIMEOUT, new LeastWatermark(), new AttemptLimits());
+        this(nodes, DEFAULT_TIMEOUT, new AtomicLong(), new AttemptLimits());
     }
 
-    private TercetClient(List<NodeClient> nodes, Duration timeout, LeastWatermark highest, AttemptLimits limits) {
+    private TercetClient(List<NodeClient> nodes, Duration timeout, AtomicLong highest, AttemptLimits limits) {
         this.nodes = new Rotation(nodes);
         String home = nodes.getFirst().site();
         this.homeNodes = new Rotation(
@@ -145,12 +145,7 @@ public final class TercetClient extends Requests {
 
     /** Makes later answers at least as new as a watermark seen elsewhere, or as a batch's stamp. */
     public void advanceTo(long watermark) {
-        highest.require(watermark);
-    }
-
-    /** Takes a watermark as if it were that of an answer to this client. Give a batch's stamp to {@link #advanceTo}. */
-    public void see(long watermark) {
-        highest.see(watermark);
+        highest.accumulateAndGet(watermark, Math::max);
     }
 
     public Receipt save(@Nullable String producer, long sequence, Edges records) {
@@ -347,22 +342,9 @@ public final class TercetClient extends Requests {
         long least = Math.max(moment.minWatermark(), LATER_PAGE.matcher(target).find() ? 0 : highest.get());
         Moment asked = new Moment(moment.local(), least, moment.at(), moment.timeoutMs());
         Moment local = new Moment(true, least, moment.at(), moment.timeoutMs());
-        BiFunction<NodeClient, Moment, T> question = (node, when) -> {
-            try {
-                return node.ask(target, when, type, watermark);
-            } catch (TercetException e) {
-                long forFeed = Math.max(moment.minWatermark(), highest.forFrozenFeed());
-                boolean endsRound = target.startsWith("/v1/changes?") && when.at() == null;
-                if (e.code() != ErrorCode.WATERMARK_BEHIND || !endsRound || forFeed >= least) {
-                    throw e;
-                }
-                // If the node itself is not behind, it is a restored cluster's feed that trails a frozen T.
-                node.count(new Moment(when.local(), least, null, 0));
-                return node.ask(target, new Moment(when.local(), forFeed, null, when.timeoutMs()), type, watermark);
-            }
-        };
-        T answer = failingOver(node -> question.apply(node, asked), node -> question.apply(node, local));
-        see(watermark.applyAsLong(answer));
+        T answer = failingOver(
+                node -> node.ask(target, asked, type, watermark), node -> node.ask(target, local, type, watermark));
+        advanceTo(watermark.applyAsLong(answer));
         return answer;
     }
 

@@ -102,7 +102,7 @@ public final class Watch implements AutoCloseable {
             if (event instanceof Advance && event.watermark() > last) {
                 last = event.watermark();
                 reached = last;
-                client.see(last);
+                client.advanceTo(last);
                 search = null;
                 return event;
             }

@@ -175,31 +175,6 @@ class TercetClientTest {
     }
 
     @Test
-    void aRestoredClustersFeedMayEndJustBeforeAFrozenWatermark() throws IOException {
-        Reply round = ok("{\"watermark\": 4757, \"columns\": [], \"rows\": []}");
-        ScriptedNode oslo = node(count(5_000), problem(ErrorCode.WATERMARK_BEHIND, null), count(5_000), round);
-        TercetClient client = client(oslo.at("oslo")).withPatience(Duration.ZERO);
-        client.advanceTo(4_500);
-        client.count(Moment.LATEST);
-
-        assertThat(client.changes(null, 1, null, Moment.LATEST).watermark()).isEqualTo(4_757);
-        assertThat(oslo.targets())
-                .endsWith(
-                        "/v1/count?min_watermark=5000&timeout_ms=0", "/v1/changes?since=0&limit=1&min_watermark=4500");
-        assertThat(client.watermark()).isEqualTo(5_000);
-    }
-
-    @Test
-    void butNotBeforeAStampThatItWasAskedToInclude() throws IOException {
-        ScriptedNode oslo = node(count(5_000), problem(ErrorCode.WATERMARK_BEHIND, null), count(5_000));
-        TercetClient client = client(oslo.at("oslo")).withPatience(Duration.ZERO);
-        client.count(Moment.LATEST);
-        client.advanceTo(5_000);
-        assertThatThrownBy(() -> client.changes(null, 1, null, Moment.LATEST))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.WATERMARK_BEHIND);
-    }
-
-    @Test
     void aSiteWithAQuorumIsPreferredToALocalAnswer() throws IOException {
         TercetClient client = client(
                 node(problem(ErrorCode.NO_QUORUM, null), count(400)).at("oslo"),

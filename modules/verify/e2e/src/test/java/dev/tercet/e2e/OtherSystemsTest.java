@@ -82,27 +82,25 @@ class OtherSystemsTest {
         assertThat(snapshot).hasSize(11);
         long watermark = applyAll(snapshot, store);
 
+        String position =
+                Json.MAPPER.readTree(snapshot.getLast()).get("position").asText();
         assertThat(changes("--json", "--once", "--after=" + watermark)
+                        .exitsWith(2)
+                        .err())
+                .contains("WATERMARK@CLUSTER");
+        assertThat(changes("--json", "--once", "--after=" + position)
                         .exitsWith(0)
                         .out()
                         .lines())
                 .hasSize(1);
         erase(0);
-        List<String> round = changes("--json", "--once", "--after=" + watermark)
+        List<String> round = changes("--json", "--once", "--after=" + position)
                 .exitsWith(0)
                 .out()
                 .lines()
                 .toList();
         assertThat(round).contains("{\"subscriber\":" + CLIQUE.member(0) + ",\"triangles\":0,\"contacts\":0}");
         applyAll(round, store);
-
-        String position =
-                Json.MAPPER.readTree(snapshot.getLast()).get("position").asText();
-        assertThat(changes("--json", "--once", "--after=" + position)
-                        .exitsWith(0)
-                        .out()
-                        .lines())
-                .containsAll(round.subList(0, round.size() - 1));
 
         for (String gone : List.of("1000@" + operator.identity().name(), watermark + "@another")) {
             Program late = changes("--json", "--after=" + gone).exitsWith(5);
@@ -131,7 +129,13 @@ class OtherSystemsTest {
 
         grow(30);
         erase(3);
-        assertThat(changes(topic, server, "--once", "--after=1000").exitsWith(0).err())
+        assertThat(changes(
+                                topic,
+                                server,
+                                "--once",
+                                "--after=1000@" + operator.identity().name())
+                        .exitsWith(0)
+                        .err())
                 .contains("new snapshot");
         assertThat(changes("--to-kafka=calls", server).exitsWith(2).err()).contains("something other");
         Identity restored = new Identity("drill", lastStamp);
