@@ -33,13 +33,13 @@ Empty machines whose file names only each other are in exactly the state of a fi
 
 The order, `tercet found`, is a lock on a file in one node's data folder. A file by itself could be left under a mount point, and come to light years later when the volume fails to mount. A lock ends with its process.
 
-A file whose nodes are all on loopback is a trial, and local clusters and many scripts start those without any order. It counts as its own order until a node has joined and left marks beside it and beside its own folder. One machine has one file system, so marks work there.
+A file whose nodes were all on loopback used to count as its own order, until a node had left marks beside it and beside its own folder. [Marks can be lost with the data](bugs/new-machines-found-their-own-cluster.md), so that exception is gone. `cluster up` holds the order itself, for a cluster that it has created and that has never been up.
 
-An order can still be mistaken, and a trial can be given a new file and new folders. So `replan` asks each new node whose it is: a cluster that consists of new nodes only and has no edge is disbanded, and any other makes the replan fail.
+An order can still be mistaken. So `replan` asks each new node whose it is: a cluster that consists of new nodes only and has no edge is disbanded, and any other makes the replan fail.
 Disbanding counts the edges, closes every node to clients, waits until no acknowledgement can follow, and counts again. The folders are set aside, and not deleted.
 A node says for 1.5 s that it is founding before it does, and `replan` waits for such nodes. So it either invites all of them in time, or finds their cluster finished.
 
 ## What it costs
 
-A first start needs every node of the file and one more command, and takes 1.5 s longer. A trial on loopback is still founded anew if all its folders are empty and the marks beside both them and its file are gone.
+A first start needs every node of the file and one more command, and takes 1.5 s longer.
 Nodes of format 9 neither ask nor answer, so a cluster has none of this until they are upgraded.

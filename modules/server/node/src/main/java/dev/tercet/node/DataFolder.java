@@ -37,6 +37,12 @@ public final class DataFolder implements AutoCloseable {
         return Files.exists(root.resolve(LOCK));
     }
 
+    /** Whether it has the files of some cluster. */
+    public static boolean hasFiles(Path root) {
+        return Files.isDirectory(root.resolve(FILES))
+                && !new FileDisk(root.resolve(FILES)).paths().isEmpty();
+    }
+
     static boolean hasJoined(Path root) {
         return Files.exists(root.resolve(STANDING).resolve(Roster.PATH));
     }

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * Checks who answers for the nodes of a new configuration, before it is adopted. They may have founded a cluster
- * of their own, in a trial with a new file or on a mistaken {@link FoundingOrder}. If that is still empty, it is
+ * of their own, on a mistaken {@link FoundingOrder}. If that is still empty, it is
  * disbanded, and its nodes join this one. Otherwise the change is refused.
  */
 final class Newcomers {

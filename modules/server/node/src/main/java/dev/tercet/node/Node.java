@@ -77,7 +77,7 @@ public final class Node {
         requireHeapForStatedParts(topology, options.name(), Runtime.getRuntime().maxMemory());
         this.secrets = Secrets.load(options.secrets(), options.name());
         Secrets.requireOutside(options.secrets(), options.data());
-        this.order = new FoundingOrder(options.data(), options.config(), topology);
+        this.order = new FoundingOrder(options.data());
         this.bridge = newBridge();
         if (options.listenAll()) {
             Listening.everywhere();
@@ -255,7 +255,6 @@ public final class Node {
 
     private void welcomeOthers(
             Platform platform, HostNetwork network, Engine engine, Discovery discovery, Disk standing) {
-        platform.scheduler().offload(order::useUp);
         Newcomers newcomers = new Newcomers(platform, network, engine, discovery);
         bridge.vetWith((wanted, isDryRun) -> {
             HeapCheck.require(

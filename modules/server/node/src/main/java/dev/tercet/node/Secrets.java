@@ -94,7 +94,7 @@ record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls, Map<String, In
         }
     }
 
-    static boolean isLoopback(String host) {
+    private static boolean isLoopback(String host) {
         try {
             return InetAddress.getByName(host).isLoopbackAddress();
         } catch (UnknownHostException e) {

@@ -94,6 +94,11 @@ record Folder(Path root) {
         return run().resolve("counters.json");
     }
 
+    /** Exists from the moment that the cluster is created until it has first been up. */
+    Path unfounded() {
+        return run().resolve("unfounded");
+    }
+
     Path lock() {
         return run().resolve("lock");
     }

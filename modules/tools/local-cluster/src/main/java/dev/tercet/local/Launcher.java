@@ -11,6 +11,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.node.Certificates;
+import dev.tercet.node.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,9 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
             planned.sites()
                     .forEach(site -> site.nodes().forEach(node -> data.put(node.name(), folder.data(node.name()))));
             filler.fill(planned, data);
+            Folder.replace(folder.unfounded(), "");
+        } else if (Files.notExists(folder.unfounded())) {
+            launcher.requireSomeData();
         }
         if (!launcher.emulator().isRunning()) {
             Daemon.kill(launcher.nodes());
@@ -86,6 +90,16 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
                 }
                 launcher = with(layout.movedTo(Block.anyFree()));
             }
+        }
+    }
+
+    /** Empty nodes would wait for their cluster for ever. */
+    private void requireSomeData() {
+        if (layout.nodes().stream().noneMatch(node -> DataFolder.hasFiles(folder.data(node.name())))) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    folder.root() + " has had a cluster, but every node's folder is empty. Put the folders back, or"
+                            + " delete all of it to begin a new cluster");
         }
     }
 

@@ -8,6 +8,8 @@ import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.node.FoundingOrder;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -77,13 +79,24 @@ public final class LocalCluster implements AutoCloseable {
         boolean wasRunning = exists(directory) && cluster.isRunning();
         try {
             cluster.locked(() -> Launcher.up(cluster.folder, topology, options, filler));
-            cluster.awaitReady();
+            unchecked(cluster::foundIfNewAndAwait);
             return cluster;
         } catch (RuntimeException e) {
             if (!wasRunning && exists(directory)) {
                 cluster.down();
             }
             throw e;
+        }
+    }
+
+    private void foundIfNewAndAwait() throws IOException {
+        if (Files.notExists(folder.unfounded())) {
+            awaitReady();
+            return;
+        }
+        try (Closeable _ = FoundingOrder.hold(folder.data(topology().nodeNames().getFirst()))) {
+            awaitReady();
+            Files.deleteIfExists(folder.unfounded());
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tercet.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.model.Topology;
 import java.io.IOException;
@@ -31,5 +32,16 @@ class LauncherTest {
         } finally {
             Daemon.kill(List.of(launcher.emulator()));
         }
+    }
+
+    @Test
+    void aClusterWhoseFoldersHaveAllBeenEmptiedIsNotFoundedAgain(@TempDir Path root) throws IOException {
+        Folder folder = new Folder(root);
+        Files.createDirectories(folder.run());
+        Layout layout = Layout.plan(Topology.halvard(), ClusterOptions.OWNED, Block.anyFree());
+        new Launcher(folder, ClusterOptions.OWNED, layout).writeConfiguration();
+
+        assertThatThrownBy(() -> LocalCluster.up(root, Topology.halvard(), ClusterOptions.OWNED))
+                .hasMessageContaining("every node's folder is empty");
     }
 }

@@ -19,13 +19,12 @@ class FoundingTest {
     private Path folder;
 
     private Machines machines;
-    private Path first;
 
     @BeforeEach
     void found() throws Exception {
         machines = new Machines(folder);
-        first = machines.file(11, 21, 31);
-        machines.start(first, 11, 21, 31);
+        machines.start(machines.file(11, 21, 31), 11, 21, 31);
+        machines.found(11);
         settle(11);
         ingest(11, CLIQUE);
     }
@@ -39,6 +38,7 @@ class FoundingTest {
     void allMachinesAreReplacedInOneChange() throws Exception {
         Path next = machines.file(12, 22, 32);
         machines.start(next, 12, 22, 32);
+        machines.found(12);
         settle(12);
 
         machines.tercet(11, "replan", "--config", next).exitsWith(0);
@@ -51,6 +51,7 @@ class FoundingTest {
     void newMachinesThatHaveAcknowledgedABatchAreNotTakenOver() throws Exception {
         Path next = machines.file(12, 22, 32);
         machines.start(next, 12, 22, 32);
+        machines.found(12);
         settle(12);
         ingest(12, new Clique(3));
 
@@ -71,12 +72,12 @@ class FoundingTest {
         }
         machines.reboot();
 
-        machines.start(first, 11, 21, 31);
+        machines.start(machines.file(11, 21, 31), 11, 21, 31);
 
         for (int node : new int[] {11, 21, 31}) {
             machines.process(node).awaitLog("is empty, and has heard of no cluster");
         }
-        machines.tercet(21, "found", "--data", machines.data(21)).exitsWith(0);
+        machines.found(21);
         settle(11);
         assertThat(edgesAt(11)).isZero();
     }
@@ -85,6 +86,7 @@ class FoundingTest {
     void aReplanWaitsForNewMachinesThatAreFounding() throws Exception {
         Path next = machines.file(12, 22, 32);
         machines.start(next, 12, 22, 32);
+        Program order = machines.tercet(12, "found", "--data", machines.data(12));
         Instant deadline = Instant.now().plusSeconds(300);
         while (!(machines.process(12).err() + machines.process(22).err()).contains("starts without a leader")) {
             assertThat(Instant.now()).as("the wait for a new voter").isBefore(deadline);
@@ -93,6 +95,7 @@ class FoundingTest {
 
         machines.tercet(11, "replan", "--config", next, "--timeout", "300s").exitsWith(0);
 
+        order.exitsWith(0);
         settle(12);
         assertThat(edgesAt(12)).isEqualTo(CLIQUE.edges());
     }
@@ -101,6 +104,7 @@ class FoundingTest {
     void newMachinesThatHaveAcknowledgedAnErasureAreNotTakenOver() throws Exception {
         Path next = machines.file(12, 22, 32);
         machines.start(next, 12, 22, 32);
+        machines.found(12);
         settle(12);
         machines.tercet(12, "erase", "4790000001").exitsWith(0);
 
@@ -115,6 +119,7 @@ class FoundingTest {
         Path next = machines.file(11, 21, 31);
         try (Machines strangers = new Machines(elsewhere)) {
             strangers.start(strangers.file(11, 21, 31), 11, 21, 31);
+            strangers.found(11);
             strangers.awaitJoined(11, 21, 31);
             machines.start(next, 11, 21, 31);
             machines.awaitJoined(11, 21, 31);
@@ -147,6 +152,7 @@ class FoundingTest {
         Path seed = Files.writeString(folder.resolve("seed"), "0123456789abcdef");
 
         machines.start(next, 12, 22, 32);
+        Program order = machines.tercet(12, "found", "--data", machines.data(12));
         machines.process(12).awaitLog("It has not heard from [node-13]");
         machines.kill(22, 32);
         for (int node : new int[] {13, 22, 32}) {
@@ -166,6 +172,7 @@ class FoundingTest {
                     .exitsWith(0);
         }
         machines.start(next, 13, 22, 32);
+        order.exitsWith(0);
 
         settle(12);
         assertThat(edgesAt(12)).isEqualTo(CLIQUE.edges());

@@ -85,6 +85,10 @@ final class Machines implements AutoCloseable {
         }
     }
 
+    void found(int node) throws IOException, InterruptedException {
+        tercet(node, "found", "--data", data(node)).exitsWith(0);
+    }
+
     void awaitJoined(int... nodes) throws IOException, InterruptedException {
         for (int node : nodes) {
             process(node).awaitLog("has joined the cluster");
