@@ -16,11 +16,16 @@ public interface Answers {
 
     int MAX_EXPORT_ROWS = 100_000;
 
-    record Count(long watermark, long triangles, long edges) {}
+    /** What every answer has. */
+    interface Answer {
+        long watermark();
+    }
+
+    record Count(long watermark, long triangles, long edges) implements Answer {}
 
     record Subscriber(long subscriber, long triangles, long contacts, double clustering) {}
 
-    record Subscribers(long watermark, List<Subscriber> subscribers) {}
+    record Subscribers(long watermark, List<Subscriber> subscribers) implements Answer {}
 
     /**
      * @param members in ascending order
@@ -38,7 +43,7 @@ public interface Answers {
             List<Triangle> triangles,
 
             @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
-            String next) {}
+            String next) implements Answer {}
 
     /** @param firstSeen when the two first called each other; null if that is too long ago, or not known */
     record Contact(
@@ -53,7 +58,7 @@ public interface Answers {
             List<Contact> contacts,
 
             @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
-            String next) {}
+            String next) implements Answer {}
 
     record Surge(long subscriber, long closed) {}
 
@@ -62,7 +67,8 @@ public interface Answers {
             long watermark,
             long since,
             List<Surge> subscribers,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cutShort) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cutShort)
+            implements Answer {
         public Surges(long watermark, long since, List<Surge> subscribers) {
             this(watermark, since, subscribers, false);
         }
@@ -71,12 +77,12 @@ public interface Answers {
     /** @param closed how many triangles among the members closed in the window */
     record Ring(List<Long> members, long closed) {}
 
-    record Rings(long watermark, long since, List<Ring> rings) {}
+    record Rings(long watermark, long since, List<Ring> rings) implements Answer {}
 
     /** @param edges of the whole graph, or the subscriber's contacts */
     record Point(long stamp, long triangles, long edges) {}
 
-    record History(long watermark, List<Point> points) {}
+    record History(long watermark, List<Point> points) implements Answer {}
 
     /**
      * Rows in no particular order. A page may be short, or even empty.
@@ -92,7 +98,8 @@ public interface Answers {
             @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
             String next,
 
-            @Nullable FeedPosition position) {
+            @Nullable FeedPosition position)
+            implements Answer {
         public ExportPage(long watermark, List<String> columns, long[][] rows, @Nullable String next) {
             this(watermark, columns, rows, next, null);
         }

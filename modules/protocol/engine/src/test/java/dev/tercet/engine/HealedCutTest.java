@@ -118,23 +118,6 @@ class HealedCutTest {
         }
     }
 
-    @Test
-    @KnownBug(page = "local-answer-behind-a-default-one", failsWith = "the local answer after a default one")
-    void aLocalAnswerIsAsNewAsTheDefaultOneBeforeIt() {
-        try (Cluster cluster = withACutOffSite()) {
-            long frozen = localWatermark(cluster);
-            cluster.world.heal();
-            cluster.await(status -> status.watermark() >= frozen + 15_000, 60_000);
-
-            long shown = cluster.call("b-1", engine -> engine.answers().count(Moment.LATEST))
-                    .watermark();
-
-            assertThat(localWatermark(cluster))
-                    .as("the local answer after a default one")
-                    .isGreaterThanOrEqualTo(shown);
-        }
-    }
-
     private static long localWatermark(Cluster cluster) {
         return cluster.call(
                         "b-1",

@@ -30,13 +30,14 @@ final class AnswerEndpoints {
     private static final int WEIGHT_PER_ANALYST = 2 * (Answers.MAX_SUBSCRIBERS + LOOK_UP_WEIGHT);
 
     private record OneSubscriber(
-            long watermark, @JsonUnwrapped Answers.Subscriber subscriber) {}
+            long watermark, @JsonUnwrapped Answers.Subscriber subscriber) implements Answers.Answer {}
 
     private interface Question {
-        Object ask(Exchange exchange, Parameters given, Moment moment);
+        Answers.Answer ask(Exchange exchange, Parameters given, Moment moment);
     }
 
     private final Answers answers;
+    private final Floors floors;
     private final ReadAudit audit;
     private final Quota questions;
     private final Quota waits;
@@ -44,8 +45,9 @@ final class AnswerEndpoints {
     private final TurnQuota lookUps;
     private final SharedLookUps shared;
 
-    AnswerEndpoints(Answers answers, ReadAudit audit, Metrics metrics, Limits limits) {
+    AnswerEndpoints(Answers answers, Floors floors, ReadAudit audit, Metrics metrics, Limits limits) {
         this.answers = answers;
+        this.floors = floors;
         this.audit = audit;
         this.shared = new SharedLookUps(answers::placeOf, answers::subscribers, SharedLookUps::pause);
         this.questions = metrics.quota("questions", limits.questions());
@@ -91,7 +93,7 @@ final class AnswerEndpoints {
         return route("/v1/export/" + table.id(), search(page), roles).taking("limit", "cursor");
     }
 
-    private Object changes(Exchange exchange, Parameters given, Moment moment) {
+    private Answers.Answer changes(Exchange exchange, Parameters given, Moment moment) {
         String position = given.name("since");
         FeedPosition since = position.equals("0") ? null : FeedPosition.parse(position);
         int limit = given.count("limit", Answers.MAX_EXPORT_ROWS, Answers.MAX_EXPORT_ROWS);
@@ -104,17 +106,22 @@ final class AnswerEndpoints {
                 searches.run(exchange, 1, moment.timeoutMs(), () -> question.ask(exchange, given, moment));
     }
 
-    private Object ask(Exchange exchange, Question question) {
+    private Answers.Answer ask(Exchange exchange, Question question) {
         Moment moment = exchange.parameters().moment();
         // Questions about a future stamp are sure to wait. They have their own quota, so they cannot crowd out the
         // rest.
         Quota quota = moment.minWatermark() > System.currentTimeMillis() ? waits : questions;
         try (Quota.Share _ = quota.take(exchange.token().id(), 1)) {
-            return question.ask(exchange, exchange.parameters(), moment);
+            Parameters given = exchange.parameters();
+            String cursor = given.text("cursor");
+            // A later page is at its cursor's moment, but a cursor such as 2/8 begins a share of an export.
+            return cursor == null || cursor.isEmpty() || cursor.contains("/")
+                    ? floors.ask(exchange.token(), moment, when -> question.ask(exchange, given, when))
+                    : question.ask(exchange, given, moment);
         }
     }
 
-    private Object subscribers(Exchange exchange, Parameters given, Moment moment) {
+    private Answers.Answer subscribers(Exchange exchange, Parameters given, Moment moment) {
         List<Long> numbers = given.subscribers("numbers");
         if (numbers.isEmpty()) {
             throw Parameters.bad("numbers is missing");
@@ -123,7 +130,7 @@ final class AnswerEndpoints {
         return lookUp(exchange, numbers, moment);
     }
 
-    private Object subscriber(Exchange exchange, Parameters given, Moment moment) {
+    private Answers.Answer subscriber(Exchange exchange, Parameters given, Moment moment) {
         List<Long> numbers = List.of(given.subscriber("number"));
         record(exchange, "subscribers", numbers);
         Answers.Subscribers answer = lookUp(exchange, numbers, moment);
@@ -157,7 +164,7 @@ final class AnswerEndpoints {
         return lookUps.run(exchange, numbers + LOOK_UP_WEIGHT, moment.timeoutMs(), lookUp::get);
     }
 
-    private Object triangles(Exchange exchange, Parameters given, Moment moment) {
+    private Answers.Answer triangles(Exchange exchange, Parameters given, Moment moment) {
         long number = given.subscriber("number");
         // A limit that is too large is lowered rather than refused, since the cursor leads to the rest.
         int limit = Math.min(given.count("limit", PAGE, Integer.MAX_VALUE), Answers.MAX_LIMIT);
@@ -175,7 +182,7 @@ final class AnswerEndpoints {
         return page;
     }
 
-    private Object contacts(Exchange exchange, Parameters given, Moment moment) {
+    private Answers.Answer contacts(Exchange exchange, Parameters given, Moment moment) {
         long number = given.subscriber("number");
         int limit = Math.min(given.count("limit", PAGE, Integer.MAX_VALUE), Answers.MAX_LIMIT);
         String cursor = given.text("cursor");
@@ -189,7 +196,7 @@ final class AnswerEndpoints {
         return page;
     }
 
-    private Object surges(Exchange exchange, Parameters given, Moment moment) {
+    private Answers.Answer surges(Exchange exchange, Parameters given, Moment moment) {
         int limit = given.count("limit", RANKED, Answers.MAX_LIMIT);
         Answers.Surges surges = given.has("max_contacts")
                 ? surgesWithoutHubs(
@@ -242,7 +249,7 @@ final class AnswerEndpoints {
                 .toList();
     }
 
-    private Object rings(Exchange exchange, Parameters given, Moment moment) {
+    private Answers.Answer rings(Exchange exchange, Parameters given, Moment moment) {
         Answers.Rings rings =
                 answers(exchange).rings(windowS(given), given.count("limit", RANKED, Answers.MAX_LIMIT), moment);
         record(
@@ -252,7 +259,7 @@ final class AnswerEndpoints {
         return rings;
     }
 
-    private Object history(Exchange exchange, Parameters given, Moment moment) {
+    private Answers.Answer history(Exchange exchange, Parameters given, Moment moment) {
         long number = given.has("number") && !"0".equals(given.text("number")) ? given.subscriber("number") : 0;
         // The window has no limit here, because the global count keeps all of its history.
         int windowS = given.count("window_s", WINDOW_S, Integer.MAX_VALUE);

@@ -90,11 +90,12 @@ public final class ApiServer implements AutoCloseable {
         IngestQuota quota = new IngestQuota(backend.operations(), requests);
         routes.addAll(new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits).routes());
         ReadAudit reads = new ReadAudit(audit, auditCounts);
-        routes.addAll(new AnswerEndpoints(backend.answers(), reads, metrics, limits).routes());
+        Floors floors = new Floors();
+        routes.addAll(new AnswerEndpoints(backend.answers(), floors, reads, metrics, limits).routes());
         routes.add(new SignInEndpoint(gate).route());
         routes.add(WrittenNumber.route());
         routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());
-        watches = new WatchEndpoint(backend.answers(), status, reads, metrics, limits);
+        watches = new WatchEndpoint(backend.answers(), floors, status, reads, metrics, limits);
         routes.add(watches.route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
         routes.addAll(new PrivacyEndpoints(backend.privacy(), backend.alerts(), audit).routes());

@@ -4,6 +4,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Role;
 import dev.tercet.api.Status;
+import dev.tercet.api.Token;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
@@ -34,6 +35,7 @@ final class WatchEndpoint implements AutoCloseable {
     private record Frozen(long watermark, List<Status.Cause> heldBackBy) {}
 
     private final Answers answers;
+    private final Floors floors;
     private final Ticker defaultTicker;
     private final Ticker localTicker;
     private final RecentStatus status;
@@ -41,8 +43,10 @@ final class WatchEndpoint implements AutoCloseable {
     private final Quota watchers;
     private final long frozenMs;
 
-    WatchEndpoint(Answers answers, RecentStatus status, ReadAudit audit, Metrics metrics, Limits limits) {
+    WatchEndpoint(
+            Answers answers, Floors floors, RecentStatus status, ReadAudit audit, Metrics metrics, Limits limits) {
         this.answers = answers;
+        this.floors = floors;
         this.defaultTicker = new Ticker(answers, false);
         this.localTicker = new Ticker(answers, true);
         this.status = status;
@@ -73,12 +77,13 @@ final class WatchEndpoint implements AutoCloseable {
             audit.lookUp(exchange, "watch", numbers);
             // The ticker's last count may be older than an answer that the client has had, so the first is asked for
             // anew. Without a quorum it may be older too, so it is local only if the client has asked for that.
-            Ticker.Reading<Answers.Count> first =
-                    new Ticker.Reading<>(answers.count(firstMoment(moment, resumed)), moment.local());
+            Ticker.Reading<Answers.Count> first = new Ticker.Reading<>(
+                    floors.ask(exchange.token(), firstMoment(moment, resumed), answers::count), moment.local());
             try (OutputStream out = exchange.stream("text/event-stream")) {
                 out.write(": watching\n\n".getBytes(StandardCharsets.UTF_8));
                 new Watch(
-                                moment.local() ? localTicker : defaultTicker,
+                                exchange.token(),
+                                moment.local(),
                                 out,
                                 numbers,
                                 first.answer().watermark(),
@@ -107,6 +112,8 @@ final class WatchEndpoint implements AutoCloseable {
     }
 
     private final class Watch {
+        private final Token token;
+        private final boolean isLocal;
         private final Ticker ticker;
         private final OutputStream out;
         private final List<Long> numbers;
@@ -117,8 +124,16 @@ final class WatchEndpoint implements AutoCloseable {
         /** The highest T that is known to have been reached. A Last-Event-ID is only the client's word. */
         private long reached;
 
-        Watch(Ticker ticker, OutputStream out, List<Long> numbers, long watermark, @Nullable Long resumed) {
-            this.ticker = ticker;
+        Watch(
+                Token token,
+                boolean isLocal,
+                OutputStream out,
+                List<Long> numbers,
+                long watermark,
+                @Nullable Long resumed) {
+            this.token = token;
+            this.isLocal = isLocal;
+            this.ticker = isLocal ? localTicker : defaultTicker;
             this.out = out;
             this.numbers = numbers;
             this.since = resumed;
@@ -140,6 +155,9 @@ final class WatchEndpoint implements AutoCloseable {
                         Thread.sleep(frozenMs);
                     }
                 }
+                if (isLocal) {
+                    floor = Math.max(floor, floors.of(token));
+                }
                 boolean floorIsSent = since != null && since == floor;
                 count = ticker.after(floorIsSent ? floor : floor - 1, frozenMs);
             }
@@ -154,6 +172,9 @@ final class WatchEndpoint implements AutoCloseable {
                     : Ticker.read(moment -> answers.subscribers(numbers, moment), same)
                             .answer()
                             .subscribers();
+            if (!isLocal) {
+                floors.raise(token, at);
+            }
             send(
                     "id: " + at + "\nevent: advance",
                     new Advance(

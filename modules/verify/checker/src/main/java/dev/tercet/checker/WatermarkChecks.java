@@ -6,18 +6,23 @@ import dev.tercet.checker.Event.Question;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The promises about which T an answer may carry, and which errors may take its place. */
 record WatermarkChecks(History history, List<Fault> faults, long clockErrorMs, Verdict verdict) {
     void run() {
-        checkOrder(Promise.WATERMARK_NEVER_GOES_BACK, history.currentAnswers(), clockErrorMs);
+        checkOrder(Promise.WATERMARK_NEVER_GOES_BACK, history.currentAnswers(), _ -> true);
+        // All questions carry one token, so a node's default answers bind its local ones too.
         history.answers().stream()
-                .filter(answer ->
-                        answer.reply().succeeded() && answer.question().local())
+                .filter(answer -> answer.current()
+                        || (answer.reply().succeeded() && answer.question().local()))
                 .collect(Collectors.groupingBy(answer -> answer.reply().node()))
                 .values()
-                .forEach(answers -> checkOrder(Promise.LOCAL_WATERMARK_NEVER_GOES_BACK, answers, clockErrorMs));
+                .forEach(answers -> checkOrder(
+                        Promise.LOCAL_WATERMARK_NEVER_GOES_BACK,
+                        answers,
+                        answer -> answer.question().local()));
         for (Answer answer : history.answers()) {
             if (answer.reply().succeeded()) {
                 checkMoment(answer);
@@ -28,12 +33,12 @@ record WatermarkChecks(History history, List<Fault> faults, long clockErrorMs, V
         }
     }
 
-    /** Each answer must be as new as all that had been received before it was asked for. */
-    private void checkOrder(Promise promise, List<Answer> byReceipt, long slackMs) {
+    /** Each answer that is judged must be as new as all that had been received before it was asked for. */
+    private void checkOrder(Promise promise, List<Answer> byReceipt, Predicate<Answer> isJudged) {
         NavigableMap<Long, Answer> newestBy = new TreeMap<>();
         for (Answer answer : byReceipt) {
-            var before = newestBy.lowerEntry(answer.reply().sent() - slackMs);
-            if (before != null) {
+            var before = newestBy.lowerEntry(answer.reply().sent() - clockErrorMs);
+            if (before != null && isJudged.test(answer)) {
                 verdict.check(
                         promise,
                         answer.watermark() >= before.getValue().watermark(),
