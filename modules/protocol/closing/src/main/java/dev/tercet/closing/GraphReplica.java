@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * LOADING      some shard is not loaded yet, or is being repaired
  * STORING      it only keeps its disk complete, since {@link Waking} does not want it hot
- * WAKING       it is loading its shards from a disk that is complete, or has started in a dispute and is not compared yet
+ * WAKING       it is loading its shards from a disk that is complete
  * CATCHING_UP  it is too far behind to lead
  * RESTING      its last attempt has just failed
  * READY        it leads, or could
@@ -248,9 +248,6 @@ final class GraphReplica implements HostedParts.Replica {
     private State currentState() {
         if (store.disagrees()) {
             return State.DISAGREEING;
-        }
-        if (state.progress().disputed() && store.awaitsComparison()) {
-            return State.WAKING;
         }
         if (!store.isSound()) {
             return State.LOADING;

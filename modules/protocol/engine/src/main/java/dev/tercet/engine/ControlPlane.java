@@ -67,7 +67,7 @@ final class ControlPlane implements Operations {
         Supplier<MoveReport> reports = () -> new MoveReport(
                 platform, new Copies(state, peers), disks, new ReassignmentReport(state, pace), departures);
         moves = reports.get();
-        disputes = new Disputes(platform, state, peers);
+        disputes = new Disputes(platform, membership);
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());
         page = new StatusPage(lateMillis, configured, membership, redundancy, moves, leaps, lanes::shortages);

@@ -2,8 +2,8 @@ package dev.tercet.engine;
 
 import dev.tercet.cluster.Agreement;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.cluster.From;
-import dev.tercet.cluster.GraphReport;
+import dev.tercet.cluster.Digest;
+import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.ErrorCode;
@@ -14,6 +14,8 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,16 +26,20 @@ import org.slf4j.LoggerFactory;
 final class Disputes {
     private static final Logger LOG = LoggerFactory.getLogger(Disputes.class);
 
+    private final Platform platform;
+    private final Membership membership;
     private final Scheduler scheduler;
     private final Registry registry;
     private final ClusterState state;
     private final Peers peers;
 
-    Disputes(Platform platform, ClusterState state, Peers peers) {
+    Disputes(Platform platform, Membership membership) {
+        this.platform = platform;
+        this.membership = membership;
         this.scheduler = platform.scheduler();
         this.registry = platform.registry();
-        this.state = state;
-        this.peers = peers;
+        this.state = membership.state();
+        this.peers = membership.peers();
     }
 
     void end() {
@@ -43,6 +49,7 @@ final class Disputes {
                 return;
             }
             requireAgreement(present.watermark());
+            requireMatches();
             Progress next = new Progress(
                     present.version() + 1, present.watermark(), present.archived(), false, present.schedule());
             if (scheduler.await(registry.write(Progress.KEY, Json.write(next), present.registryVersion()))) {
@@ -51,6 +58,20 @@ final class Disputes {
                 return;
             }
         }
+    }
+
+    /** Gossip shows only the differences that running replicas have come across. */
+    private void requireMatches() {
+        List<CompletableFuture<Boolean>> matches = state.record().layout().allParts().stream()
+                .flatMap(part -> Stream.of(
+                        new Comparison(platform, membership, part, "graph", Digest.OF_GRAPH),
+                        new Comparison(platform, membership, part, "tally", Digest.OF_TALLY)))
+                .map(comparison -> platform.scope().async(() -> {
+                    comparison.requireMatch();
+                    return true;
+                }))
+                .toList();
+        matches.forEach(scheduler::await);
     }
 
     private void requireAgreement(long watermark) {
@@ -64,14 +85,6 @@ final class Disputes {
                             : "tallies still disagree; the odd ones out are on " + String.join(", ", suspects));
         }
         for (Part part : state.record().layout().allParts()) {
-            for (From<GraphReport> graph : peers.graphs(part)) {
-                if (graph.report().state() == GraphReport.State.WAKING) {
-                    throw new TercetException(
-                            ErrorCode.CONFLICT,
-                            graph.node()
-                                    + " has yet to compare its graphs with the others; try again in half a minute");
-                }
-            }
             if (peers.tallies(part).stream().noneMatch(tally -> tally.report().applied() >= watermark)) {
                 throw new TercetException(
                         ErrorCode.CONFLICT,

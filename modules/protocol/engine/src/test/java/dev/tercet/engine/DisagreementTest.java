@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.TercetException;
@@ -58,7 +57,7 @@ class DisagreementTest {
         assertThat(refusals)
                 .doesNotContainNull()
                 .map(Throwable::getMessage)
-                .anyMatch(why -> why.contains("yet to compare"));
+                .anyMatch(why -> why.contains("still differs"));
         assertDisputed();
 
         victim.wipe();
@@ -85,7 +84,6 @@ class DisagreementTest {
     }
 
     @Test
-    @KnownBug(page = "restart-hid-a-dispute", failsWith = "the refusal to end the dispute")
     void norThatAWrongGraphWhichIsBehindDiffers() {
         cluster.grow(40);
         world.runFor(60_000);
@@ -101,7 +99,42 @@ class DisagreementTest {
 
         assertThat(catchThrowableOfType(TercetException.class, () -> cluster.operate(Operations::endDispute)))
                 .as("the refusal to end the dispute")
-                .isNotNull();
+                .hasMessageContainingAll("still differs", "b-1");
+
+        victim.wipe();
+        world.runFor(10_000);
+        cluster.start(victim);
+        world.runFor(35_000);
+        cluster.operate(Operations::endDispute);
+        cluster.awaitWhole();
+        cluster.grow(5);
+        cluster.assertExact();
+    }
+
+    /** Only a log can show that, since after a restart each replica remembers just its last epoch. */
+    @Test
+    void aRightReplicaThatIsBehindNeedNotBeEmptied() {
+        Machine behind = world.machine("c-1");
+        cluster.grow(40);
+        world.runFor(60_000);
+        forgeGraphs();
+        behind.kill();
+        cluster.grow(20);
+        cluster.start(victim);
+        cluster.await(
+                status -> status.heldBackBy().stream()
+                        .anyMatch(cause -> cause.kind().equals("alarm")),
+                40_000);
+        victim.wipe();
+
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(cluster::start);
+        world.runFor(35_000);
+
+        cluster.operate(Operations::endDispute);
+        cluster.awaitWhole();
+        cluster.grow(5);
+        cluster.assertExact();
     }
 
     private void beginADisputeOfGraphs() {

@@ -34,7 +34,6 @@ final class Comparer {
     private Calls.@Nullable Checksum doubted;
 
     private long through;
-    private long comparedByMillis = Long.MAX_VALUE;
     private long disagreesUntilMillis = Long.MIN_VALUE;
 
     Comparer(Platform platform, OtherReplicas others, Part part) {
@@ -49,14 +48,8 @@ final class Comparer {
         return scheduler.monotonicMillis() < disagreesUntilMillis;
     }
 
-    /** Whether it and the other replicas have each had a whole round since it started. Until then, agreement means nothing. */
-    boolean hasCompared() {
-        return scheduler.monotonicMillis() >= comparedByMillis;
-    }
-
     /** For shards that have just been loaded, whatever was noted before. */
     void restart(long epoch, long checksum) {
-        comparedByMillis = Math.min(comparedByMillis, scheduler.monotonicMillis() + 2 * tuning.compareMillis);
         checksums.clear();
         doubted = null;
         checksums.put(epoch, checksum);
@@ -114,6 +107,15 @@ final class Comparer {
             return true;
         }
         return false;
+    }
+
+    /** The first that it remembers from this epoch on, or else its newest. Null until its shards are loaded or summed. */
+    Calls.@Nullable Checksum nearest(long epoch) {
+        if (checksums.isEmpty()) {
+            return null;
+        }
+        long known = Math.clamp(epoch, checksums.firstKey(), through);
+        return new Calls.Checksum(part, known, checksums.floorEntry(known).getValue());
     }
 
     void noteDifference(String what) {

@@ -113,6 +113,11 @@ final class DateComparer {
         return true;
     }
 
+    /** The sample that has differed, also before a restart. */
+    Calls.@Nullable Checksum disputed() {
+        return disputed != null ? disputed : readDisputed();
+    }
+
     private void dispute(Calls.Checksum own, String other) {
         // Both sides end up with the earliest, which each then keeps.
         boolean isNew = disputed == null || own.epoch() < disputed.epoch() || !replica.comparer.disagrees();

@@ -96,12 +96,6 @@ public final class PartStore implements AutoCloseable {
         return opened != null && opened.comparer.disagrees();
     }
 
-    /** Whether it may have content that has not been compared since it started. */
-    public boolean awaitsComparison() {
-        return opened == null
-                || logged() > shape.origin() && opened.isCompleteOnDisk() && !opened.comparer.hasCompared();
-    }
-
     /** The log holds the epochs after this one. */
     public long start() {
         return opened == null ? shape.origin() : opened.log.start();

@@ -36,6 +36,7 @@ final class Replica {
     final Mender mender;
     final Comparer comparer;
     final DateComparer dates;
+    final Digests digests;
     final Mirror mirror;
 
     /** Null while the shards are whole in memory, and from a repair until the summing has begun again. */
@@ -81,6 +82,7 @@ final class Replica {
         others = new OtherReplicas(platform, node.membership, shape.part());
         comparer = new Comparer(platform, others, shape.part());
         dates = new DateComparer(this, node);
+        digests = new Digests(this, platform.scheduler());
         rewriter = new Rewriter(this, node);
         mender = new Mender(this, node);
         mirror = new Mirror(

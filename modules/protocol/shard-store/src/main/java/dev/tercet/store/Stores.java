@@ -1,6 +1,7 @@
 package dev.tercet.store;
 
 import dev.tercet.cluster.CopyThrottle;
+import dev.tercet.cluster.Digest;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
@@ -68,6 +69,7 @@ public final class Stores {
         network.serve(Calls.REWRITE, file -> serve(file.part(), replica -> rewrite(replica, file)));
         network.serve(Calls.COMPARE, other -> opened(other.part()).comparer.differsFrom(other));
         network.serve(Calls.COMPARE_DATES, other -> opened(other.part()).dates.differsFrom(other));
+        network.serve(Digest.OF_GRAPH, ask -> opened(ask.part()).digests.at(ask.epoch()));
         network.serveStream(Calls.PAGES, this::sendPages);
         network.serveStream(Calls.LAYER, this::sendLayer);
     }

@@ -3,6 +3,7 @@ package dev.tercet.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.cluster.Digest;
 import dev.tercet.fakes.DiskFaults;
 import dev.tercet.graph.FileIdentity;
 import dev.tercet.graph.ShardWriter;
@@ -206,12 +207,21 @@ class DamageTest {
             Rig.REPLICAS.forEach(rig::boot);
             rig.world.runFor(1_000);
             rig.await(
-                    "all have compared",
-                    () -> Rig.REPLICAS.stream()
-                            .noneMatch(name -> rig.store(name).awaitsComparison()));
+                    "all have loaded",
+                    () -> Rig.REPLICAS.stream().allMatch(name -> rig.store(name).isSound()));
 
-            assertThat(Rig.REPLICAS).anyMatch(name -> rig.store(name).disagrees());
+            assertThat(digestAt(rig, "a-1").hasOtherDatesThan(digestAt(rig, "b-1")))
+                    .isTrue();
+            assertThat(rig.world.runUntil(
+                            () -> Rig.REPLICAS.stream()
+                                    .anyMatch(name -> rig.store(name).disagrees()),
+                            20_000))
+                    .isTrue();
         }
+    }
+
+    private static Digest digestAt(Rig rig, String name) {
+        return rig.machine(name).call(() -> rig.store(name).opened().digests.at(Long.MAX_VALUE));
     }
 
     @Test

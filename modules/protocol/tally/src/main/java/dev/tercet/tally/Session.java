@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.cluster.Digest;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -95,6 +96,19 @@ final class Session {
 
     long purgedThrough() {
         return scheduler.await(scope.async(store::purgedThrough));
+    }
+
+    /** Fails with NOT_READY if its history does not go back that far. */
+    Digest digest(long wanted) {
+        if (store.applied() <= identity.origin()) {
+            return Digest.EMPTY;
+        }
+        long epoch = Math.min(wanted, store.applied());
+        Span span = store.log().span();
+        if (epoch < span.historyEnd(identity.origin())) {
+            throw new TercetException(ErrorCode.NOT_READY, "its history does not go back to epoch " + epoch);
+        }
+        return new Digest(epoch, span.entryAt(epoch).digest(), null);
     }
 
     TallyReport report() {

@@ -2,6 +2,7 @@ package dev.tercet.tally;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Digest;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Feeds;
@@ -40,6 +41,7 @@ public final class Tallies {
                 ReplicaCopy.FOLLOW, (ask, out) -> session(ask.part()).lead(ask, out));
         network.serveStream(ReplicaCopy.SECTION, (ask, out) -> donor(ask.part()).sendSection(ask, out));
         network.serve(ReplicaCopy.INVENTORY, part -> donor(part).inventories());
+        network.serve(Digest.OF_TALLY, ask -> session(ask.part()).digest(ask.epoch()));
         network.serve(ReplicaCopy.HISTORY, ask -> session(ask.part()).history(ask));
         membership
                 .reporter()
