@@ -17,7 +17,7 @@ Leaders that have measured nothing, as just after a restore, still begin at the 
 | Beyond the measured speed, only by what they have to spare | 77% after 300 s, which is the same |
 | None beyond the measured speed | 64% after 300 s. T lost ground even so, and the copy kept pausing |
 
-At the measured speed the copy is 277 s of work, it begins 10 s ahead, and the last row shows that the machines are slower than that. So the limit, which had been set for machines five times as fast, left no room. Each case may now take twice as long as its loading did.
+At the measured speed the copy is 277 s of work, it begins 10 s ahead, and the last row shows that the machines are slower than that. So the limit, which had been set for machines five times as fast, left no room. The three cases take 100, 396 and 155 s, and each may take about a quarter longer.
 
 **Test.** `SlowTransferTest.soDoesOneOnMachinesThatCannotKeepTheLeastPace` and `alsoIfTheGraphFitsInTheirMemory`.
 

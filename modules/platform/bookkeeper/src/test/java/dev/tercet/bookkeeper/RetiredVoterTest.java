@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +20,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.opentest4j.TestAbortedException;
 
 /** The last site is retired. */
 @Tag("slow")
 class RetiredVoterTest {
+    private static final int MOST_SCENES = 5;
+
     private TestCluster cluster;
 
     @AfterEach
@@ -139,8 +143,23 @@ class RetiredVoterTest {
         assertThat(read(2, "key").bytes()).containsExactly(7);
     }
 
+    /** An election can spoil the scene, which is then set again. A failure is never tried again. */
     @Test
     void itAlsoStaysIfTheLeaderHasNotYetMissedAVoter(@TempDir Path root) throws Exception {
+        for (int scene = 1; ; scene++) {
+            try {
+                retireBesideASilentVoter(Files.createDirectory(root.resolve("scene-" + scene)));
+                return;
+            } catch (TestAbortedException missed) {
+                if (scene == MOST_SCENES) {
+                    throw new AssertionError("No scene had a retirement beside a silent voter", missed);
+                }
+                cluster.close();
+            }
+        }
+    }
+
+    private void retireBesideASilentVoter(Path root) throws Exception {
         cluster = new TestCluster(4, root, null);
         cluster.start(0, 1, 2, 3);
         Voters voters = new Voters(cluster.topology);

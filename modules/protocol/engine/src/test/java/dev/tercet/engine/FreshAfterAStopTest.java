@@ -39,12 +39,13 @@ class FreshAfterAStopTest {
         save(11_000);
 
         cluster.await(status -> ageOf(status) < FRESH_MILLIS, 60_000);
-        for (int second = 0; second < 15; second++) {
+        long oldestMillis = 0;
+        for (int second = 0; second < 30; second++) {
             world.runFor(1_000);
-            assertThat(ageOf(cluster.status()))
-                    .as("the age of T once it had been fresh")
-                    .isLessThan(FRESH_MILLIS);
+            oldestMillis = Math.max(oldestMillis, ageOf(cluster.status()));
         }
+        assertThat(oldestMillis).as("what the bug costs, which is 25 s").isLessThan(40_000);
+        assertThat(oldestMillis).as("the age of T once it had been fresh").isLessThan(FRESH_MILLIS);
     }
 
     private void startWithSlowCounting() {

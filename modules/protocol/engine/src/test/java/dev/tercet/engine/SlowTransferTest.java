@@ -21,22 +21,22 @@ class SlowTransferTest {
 
     @Test
     void aCopyLeavesTFresh() {
-        assertACopyLeavesTFresh(100, 2_500, 25, 4 << 20);
+        assertACopyLeavesTFresh(100, 2_500, 25, 4 << 20, 125_000);
     }
 
     @Test
     void soDoesOneOnMachinesThatCannotKeepTheLeastPace() {
-        assertACopyLeavesTFresh(20, 12_500, 25, 4 << 20);
+        assertACopyLeavesTFresh(20, 12_500, 25, 4 << 20, 480_000);
     }
 
     @Test
     void alsoIfTheGraphFitsInTheirMemory() {
-        assertACopyLeavesTFresh(20, 12_500, 10, 1L << 30);
+        assertACopyLeavesTFresh(20, 12_500, 10, 1L << 30, 200_000);
     }
 
-    /** The copy may take twice as long as the loading did. */
+    /** Each copy may take about a quarter longer than it does. The longest is 277 s of work by itself. */
     private static void assertACopyLeavesTFresh(
-            double bytesPerMilli, long millisPerBatch, int batches, long memoryBytes) {
+            double bytesPerMilli, long millisPerBatch, int batches, long memoryBytes, long copyMillis) {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 2)))) {
             for (Machine machine : cluster.world.machines()) {
                 machine.setMemoryBytes(memoryBytes);
@@ -61,7 +61,7 @@ class SlowTransferTest {
                         return cluster.record().newestRules().assignment().settledAt() > 0
                                 && status.moves().stream().allMatch(move -> move.from() == null);
                     },
-                    2 * batches * millisPerBatch);
+                    copyMillis);
 
             // The last steps have only been ordered so far.
             for (int second = 0; second < 40; second++) {

@@ -87,7 +87,10 @@ class TwinsTest {
         world.machine("b-1").losePower();
         world.machine("c-2").losePower();
 
-        assertThat(worstAgeMillis()).as("the age of T").isLessThanOrEqualTo(15_000);
+        long oldestMillis = worstAgeMillis();
+        // The bug makes T 17 s old, and it is fresh again by now.
+        cluster.await(status -> status.now() - status.watermark() < 15_000, 20_000);
+        assertThat(oldestMillis).as("the age of T").isLessThanOrEqualTo(15_000);
     }
 
     /** The second tallies trail the first ones, and no credits reach them any more. */

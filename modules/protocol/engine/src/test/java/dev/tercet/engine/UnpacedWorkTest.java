@@ -204,7 +204,10 @@ class UnpacedWorkTest {
         startWithSlowCounting();
 
         cluster.call("a-1", engine -> engine.privacy().setRetention(10, true));
-        assertThat(offer(0, 70)).as("the age of T during expiry").isLessThan(FRESH_MILLIS);
+        long oldestMillis = offer(0, 70);
+        // The bug costs another 38 s.
+        cluster.await(status -> status.now() - status.watermark() < FRESH_MILLIS, 90_000);
+        assertThat(oldestMillis).as("the age of T during expiry").isLessThan(FRESH_MILLIS);
     }
 
     @Test
@@ -325,7 +328,10 @@ class UnpacedWorkTest {
 
         cluster.operate(operations -> operations.retire("c"));
         offer(0, 30);
-        assertThat(offer(0, 5)).as("the age of T after the retirement").isLessThan(FRESH_MILLIS);
+        long oldestMillis = offer(0, 5);
+        // The bug costs another 63 s.
+        cluster.await(status -> status.now() - status.watermark() < FRESH_MILLIS, 150_000);
+        assertThat(oldestMillis).as("the age of T after the retirement").isLessThan(FRESH_MILLIS);
     }
 
     @Test

@@ -77,7 +77,21 @@ class NarrowUplinkTest {
     void aLinkThatNarrowsToAnEightiethOfItsTrafficLeavesTFresh() {
         try (Cluster cluster = wide()) {
             narrowUnderLoad(cluster, 0.5, 50, 20_000);
+            // Nothing bounds the bug but the return of the links. T is 25 s old by then.
+            cluster.world.heal();
+            cluster.awaitFresh();
+            assertThat(cluster.worstLagMillis).as("what the bug costs").isLessThan(45_000);
             assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(15_000);
+        }
+    }
+
+    /** What was stamped after the narrowing takes 20 s on such a link. */
+    @Test
+    @KnownBug(page = "uplink-that-all-but-closes", failsWith = "T catches up")
+    void onceItsLoadHasEndedTheWatermarkMovesOnThoughItStaysNarrow() {
+        try (Cluster cluster = wide()) {
+            narrowUnderLoad(cluster, 0.5, 50, 20_000);
+            cluster.awaitFresh();
         }
     }
 

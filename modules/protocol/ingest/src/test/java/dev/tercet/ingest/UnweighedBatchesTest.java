@@ -215,6 +215,10 @@ class UnweighedBatchesTest {
         cluster.millisPerBatch = 20_000;
         new Senders(cluster, Ingest.MAX_RECORDS, 1).send("a-1");
         cluster.world.runFor(30_000);
+        cluster.awaitFresh();
+        assertThat(cluster.worstLagMillis)
+                .as("what the bug costs, which is 20 s")
+                .isLessThan(30_000);
         assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
     }
 
@@ -243,6 +247,10 @@ class UnweighedBatchesTest {
         Edges pairs = Edges.wrap(LongStream.rangeClosed(1, 40_000).toArray());
         var _ = cluster.send("a-1", new Ingest.Batch(null, 0, pairs));
         cluster.world.runFor(30_000);
+        cluster.awaitFresh();
+        assertThat(cluster.worstLagMillis)
+                .as("what the bug costs, which is 40 s")
+                .isLessThan(60_000);
         assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.platform.tuning.Tuning;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,32 @@ class SpillRoomTest {
     @Test
     void allSpillsTogetherLeaveTheReserve() {
         assertAllSpillsTogetherLeave(RESERVE_BYTES, epochBackBy(55));
+    }
+
+    /** On the same disk, a whole rewind needs more than both the memory and the room above the reserve. */
+    @Test
+    void aWholeRewindArrivesAndTakesTheReserveOnlyOnceTheMemoryIsNearlyFull() {
+        fillDiskAbove(RESERVE_BYTES);
+        var seeking = machine.start(() -> {
+            store.seek(rig.archived());
+            return true;
+        });
+        LongAccumulator mostDeltaBytes = new LongAccumulator(Math::max, 0);
+
+        rig.await("the rewind has ended", () -> {
+            mostDeltaBytes.accumulate(store.deltaBytes());
+            if (mostDeltaBytes.get() < MEMORY_BYTES * 3 / 4) {
+                assertThat(disk.freeBytes()).as("the room beside the spills").isGreaterThanOrEqualTo(RESERVE_BYTES);
+            }
+            return seeking.isDone();
+        });
+
+        assertThat(seeking).isCompletedWithValue(true);
+        assertThat(mostDeltaBytes.get()).isLessThan(MEMORY_BYTES);
+        assertThat(machine.call(() -> Rig.readRows(store)).value()).isEqualTo(Rig.rowsAt(rig.archived()));
+        rig.resume("a-1");
+        awaitLeaving(LEAST_FREE_BYTES, "a-1 has computed it all again", () -> store.position() == rig.sealed());
+        rig.assertAllExact();
     }
 
     /** The room does not suffice for all of its spills, so it stops on the way. */
@@ -164,11 +191,16 @@ class SpillRoomTest {
         rig.assertAllExact();
     }
 
-    private void assertAllSpillsTogetherLeave(long freeBytes, long epoch) {
+    /** Leaves room above that much for any one shard, but not for all. */
+    private void fillDiskAbove(long freeBytes) {
         long fileBytes = rig.shardFiles("a-1").stream()
                 .mapToLong(path -> machine.disk().read(path).length)
                 .sum();
         machine.fillDisk(freeBytes + fileBytes * 7 / 8);
+    }
+
+    private void assertAllSpillsTogetherLeave(long freeBytes, long epoch) {
+        fillDiskAbove(freeBytes);
         var seeking = machine.start(() -> {
             store.seek(epoch);
             return true;
