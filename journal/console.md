@@ -49,6 +49,18 @@ would be safer against scripts, but every route would then need a defence agains
 So `clicks.js` does the last two for the whole page, and an alert's buttons rest for 700 ms whenever its state, owner or evidence changes. The cost is
 that nobody can page faster than that with the mouse. The test forges the second click's timestamp, and so does not depend on the machine's speed.
 
+**No letter changes an alert by itself.** The first letter of a word that has missed its box is the same event as a command. Our first guard waited for a letter that is no key, and so came too late for "but" and "fine". These remedies were weighed by reasoning, and only the last was built:
+
+| Remedy | Verdict |
+|---|---|
+| Act only if no other key follows within a second | It is still a guess, which a slow typist defeats, and every verdict waits that second |
+| Send stray letters to the note's box while it has a draft | It leaves out the first word of a note, and the keys would be dead on every alert with a draft |
+| Only offer an undo | A verdict goes to the webhook and to Kafka at once, and somebody who looks at the keyboard misses the offer |
+| Hold Alt or Ctrl | Browsers and desktops take `f`, `b` and `t` with those |
+| The key proposes, and Enter confirms | Chosen. It needs no timing, and costs one keystroke. Any other key or a click cancels |
+
+A verdict by key leaves the screen at once, so its message also has an undo.
+
 **A second reason is added to the first.** Refusing it with `conflict` is simpler, but would stop programs that fill a list with `PUT`, and ignoring it loses the second
 analyst's words. A list of notes in each entry would need erasure and backups to learn a new field. A line in the same text needs neither. For the sake of the same programs the
 server still lets a number be on both lists, which loses nothing. The console refuses to do that, and marks such entries.

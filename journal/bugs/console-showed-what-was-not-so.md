@@ -21,3 +21,15 @@
 **Test.** `ConsoleEditsTest` has a step for each.
 
 **Cost.** A number's page reads each of its alerts that has an earlier verdict. In CSV files, first calls are shorter, and `changed_at` has become `changed_after` and `changed_by`.
+
+## More of the kind
+
+A later trial in Chromium found these. `ConsoleEditsTest` has a step for each.
+
+| What it showed | Why | What it shows now |
+|---|---|---|
+| "All is well. Every node is up", with a site retired | Retired sites were left out so that they would not count as faults, and nothing else named them | Which sites are retired, and that no records are taken there |
+| "0 alerts changed", when one had | A change without a reply was counted as refused | How many changed, how many may have, and how many did not |
+| "Not saved" for 20 s after a retry had saved the note | A message lasted for a fixed time | The message goes once the note is confirmed or seen |
+| "This node does not answer", for a token pasted with "…" | The browser refuses to send that character in a header | That the token is not whole |
+| "Long before the ring formed" in the Report, for a link with a date | The picture's notion of an old link was used for the table too | The date |

@@ -8,6 +8,8 @@
 
 One function now saves a change and its note for the panel and for the list. So a typed note also goes with an alert that is given away, handed back, or closed among many. It used to stay behind in the box.
 
-**Test.** `ConsoleEditsTest`, in the steps `aNoteWhoseReplyIsLostIsSavedOnce`, `aVerdictWhoseReplyWasLostCanBeGivenAgain` and `aTypedNoteGoesWithTheAlert`.
+That fix remembered only the length of an unconfirmed note, to keep its words out of the browser's storage. A note that was extended and sent again overwrote the length, and was saved as "X" and "X And more". The words are now kept as a draft is, so signing out deletes them. They are sent again unchanged, and what follows them becomes a second note. A note that was rewritten is a new note, so both versions appear if the first was saved after all.
+
+**Test.** `ConsoleEditsTest`, in the steps `aNoteWhoseReplyIsLostIsSavedOnce`, `anUnconfirmedNoteThatIsExtendedIsNotDoubled`, `aVerdictWhoseReplyWasLostCanBeGivenAgain` and `aTypedNoteGoesWithTheAlert`.
 
 **Cost.** A verdict with a note takes two requests. If only the second fails, the console says so, stays on the alert, and keeps the note in its box.

@@ -6,6 +6,8 @@
 
 **Fix.** Only the buttons rest during a save. The box keeps the focus, also after a click on Add, and only the saved words leave it. Typing can miss a box in other ways too, so the keys do nothing from a letter that is no key until a pause of a second. A key that does nothing says so, also while an alert is loading or saving.
 
-**Test.** `ConsoleEditsTest`, in the steps `whatIsTypedWhileANoteIsSavingGoesIntoItsBox` and `typingOutsideABoxClosesNothing`.
+That left a word which begins with `f` or `b`: "but nothing shared", typed after a click on a member, closed the alert as benign. So [a key now waits for Enter](../console.md#decisions), and a clicked button gives up the focus, since the next space would press it again.
 
-**Cost.** After a slip onto a wrong letter, the keys rest for a second. Typing outside a box that begins with `f` or `b` still closes the open alert.
+**Test.** `ConsoleEditsTest`, in the steps `whatIsTypedWhileANoteIsSavingGoesIntoItsBox`, `typingOutsideABoxClosesNothing`, `aWordThatBeginsWithAKeyChangesNothing` and `aVerdictByKeyIsAnnouncedAndCanBeUndone`.
+
+**Cost.** A change by key takes two keystrokes. After a slip onto a wrong letter, the keys rest for a second.

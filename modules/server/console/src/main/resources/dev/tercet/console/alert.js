@@ -5,10 +5,11 @@ import {DOUBLE_CLICK_MS} from './clicks.js';
 import {diary} from './diary.js';
 import {button, copyLink, element, heading, placeholder, toast, update} from './dom.js';
 import {keepDraft} from './drafts.js';
-import {askForColleague, edit, isVerdict, noteColleagues} from './edits.js';
+import {askForColleague, deed, edit, isVerdict, noteColleagues} from './edits.js';
 import {savePairs, saveReport} from './evidence.js';
 import {Formation} from './formation.js';
 import {now} from './freshness.js';
+import {propose} from './keys.js';
 import {Members} from './members.js';
 import {draftOf, excessOf, noticeSavedNote, typedNote} from './notes.js';
 import {earlierBadge, person, stateBadge} from './parts.js';
@@ -17,7 +18,7 @@ import {poll} from './poll.js';
 import {isMe, me} from './session.js';
 import {Timeline} from './timeline.js';
 import {linkTo, linkToAlert, linkToWatch} from './view.js';
-import {dateTime, datedReason, earlierVerdict, explain, minute, notRefreshed, whole} from './words.js';
+import {absorbed, dateTime, datedReason, earlierVerdict, explain, minute, notRefreshed, whole} from './words.js';
 
 const EVERY_MS = 3_000;
 
@@ -33,6 +34,8 @@ export class AlertPanel {
   #settling = null;
   /** The edit that is under way, if any. */
   #saving = null;
+  /** The message about the last edit, if that went wrong. */
+  #problem = null;
   #formation = null;
   #stop;
   #closed = false;
@@ -68,12 +71,39 @@ export class AlertPanel {
     this.#members.close();
   }
 
-  /** Does what the button with this id does, if it is there and ready. A verdict then leads on to the next alert. */
-  async press(id) {
+  /** Offers to do what the button with this id does, to the alert as it is shown now. */
+  proposeToPress(id) {
+    const seen = this.#alert;
+    if (this.#isReadyFor(id, seen)) propose(deed(id, `alert ${this.id}`), () => this.#isReadyFor(id, seen) && this.#press(id));
+  }
+
+  /** Says why if it is not. */
+  #isReadyFor(id, seen) {
+    const alert = this.#alert;
     const pressed = this.#summary.querySelector(`#${id}`);
-    if (!this.#alert || pressed?.disabled) toast(`That key did nothing, since alert ${this.id} was not ready for it.`, 'problem');
-    else if (!pressed) toast(`That key did nothing, since alert ${this.id} ${isVerdict(this.#alert.state) ? 'is closed' : `belongs to ${this.#alert.owner}`}.`, 'problem');
-    else if (await pressed.onclick() && isVerdict(id) && !this.#closed && document.activeElement !== this.#draft) this.#events.onNext();
+    const why = this.#closed ? 'is no longer shown'
+      : !alert || pressed?.disabled ? 'was not ready for it'
+        : standing(alert) !== standing(seen) ? 'has just changed'
+          : pressed ? null
+            : alert.part_of ? `is a part of alert ${alert.part_of}`
+              : isVerdict(alert.state) ? 'is closed' : `belongs to ${alert.owner}`;
+    if (why) toast(`That key did nothing, since alert ${this.id} ${why}.`, 'problem');
+    return !why;
+  }
+
+  /** A verdict by key leads on to the next alert, so a message tells of it, and can take it back. */
+  async #press(id) {
+    const {state, owner} = this.#alert;
+    const judged = await this.#summary.querySelector(`#${id}`).onclick();
+    if (!judged || !isVerdict(id)) return;
+    const undo = async () => {
+      const {problem} = await edit(judged, {state, owner: owner ?? ''});
+      toast(problem ?? `The verdict on alert ${this.id} is taken back.`, problem ? 'problem' : '');
+      location.assign(linkTo({alert: this.id}));
+      this.#events.onChange(null);
+    };
+    toast(`Alert ${this.id} is marked as ${id}.`, '', button('Undo', undo, {id: 'undo'}));
+    if (!this.#closed && document.activeElement !== this.#draft) this.#events.onNext();
   }
 
   #poll() {
@@ -107,9 +137,9 @@ export class AlertPanel {
     this.#readAt = now();
     this.#stale.hidden = true;
     if (!before) this.#layOut();
-    if (!before || String(standing(before)) !== String(standing(alert))) this.#settle();
+    if (!before || standing(before) !== standing(alert)) this.#settle();
     this.#summarise();
-    noticeSavedNote(alert);
+    if (noticeSavedNote(alert)) this.#problem?.remove();
     this.#checkLength();
     noteColleagues(alert.notes.map(note => note.author));
     const entries = diary(alert);
@@ -134,6 +164,7 @@ export class AlertPanel {
   #summarise() {
     const alert = this.#alert;
     update(this.#summary, [this.#title(alert), this.#actions(alert), element('p', {className: 'reason'}, datedReason(alert)),
+      ...(alert.part_of ? [element('p', {className: 'earlier'}, absorbed(alert))] : []),
       ...(alert.verdicts ?? []).map(verdict => element('p', {className: `earlier ${verdict.state}`}, earlierVerdict(verdict)))]);
   }
 
@@ -170,22 +201,26 @@ export class AlertPanel {
       element('p', {className: 'quiet'}, `Alert ${this.id} · score ${whole(score)} · found ${dateTime(formed)}`));
   }
 
-  #actions({state, owner}) {
+  #actions({state, owner, part_of: partOf}) {
     const act = (id, label, className, change) => button(label, () => this.#change(change), {id, className});
     const take = label => act('take', label, 'primary', {state: 'open', owner: me()});
     const verdicts = [
       act('fraud', 'Fraud', 'fraud', {state: 'fraud', owner: me()}),
       act('benign', 'Benign', 'benign', {state: 'benign', owner: me()}),
     ];
+    const release = act('release', 'Hand back', '', {state: 'new', owner: ''});
     let buttons;
-    if (isVerdict(state)) {
+    if (partOf) {
+      buttons = [...(state === 'open' ? [release] : []),
+        button(`Open alert ${partOf}`, () => location.assign(linkTo({alert: partOf})), {id: 'whole', className: 'primary'})];
+    } else if (isVerdict(state)) {
       buttons = [act('reopen', 'Reopen', '', {state: 'open', owner: me()}), button('Next alert', this.#events.onNext, {id: 'next', className: 'primary'})];
     } else if (isMe(owner)) {
-      buttons = [act('release', 'Hand back', '', {state: 'new', owner: ''}), ...verdicts];
+      buttons = [release, ...verdicts];
     } else {
       buttons = owner ? [act('take-over', 'Take over', '', {state: 'open', owner: me()})] : [take('Take'), ...verdicts];
     }
-    if (!isVerdict(state)) buttons.unshift(button('Give…', () => this.#give(), {id: 'give', title: 'Give it to a colleague'}));
+    if (!isVerdict(state) && !partOf) buttons.unshift(button('Give…', () => this.#give(), {id: 'give', title: 'Give it to a colleague'}));
     for (const each of buttons) each.disabled = this.#settling !== null || this.#saving !== null;
     return element('div', {className: 'actions'}, ...buttons);
   }
@@ -202,25 +237,26 @@ export class AlertPanel {
     if (typedNote(this.id)) this.#change(null);
   }
 
-  /** Returns whether all was saved. Polling stops meanwhile, or an older answer could undo the change on the screen. */
+  /** Returns the alert if all was saved. Polling stops meanwhile, or an older answer could undo the change on the screen. */
   async #change(change, seen = this.#alert) {
     this.#stop();
     this.#saving = edit(seen, change);
     this.#summarise();
     const {alert, problem} = await this.#saving;
     this.#saving = null;
-    if (problem) toast(problem, 'problem');
+    this.#problem?.remove();
+    this.#problem = problem ? toast(problem, 'problem') : null;
     this.#events.onChange(change);
     if (!this.#closed) {
       if (alert) this.#show(alert);
       else this.#summarise();
       this.#poll();
     }
-    return !problem;
+    return problem ? null : alert;
   }
 }
 
-const standing = ({state, owner, edges}) => [state, owner, edges.length];
+const standing = ({state, owner, edges, part_of: partOf}) => String([state, owner, edges.length, partOf]);
 
 const backLink = () => element('a', {href: linkTo({alert: null}), className: 'back'}, '‹ All alerts');
 

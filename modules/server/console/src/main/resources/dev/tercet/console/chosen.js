@@ -1,7 +1,8 @@
 // The alerts that have been ticked in the list, and what is done to all of them at once.
 
 import {agree, button, byId, element, toast, update} from './dom.js';
-import {askForColleague, changeListed, isColleagues, isVerdict} from './edits.js';
+import {askForColleague, changeListed, deed, isColleagues, isVerdict} from './edits.js';
+import {propose} from './keys.js';
 import {me} from './session.js';
 import {plural, whole} from './words.js';
 
@@ -37,24 +38,39 @@ export function keepTicksOf(listed) {
 
 export const untick = id => chosen.has(id) && toggle([chosen.get(id)]);
 
-/** `action` is take, give, fraud or benign. Those that could not be changed stay ticked. */
-export async function actOnChosen(action) {
+/** For a key. A verdict on many asks its own question. */
+export const proposeForChosen = action => (isVerdict(action)
+  ? actOnChosen(action) : propose(deed(action, plural(chosen.size, 'ticked alert')), () => actOnChosen(action)));
+
+/** `action` is take, give, fraud or benign. Those that are not known to be changed stay ticked. */
+async function actOnChosen(action) {
   if (progress) return;
   const alerts = [...chosen.values()];
   const change = await changeFor(action, alerts);
   if (!change) return;
-  const refusals = [];
+  const outcomes = [];
   for (const [done, alert] of alerts.entries()) {
     progress = `Saving ${whole(done + 1)} of ${whole(alerts.length)}…`;
     show(false);
-    const refusal = await changeListed(alert, change);
-    if (refusal) refusals.push(refusal);
-    else chosen.delete(alert.id);
+    outcomes.push(await changeListed(alert, change));
+    if (outcomes.at(-1).alert) chosen.delete(alert.id);
   }
   progress = null;
-  const saved = `${plural(alerts.length - refusals.length, 'alert')} changed.`;
-  toast(refusals.length ? `${saved} ${whole(refusals.length)} not. ${refusals[0]}` : saved, refusals.length ? 'problem' : '');
+  report(outcomes);
   show(true);
+}
+
+function report(outcomes) {
+  const changed = outcomes.filter(({alert}) => alert).length;
+  const doubtful = outcomes.filter(({alert, isInDoubt}) => !alert && isInDoubt).length;
+  const refused = outcomes.length - changed - doubtful;
+  const problem = outcomes.find(outcome => outcome.problem)?.problem;
+  toast([
+    (changed || !doubtful) && `${plural(changed, 'alert')} changed.`,
+    doubtful && `${plural(doubtful, 'alert')} may or may not have changed.`,
+    refused && `${whole(refused)} did not.`,
+    problem,
+  ].filter(Boolean).join(' '), problem ? 'problem' : '');
 }
 
 async function changeFor(action, alerts) {

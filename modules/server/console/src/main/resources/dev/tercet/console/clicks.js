@@ -19,6 +19,8 @@ export function ignoreRepeatedClicks() {
     const isRepeat = last && event.timeStamp - last.timeStamp < DOUBLE_CLICK_MS
       && Math.hypot(event.clientX - last.clientX, event.clientY - last.clientY) < SAME_PLACE_PX;
     last = event;
+    // A button that kept the focus would be pressed again by the next space that is typed.
+    event.target.closest('button')?.blur();
     if (isRepeat || event.detail > 1) swallow(event);
   }, {capture: true});
   addEventListener('keydown', event => {

@@ -47,11 +47,12 @@ export const downloadCsv = (name, rows) => download(name, 'text/csv', `${d3.csvF
 const TOAST_MS = 6_000;
 const PROBLEM_TOAST_MS = 20_000;
 
-/** Says briefly how an action ended. */
-export function toast(text, className = '') {
-  const message = element('p', {className}, text);
+/** Says briefly how an action ended. Returns the message, to be removed early if it stops being true. */
+export function toast(text, className = '', ...buttons) {
+  const message = element('p', {className}, text, ...buttons);
   byId('toast').replaceChildren(message);
-  setTimeout(() => message.remove(), className === 'problem' ? PROBLEM_TOAST_MS : TOAST_MS);
+  setTimeout(() => message.remove(), className === 'problem' || buttons.length ? PROBLEM_TOAST_MS : TOAST_MS);
+  return message;
 }
 
 /** Asks a question, and tells whether the answer was yes. Enter and Escape both say no. */

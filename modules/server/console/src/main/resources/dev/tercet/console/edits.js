@@ -5,13 +5,16 @@ import {get, send} from './api.js';
 import {button, element} from './dom.js';
 import {excessOf, newEditId, saveNote, typedNote} from './notes.js';
 import {isMe} from './session.js';
-import {explain, explainChange} from './words.js';
+import {explain, explainChange, isInDoubt} from './words.js';
 
 const MAX_OWNER_LENGTH = 200;
 
 const colleagues = new Set();
 
 export const isVerdict = state => state === 'fraud' || state === 'benign';
+
+/** What a key would do to `what`, in words. */
+export const deed = (action, what) => ({take: `take ${what}`, give: `give ${what} to a colleague`})[action] ?? `mark ${what} as ${action}`;
 
 export const noteColleagues = names => names.filter(Boolean).forEach(name => colleagues.add(name));
 
@@ -20,7 +23,8 @@ export const isColleagues = ({owner}) => Boolean(owner) && !isMe(owner);
 /**
  * Succeeds only if the alert is still as it was seen, so that nobody overrules a colleague or judges new members
  * unawares. A typed note follows a change that takes the alert off its author's hands, since it is usually the reason.
- * Without a change, only the note is saved. Returns the {alert} if it has changed, and the {problem} in words if there was one.
+ * Without a change, only the note is saved. Returns the {alert} if it has changed. If there was a {problem}, it is given
+ * in words, and {isInDoubt} says whether that step may have been saved after all.
  */
 export async function edit(seen, change) {
   const {id, owner, state, edges, members} = seen;
@@ -34,22 +38,23 @@ export async function edit(seen, change) {
     }
     return {alert: note ? await saveNote(alert ?? seen, note) : alert};
   } catch (problem) {
-    return {alert, problem: `Alert ${id}${alert ? ' is changed. As for its note' : ''}: ${explainChange(problem)}${note ? ' The note is still in its box.' : ''}`};
+    const words = `Alert ${id}${alert ? ' is changed. As for its note' : ''}: ${explainChange(problem)}${note ? ' The note is still in its box.' : ''}`;
+    return {alert, problem: words, isInDoubt: isInDoubt(problem)};
   }
 }
 
-/** Changes an alert that was chosen in the list, if it is still as it was then. Returns what went wrong, if anything. */
+/** Changes an alert that was chosen in the list, if it is still as it was then. Returns the same as `edit`. */
 export async function changeListed(listed, change) {
   const {id, state, owner} = listed;
-  if (isVerdict(state)) return `Alert ${id}: It is closed as ${state}. Open it and press Reopen to change that.`;
-  if (!isVerdict(change.state)) return (await edit(listed, change)).problem;
-  if (isColleagues(listed)) return `Alert ${id}: It belongs to ${owner}.`;
+  const refusal = why => ({problem: `Alert ${id}: ${why}`});
+  if (isVerdict(state)) return refusal(`It is closed as ${state}. Open it and press Reopen to change that.`);
+  if (!isVerdict(change.state)) return edit(listed, change);
+  if (isColleagues(listed)) return refusal(`It belongs to ${owner}.`);
   try {
     const present = await get(`/v1/alerts/${id}`);
-    if (present.part_of !== listed.part_of) return `Alert ${id}: It has become a part of alert ${present.part_of}.`;
-    return (await edit({...listed, edges: present.edges}, change)).problem;
+    return present.part_of ? refusal(`It has become a part of alert ${present.part_of}.`) : await edit({...listed, edges: present.edges}, change);
   } catch (problem) {
-    return `Alert ${id}: ${explain(problem)}`;
+    return refusal(explain(problem));
   }
 }
 

@@ -6,7 +6,7 @@ import {Formation} from './formation.js';
 import {now} from './freshness.js';
 import {drawAlert} from './picture.js';
 import {me} from './session.js';
-import {STATES, datedReason, earlierVerdict, instant, iso, isoDate, longDate, phone, whole} from './words.js';
+import {STATES, absorbed, datedReason, earlierVerdict, instant, iso, isoDate, longDate, phone, whole} from './words.js';
 
 const STYLE = `
   body { max-width: 760px; margin: 40px auto; padding: 0 16px; color: #17202e; font: 14px/1.5 system-ui, sans-serif; }
@@ -69,6 +69,7 @@ export function saveReport(alert, readAt) {
     element('body', {},
       element('h1', {}, title),
       element('p', {}, datedReason(alert)),
+      ...(alert.part_of ? [element('p', {}, absorbed(alert))] : []),
       ...(alert.verdicts ?? []).map(verdict => element('p', {}, earlierVerdict(verdict))),
       element('table', {}, ...Object.entries(facts).map(([name, value]) =>
         element('tr', {}, element('th', {}, name), element('td', {}, value)))),
@@ -79,7 +80,7 @@ export function saveReport(alert, readAt) {
       ...section('Members', ['', 'Number', 'Links in the ring', 'First new link'],
         formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? longDate(joined) : 'none'])),
       ...section('Links', ['First call', 'Number', 'Number', 'Triangles by then'],
-        formation.edges.map(({a, b, stamp, firstCall, triangles}) => [stamp ? longDate(firstCall ?? stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
+        formation.edges.map(({a, b, stamp, firstCall, triangles}) => [firstCall || stamp ? longDate(firstCall ?? stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
   download(`alert-${alert.id}.html`, 'text/html', `<!doctype html>\n<meta charset="utf-8">\n${page.outerHTML}\n`);
 }
 

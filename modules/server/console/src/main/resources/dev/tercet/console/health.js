@@ -9,6 +9,7 @@ const LOW_RESERVE_PERCENT = 50;
 
 const WORDS = {
   T: 'The moment up to which every call is counted. All answers are exact at T.',
+  Reserve: `How much of its time the busiest counting node is idle. Keep it above ${LOW_RESERVE_PERCENT}%, so that the cluster can catch up after a fault.`,
   Lane: 'A queue that saves a site’s incoming records, and holds them until they are counted.',
   Voter: 'A node that helps the sites agree on T. Most voters must be in reach.',
   Part: 'A share of the links, and of the subscribers’ counts. Each has a copy at another site.',
@@ -24,7 +25,8 @@ export function showHealth(status) {
   const [health, headline, detail] = judge(status, reserve);
   const fullest = d3.max(status.buffers, buffer => buffer.bytes / buffer.limit_bytes) ?? 0;
   const facts = {
-    'Reserve': reserve === undefined ? '–' : `${reserve}% of the time`,
+    // Nodes are idle while counting has stopped, which says nothing about what they could take.
+    'Reserve': reserve === undefined || status.state === 'frozen' ? '–' : `${reserve}% of the time`,
     'Fullest queue': percent(fullest),
     'Least disk free': bytes(d3.min(status.nodes.filter(node => node.up), node => node.disk_free_bytes) ?? 0),
   };
@@ -39,7 +41,8 @@ export const showUnknownHealth = () => update(findings, [element('p', {className
 
 /** The worst that holds, as its colour, a headline and a sentence. */
 function judge({state, now, watermark, shortages, redundant, nodes, sites, links}, reserve) {
-  const isRetired = name => sites.some(site => site.retired && site.name === name);
+  const retired = sites.filter(site => site.retired).map(site => site.name);
+  const isRetired = name => retired.includes(name);
   const down = nodes.filter(node => !node.up && !isRetired(node.site));
   const cut = new Set(links.filter(({up, from, to}) => !up && !isRetired(from) && !isRetired(to)).map(({from, to}) => [from, to].sort().join('–')));
   if (state === 'frozen') return ['down', 'Counting has stopped', `Answers are exact, but ${age(now - watermark)} old. What it waits for is listed under the map.`];
@@ -50,6 +53,8 @@ function judge({state, now, watermark, shortages, redundant, nodes, sites, links
     `Answers are exact and current, but another failure could stop them. Start or replace ${down.map(node => node.name).join(', ')}.`];
   if (cut.size) return ['degraded', `Counting goes on without ${plural(cut.size, 'link')}`,
     `Answers are exact and current, but a site that loses all its links stops them. Have the network checked: ${[...cut].join(', ')}.`];
+  if (retired.length) return ['degraded', `Counting goes on without ${plural(retired.length, 'retired site')}`,
+    `Answers are exact and current, but no records are taken at ${retired.join(', ')}. Send those to another site.${redundant ? '' : ' Spare copies are still missing.'}`];
   if (!redundant) return ['degraded', 'Spare copies are being made', 'Answers are exact and current. Until the copies are done, a failure could stop them.'];
   if (reserve <= LOW_RESERVE_PERCENT) return ['degraded', 'There is little reserve', 'Answers are current, but a rise in traffic or a lost node would make them late.'];
   return ['healthy', 'All is well', 'Every node is up, answers are current, and everything has a spare copy.'];

@@ -2,7 +2,7 @@
 
 import {AlertPanel} from './alert.js';
 import {MAX_LIMIT, get} from './api.js';
-import {actOnChosen, anyChosen, chooseNone, isChosen, keepTicksOf, toggle, untick, whenChosen} from './chosen.js';
+import {anyChosen, chooseNone, isChosen, keepTicksOf, proposeForChosen, toggle, untick, whenChosen} from './chosen.js';
 import {DOUBLE_CLICK_MS} from './clicks.js';
 import {button, byId, element, placeholder, toast, update} from './dom.js';
 import {noteColleagues} from './edits.js';
@@ -83,7 +83,7 @@ export function actionOf({key, repeat}) {
   const act = action => () => {
     // A key can come before the event that tells of the address which the key before it has set.
     follow(currentView());
-    if (!repeat) queueMicrotask(() => (anyChosen() ? actOnChosen(action) : isFilterNew || panel?.press(action)));
+    if (!repeat) queueMicrotask(() => (anyChosen() ? proposeForChosen(action) : isFilterNew || panel?.proposeToPress(action)));
   };
   return {
     j: () => step(1),
@@ -101,7 +101,10 @@ export function actionOf({key, repeat}) {
 
 const needsAll = ({order, find}) => order !== 'score' || find !== null;
 
-const compare = (a, b) => (FOLDERS[query.folder].byOwner && d3.ascending(a.owner ?? '', b.owner ?? ''))
+/** Colleagues type names in any case. */
+const ownerOf = ({owner}) => owner?.toLowerCase() ?? '';
+
+const compare = (a, b) => (FOLDERS[query.folder].byOwner && d3.ascending(ownerOf(a), ownerOf(b)))
   || ORDERS[query.order](a) - ORDERS[query.order](b);
 
 /** Digits are a part of a member's number, however they are spaced, and #17 is an id. Anything else is a part of an owner, or one of the row's words. */
@@ -217,8 +220,8 @@ function rows(all) {
   }
   const alerts = all.slice(0, pages * ROWS_A_PAGE);
   const hasMore = needsAll(query) ? all.length > alerts.length : listing.next;
-  const listed = !byOwner ? alerts.map(row) : d3.groups(alerts, alert => alert.owner).flatMap(([owner, own]) =>
-    [element('h3', {}, owner ? person(owner) : 'Nobody', element('span', {className: 'quiet'}, `${hasMore ? 'at least ' : ''}${plural(own.length, 'alert')}`)), ...own.map(row)]);
+  const listed = !byOwner ? alerts.map(row) : d3.groups(alerts, ownerOf).flatMap(([owner, own]) =>
+    [element('h3', {}, owner ? person(own[0].owner) : 'Nobody', element('span', {className: 'quiet'}, `${hasMore ? 'at least ' : ''}${plural(own.length, 'alert')}`)), ...own.map(row)]);
   const extent = needsAll(query) ? `These are ${whole(alerts.length)} of ${whole(all.length)}.` : `These are the ${whole(alerts.length)} with the highest scores.`;
   return [...unread, ...listed, ...(hasMore ? [element('p', {className: 'more quiet'}, extent, button('Show more', showMore))] : [])];
 }

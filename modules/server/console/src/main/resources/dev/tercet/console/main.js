@@ -97,8 +97,14 @@ byId('sign-out').onclick = async () => {
 };
 byId('sign-in').onsubmit = event => {
   event.preventDefault();
-  keepToken(byId('token').value.trim(), {onDevice: byId('remember').checked});
-  start();
+  const pasted = byId('token').value.trim();
+  // A browser would refuse to send other characters, which looks just like a node that does not answer.
+  if (/[^!-~]/.test(pasted)) {
+    byId('sign-in-problem').textContent = 'That is not a whole token, since it has a space or a character such as “…”. Copy it again.';
+  } else {
+    keepToken(pasted, {onDevice: byId('remember').checked});
+    start();
+  }
 };
 obeyKeys(event => (event.key === '/' ? () => byId('number').select() : inbox.actionOf(event)));
 addEventListener('hashchange', () => adoptToken() && location.reload());

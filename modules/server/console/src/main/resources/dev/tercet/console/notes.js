@@ -2,7 +2,7 @@
 
 import {send} from './api.js';
 import {readDraft, tooLong, writeDraft} from './drafts.js';
-import {me, storage} from './session.js';
+import {me} from './session.js';
 
 const MAX_NOTE_LENGTH = 2_000;
 
@@ -15,33 +15,38 @@ export const typedNote = id => readDraft(draftOf(id)).trim();
 /** Empty if the text fits into a note. */
 export const excessOf = text => tooLong(text, MAX_NOTE_LENGTH);
 
-const keyOf = id => `unconfirmed ${me()} ${id}`;
+/** It is kept as a draft is, so that it outlasts a reload, and signing out deletes it. */
+const unconfirmedOf = id => `unconfirmed note on alert ${id}`;
 
-const unconfirmed = id => JSON.parse(storage().getItem(keyOf(id)));
+/** The {editId, text} that was sent without a reply, and the number of notes {before} it. */
+const unconfirmed = id => JSON.parse(readDraft(unconfirmedOf(id)) || null);
 
 /**
- * Returns the alert with the note. The node knows an edit by its id and its whole content. So a note is always an edit
- * by itself, and keeps its id until it is confirmed, whatever else is done to the alert meanwhile.
+ * Returns the alert with the note. The node knows an edit by its id and its whole content. So words that were sent
+ * without a reply are sent again just as they were, and what has been typed after them is a note of its own.
  */
 export async function saveNote({id, notes}, note) {
-  const {editId = newEditId(), before = notes.length} = unconfirmed(id) ?? {};
-  storage().setItem(keyOf(id), JSON.stringify({editId, before, length: note.length}));
-  const alert = await send('PATCH', `/v1/alerts/${id}`, {note, edit_id: editId});
-  confirm(id, note);
-  return alert;
+  const earlier = unconfirmed(id);
+  const sent = earlier && note.startsWith(earlier.text) ? earlier : {editId: newEditId(), text: note, before: notes.length};
+  writeDraft(unconfirmedOf(id), JSON.stringify(sent));
+  const alert = await send('PATCH', `/v1/alerts/${id}`, {note: sent.text, edit_id: sent.editId});
+  confirm(id, sent);
+  const rest = note.slice(sent.text.length).trim();
+  return rest ? saveNote(alert, rest) : alert;
 }
 
-/** A note whose reply was lost leaves the box once the alert shows it. */
+/** A note whose reply was lost leaves the box once the alert shows it. Returns whether that has just happened. */
 export function noticeSavedNote({id, notes}) {
   const sent = unconfirmed(id);
-  const saved = sent && notes.slice(sent.before).find(({author, text}) => author === me() && text.length === sent.length);
-  if (saved) confirm(id, saved.text);
+  const isSaved = Boolean(sent) && notes.slice(sent.before).some(({author, text}) => author === me() && text === sent.text);
+  if (isSaved) confirm(id, sent);
+  return isSaved;
 }
 
 /** What has been typed since the note was sent stays. */
-function confirm(id, note) {
-  if (!unconfirmed(id)) return;
-  storage().removeItem(keyOf(id));
+function confirm(id, {editId, text}) {
+  if (unconfirmed(id)?.editId !== editId) return;
+  writeDraft(unconfirmedOf(id), '');
   const draft = readDraft(draftOf(id)).trimStart();
-  if (draft.startsWith(note)) writeDraft(draftOf(id), draft.slice(note.length).trimStart());
+  if (draft.startsWith(text)) writeDraft(draftOf(id), draft.slice(text.length).trimStart());
 }

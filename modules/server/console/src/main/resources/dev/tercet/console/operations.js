@@ -10,7 +10,7 @@ const RADIUS = 108;
 const lag = millis => (millis === null ? '–' : age(millis));
 
 const siteTable = new Table(byId('sites'), [
-  {title: 'Site', cell: row => element('span', {className: `dot ${row.health}`}, row.site)},
+  {title: 'Site', cell: row => element('span', {className: `dot ${row.health}`}, row.health === 'retired' ? `${row.site} (retired)` : row.site)},
   {title: 'Nodes', numeric: true, cell: row => `${row.nodes_up} of ${row.nodes}`},
   {title: 'Ingest lag', numeric: true, cell: row => lag(row.ingest_lag_ms)},
   {title: 'Count lag', numeric: true, cell: row => lag(row.count_lag_ms)},

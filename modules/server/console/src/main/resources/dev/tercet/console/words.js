@@ -31,6 +31,7 @@ export function explain(problem) {
   switch (problem.code) {
     case 'overloaded': return 'The cluster is too busy to answer just now. No site is lost.';
     case 'site_unreachable': return 'This needs a site that is out of reach. Operations says which.';
+    case 'no_quorum': return 'This needs most of the sites, and this node cannot reach them. Operations says more.';
     case 'history_gone': return 'This reaches further back than the graph remembers. Refresh to see the present. Older rings are in the inbox.';
     case 'forbidden': return 'Your token does not allow this.';
     default: return `No answer: ${problem.message}.`;
@@ -45,6 +46,8 @@ export const datedReason = ({reason, formed, edges}) => {
   const [from, to] = [formed, edges.reduce((latest, edge) => Math.max(latest, edge.stamp), formed)].map(dateTime);
   return `As found ${from === to ? `on ${from}` : `between ${from} and ${to}`}: ${reason}`;
 };
+
+export const absorbed = ({part_of: partOf}) => `These numbers have turned out to be a part of a larger ring, which is alert ${partOf}. It is judged there.`;
 
 export const earlierVerdict = ({author, state, stamp, members}) =>
   `${author} marked ${whole(members.length)} of these numbers as ${state} on ${minute(stamp)}. The ring has gained members since.`;
@@ -62,6 +65,8 @@ export const isoDate = stamp => (stamp ? d3.utcFormat(stamp % 86_400_000 ? '%Y-%
 export const longDate = stamp => d3.utcFormat(stamp % 86_400_000 ? '%-d %b %Y, %H:%M UTC' : '%-d %b %Y (UTC)')(stamp);
 
 /** Without a clear refusal, a change may have been saved after all. */
-export const explainChange = problem => (['no_reply', 'in_doubt', 'no_quorum', 'internal', 'corrupt', 'fenced'].includes(problem.code)
+export const isInDoubt = ({code}) => ['no_reply', 'in_doubt', 'no_quorum', 'internal', 'corrupt', 'fenced'].includes(code);
+
+export const explainChange = problem => (isInDoubt(problem)
   ? 'There was no confirmation, so this may or may not be saved. Check before you try again.'
   : `Not saved: ${problem.message}.`);

@@ -111,7 +111,7 @@ class ConsoleCasesTest {
         String given = idInRow(50);
         browser.enter("#find", "+" + client.alert(given).alert().members().getLast());
         browser.awaitCount("#alerts .row", 1);
-        browser.type("body", "Xg");
+        browser.type("body", "Xg" + Keys.ENTER);
         browser.enter("#colleague", "nils");
         browser.awaitText("#toast", "1 alert changed");
         assertThat(client.alert(given).alert().owner()).isEqualTo("nils");
@@ -152,7 +152,7 @@ class ConsoleCasesTest {
     private void judge(String id, String key) {
         browser.awaitText("#alert .title", "Alert " + id + " ");
         browser.awaitCount("#fraud:enabled", 1);
-        browser.type("body", key);
+        browser.type("body", key + Keys.ENTER);
     }
 
     private String idInRow(int row) {

@@ -18,10 +18,10 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
 
-/** The console changes only the alert that is meant, also while saves are slow or their replies are lost. */
+/** The console changes only the alert that is meant, also while saves are slow or their replies are lost. It runs over TLS. */
 @EnabledIf(value = "dev.tercet.e2e.Browser#isInstalled", disabledReason = "chromium or chromedriver is not on the PATH")
 class ConsoleEditsTest {
-    private static final int RINGS = 22;
+    private static final int RINGS = 28;
     private static final long FIRST = 4_790_000_000L;
 
     @TempDir
@@ -36,7 +36,9 @@ class ConsoleEditsTest {
     @Test
     void onlyWhatIsMeantIsChangedAndOnlyWhatIsTrueIsShown() throws IOException {
         try (LocalCluster cluster = LocalCluster.up(
-                        folder.resolve("cluster"), Clique.threeSites(), ClusterOptions.OWNED.withNodesPerSite(1));
+                        folder.resolve("cluster"),
+                        Clique.threeSites(),
+                        ClusterOptions.OWNED.withNodesPerSite(1).withTls());
                 Browser opened = new Browser(folder)) {
             browser = opened;
             client = cluster.client().withPatience(Duration.ofMinutes(1));
@@ -46,10 +48,14 @@ class ConsoleEditsTest {
             assertAll(
                     this::whatIsTypedWhileANoteIsSavingGoesIntoItsBox,
                     this::typingOutsideABoxClosesNothing,
+                    this::aWordThatBeginsWithAKeyChangesNothing,
+                    this::aVerdictByKeyIsAnnouncedAndCanBeUndone,
                     this::aKeyActsOnTheAlertThatTheFilterLeaves,
                     this::aBulkChangeSparesVerdictsAndAsksAboutColleagues,
                     this::aNoteWhoseReplyIsLostIsSavedOnce,
+                    this::anUnconfirmedNoteThatIsExtendedIsNotDoubled,
                     this::aVerdictWhoseReplyWasLostCanBeGivenAgain,
+                    this::aBulkChangeWithoutAReplyIsCalledUncertain,
                     this::aTypedNoteGoesWithTheAlert,
                     this::aTickEndsWithItsAlert,
                     this::aTickEndsWithItsRowThoughAnotherStays,
@@ -59,7 +65,9 @@ class ConsoleEditsTest {
                     this::aReasonIsNotReplacedUnasked,
                     this::timesSayHowExactTheyAre,
                     this::anAlertWhoseMembersAreAllErasedSaysSo,
-                    this::whatCannotBeReadIsNotCalledEmptyOrWell);
+                    this::whatCannotBeReadIsNotCalledEmptyOrWell,
+                    this::aShortenedTokenIsNamedAsTheCause,
+                    () -> aRetiredSiteIsNotCalledWell(cluster));
             assertThat(browser.errors()).isEmpty();
         }
     }
@@ -84,13 +92,87 @@ class ConsoleEditsTest {
         assertThat(stateOf(id)).isEqualTo(Alerts.State.NEW);
     }
 
+    /** Each letter comes after a pause, so that no rule about speed can tell it from a command. */
+    private void aWordThatBeginsWithAKeyChangesNothing() throws InterruptedException {
+        String id = openUnused();
+        browser.type("#note", "Calls a lot");
+        browser.click("#members .toggle.watch");
+        browser.awaitCount("#members .toggle.watch[aria-pressed=true]", 1);
+        for (char letter : " but fog".toCharArray()) {
+            browser.press(String.valueOf(letter));
+            Thread.sleep(1_100);
+        }
+        browser.press("." + Keys.ENTER);
+        browser.awaitCount("dialog, #toast .proposal", 0);
+        assertThat(stateOf(id)).isEqualTo(Alerts.State.NEW);
+        assertThat(notesOf(id)).isEmpty();
+        browser.click("#members .toggle.watch[aria-pressed=true]");
+        browser.awaitText("#toast", "is off the watch-list");
+        browser.paste("#note", "");
+    }
+
+    private void aVerdictByKeyIsAnnouncedAndCanBeUndone() {
+        String id = openUnused();
+        browser.press("f");
+        browser.awaitText("#toast", "Press Enter to mark alert " + id + " as fraud");
+        browser.press(Keys.ENTER);
+        browser.awaitText("#toast", "Alert " + id + " is marked as fraud");
+        assertThat(stateOf(id)).isEqualTo(Alerts.State.FRAUD);
+        browser.click("#undo");
+        awaitReady(id);
+        assertThat(stateOf(id)).isEqualTo(Alerts.State.NEW);
+        assertThat(client.alert(id).alert().owner()).isNull();
+    }
+
+    private void anUnconfirmedNoteThatIsExtendedIsNotDoubled() {
+        String id = openUnused();
+        loseTheNextReply(id);
+        browser.type("#note", "A shop." + Keys.chord(Keys.CONTROL, Keys.ENTER));
+        browser.awaitText("#toast", "may or may not be saved");
+        browser.type("#note", " And more." + Keys.chord(Keys.CONTROL, Keys.ENTER));
+        browser.awaitText("#notes ol", "And more.");
+        assertThat(notesOf(id)).containsExactly("A shop.", "And more.");
+        assertThat(browser.value("#note")).isEmpty();
+        assertThat(browser.text("#toast")).isEmpty();
+    }
+
+    private void aBulkChangeWithoutAReplyIsCalledUncertain() {
+        String id = openUnused();
+        intercept("if (request.method === 'PATCH') throw await real(url, request)");
+        browser.press("xb");
+        browser.click("dialog .yes");
+        browser.awaitText("#toast", "1 alert may or may not have changed");
+        assertThat(browser.text("#toast")).doesNotContain("0 alerts");
+        assertThat(stateOf(id)).isEqualTo(Alerts.State.BENIGN);
+    }
+
+    private void aShortenedTokenIsNamedAsTheCause() {
+        String token = (String) browser.run("return sessionStorage.token");
+        browser.run("sessionStorage.clear()");
+        browser.open(node);
+        browser.enter("#token", token.substring(0, 40) + "…");
+        browser.awaitText("#sign-in-problem", "not a whole token");
+        browser.enter("#token", token);
+        browser.awaitText("#me", "kari");
+        assertThat(browser.address()).startsWith("https://");
+    }
+
+    private void aRetiredSiteIsNotCalledWell(LocalCluster cluster) {
+        String site = cluster.otherSites("oslo").getLast();
+        cluster.kill(site + "-1");
+        client.atSite("oslo").retire(site);
+        browser.open(node + "/#page=operations");
+        browser.awaitText("#health", "without 1 retired site", "no records are taken at " + site);
+        browser.awaitText("#sites", site + " (retired)");
+    }
+
     private void aKeyActsOnTheAlertThatTheFilterLeaves() {
         String open = openUnused();
         String meant = unused();
         browser.press("s#" + meant + Keys.ESCAPE);
         awaitReady(meant);
         assertThat(browser.value("#find")).isEqualTo("#" + meant);
-        browser.press("f");
+        browser.press("f" + Keys.ENTER);
         browser.awaitText("#alerts", "No alert in this folder matches");
         assertThat(List.of(stateOf(open), stateOf(meant))).containsExactly(Alerts.State.NEW, Alerts.State.FRAUD);
     }
@@ -99,14 +181,14 @@ class ConsoleEditsTest {
         String closed = mark(unused(), Alerts.State.BENIGN, "anna");
         browser.open(node + "/#folder=benign");
         browser.awaitText("#alerts", "anna");
-        browser.press("Xt");
+        browser.press("Xt" + Keys.ENTER);
         browser.awaitText("#toast", "0 alerts changed", "closed as benign");
         assertThat(stateOf(closed)).isEqualTo(Alerts.State.BENIGN);
 
         String taken = mark(unused(), Alerts.State.OPEN, "anna");
         browser.open(node + "/#folder=team");
         browser.awaitText("#alerts", "anna");
-        browser.press("Xt");
+        browser.press("Xt" + Keys.ENTER);
         browser.awaitText("dialog", "away from anna");
         browser.click("dialog .no");
         assertThat(client.alert(taken).alert().owner()).isEqualTo("anna");
@@ -143,7 +225,7 @@ class ConsoleEditsTest {
     private void aTypedNoteGoesWithTheAlert() {
         String given = openUnused();
         browser.type("#note", "Yours" + Keys.ESCAPE);
-        browser.press("g");
+        browser.press("g" + Keys.ENTER);
         browser.enter("#colleague", "nils");
         browser.awaitText("#alert .title", "nils");
         assertThat(notesOf(given)).containsExactly("Yours");
@@ -184,7 +266,7 @@ class ConsoleEditsTest {
         String id = openUnused();
         stopRefreshing(id);
         mark(id, Alerts.State.FRAUD, "anna");
-        browser.press("f");
+        browser.press("f" + Keys.ENTER);
         browser.awaitText("#toast", "Alert " + id + ":", "anna");
     }
 
