@@ -46,6 +46,10 @@ an internal error, or be told that a moment within the history is gone, and a wh
 | Reviews | 13,000,000 | The scans run, and notes, verdicts, contacts and exports are judged, under the acts of the three tables. A quarter have retention and erasures | Shipped | 64 | 1 |
 | Returns | 14,000,000 | A site loses power and returns. As soon as T is fresh a node stops, and T must stay fresh | Shipped | 32 | 1 |
 
+**From 900,000 into each range, a seed also raises the format.** Its cluster is founded in the format before the newest. An operator finalizes at a random moment of one act, and repeats the order until it gets through, while every check stays in force.
+These are further seeds of each family and not a family of their own, because a new format may change rewrites, departures, moves or alerts, and each of those has its acts already. The default set has 76. They took 785 s of processor time, and every 53rd of the 3,944 others took 746 s, so they add 2%.
+One failed at first, through a fault of the test: its operator had not removed a node that had died for good, as the refusal asks. They cannot see what an older build does with the new bytes, since every node runs this one.
+
 ```
 bin/test -pl :tercet-simulation -am -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # the default set
     ... -Dtercet.quick=true                  # the quick set

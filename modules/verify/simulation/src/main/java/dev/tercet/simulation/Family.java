@@ -31,6 +31,9 @@ enum Family {
     /** T must stay fresh through a second fault that comes before the cluster is whole again. */
     RETURNS(14_000_000, 32, 1);
 
+    /** From this far into a family's range, its seeds also raise the format. */
+    private static final long FIRST_UPGRADE = 900_000;
+
     private final long firstSeed;
     private final int defaultSeeds;
     private final int quickSeeds;
@@ -44,6 +47,23 @@ enum Family {
     /** The seeds that the tests run, which are the same on every machine. */
     LongStream seeds(boolean quick) {
         return LongStream.range(firstSeed, firstSeed + (quick ? quickSeeds : defaultSeeds));
+    }
+
+    /** The further seeds that the tests run. Most are where stored bytes change: in rewrites, departures and alerts. */
+    LongStream upgradeSeeds(boolean quick) {
+        int count = switch (this) {
+            case BASIC, FORGETTING -> 16;
+            case COMBINED -> 12;
+            case MOVES, REVIEWS -> 8;
+            case TUNED, UPKEEP -> 4;
+            case SLOW_MOVES -> 0;
+            default -> 2;
+        };
+        return LongStream.iterate(firstSeed + FIRST_UPGRADE, seed -> seed + 1).limit(quick ? count / 16 : count);
+    }
+
+    static boolean upgrades(long seed) {
+        return seed - of(seed).firstSeed >= FIRST_UPGRADE;
     }
 
     static Family of(long seed) {

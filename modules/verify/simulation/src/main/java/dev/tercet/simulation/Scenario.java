@@ -179,6 +179,11 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         return Family.of(seed) == Family.REVIEWS;
     }
 
+    /** Whether the cluster is founded in the format before the newest, and finalized during an act. */
+    boolean upgrades() {
+        return Family.upgrades(seed);
+    }
+
     boolean movesSlowly() {
         return Family.of(seed) == Family.SLOW_MOVES;
     }
@@ -211,6 +216,7 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
 
     @Override
     public String toString() {
-        return "seed " + seed + " " + acts + (cramped ? " cramped" : tuning == Tuning.SHIPPED ? "" : " tuned");
+        return "seed " + seed + " " + acts + (cramped ? " cramped" : tuning == Tuning.SHIPPED ? "" : " tuned")
+                + (upgrades() ? " upgrading" : "");
     }
 }

@@ -62,7 +62,12 @@ final class Simulation {
         try (World world = new World(scenario.seed(), scenario.realTopology())) {
             VirtualLog.follow(world);
             LOG.info("Playing {} on {}", scenario, scenario.topology());
-            Simulation simulation = new Simulation(new Cluster(world, scenario, plantedBug));
+            Simulation simulation = new Simulation(new Cluster(
+                    world,
+                    scenario,
+                    scenario.upgrades()
+                            ? platform -> plantedBug.apply(UpgradeOperator.foundingInTheFirstFormat(platform))
+                            : plantedBug));
             History history = simulation.history;
             List<Violation> violations = Stream.concat(
                             simulation.perform(scenario.acts()).stream(), Checker.judge(history).stream())
@@ -127,7 +132,15 @@ final class Simulation {
             reviewers = Optional.of(new Reviewers(cluster, traffic, history, analysts));
         }
         reviewers.ifPresent(Reviewers::start);
-        acts.forEach(director::play);
+        Optional<UpgradeOperator> upgrade =
+                cluster.scenario.upgrades() ? Optional.of(new UpgradeOperator(cluster)) : Optional.empty();
+        for (int number = 0; number < acts.size(); number++) {
+            if (upgrade.isPresent()) {
+                upgrade.get().beforeAct(number);
+            }
+            director.play(acts.get(number));
+        }
+        upgrade.ifPresent(UpgradeOperator::afterTheActs);
         long wholeMillis = cluster.now();
         producers.stop();
         reviewers.ifPresent(Reviewers::audit);

@@ -57,7 +57,8 @@ class SimulationTest {
         long first = Long.getLong("firstSeed", 0);
         Long count = Long.getLong("seeds");
         LongStream seeds = count == null
-                ? Stream.of(Family.values()).flatMapToLong(family -> family.seeds(QUICK))
+                ? Stream.of(Family.values())
+                        .flatMapToLong(family -> LongStream.concat(family.seeds(QUICK), family.upgradeSeeds(QUICK)))
                 : LongStream.range(first, first + count);
         List<Simulation.Outcome> outcomes = Seeds.run(seeds, CORES);
         System.out.println(Seeds.summary(outcomes));
