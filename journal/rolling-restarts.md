@@ -6,7 +6,7 @@
 
 ## Results
 
-Six nodes at three sites, the driver at 2,000 records/s and the probe shared four cores, without TLS. Each node got SIGTERM in turn, and was started again, by `roll` in `experiments/next-format/rolling.sh`. Each column is one run, and its answers were not checked against a recount.
+Six nodes at three sites, the driver at 2,000 records/s and the probe shared four cores, without TLS. Each node got SIGTERM in turn, and was started again, by `roll` in `bin/three-sites.sh`. Each column is one run, and its answers were not checked against a recount.
 
     PYTHONPATH=clients/python python3 experiments/next-format/probe.py CLUSTER_FOLDER
 

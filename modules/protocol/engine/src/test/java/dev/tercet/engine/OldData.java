@@ -5,6 +5,8 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Role;
+import dev.tercet.api.Token;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.StoppedWorld;
 import dev.tercet.fakes.Topologies;
@@ -34,10 +36,11 @@ import java.util.zip.GZIPOutputStream;
 
 /**
  * A simulated cluster that is killed in the middle of its work, and what it answers once it has been started again.
- * bin/record-old-data compiles this class with an earlier release, so it may use only what all of those have.
+ * bin/record-old-data compiles this class with the last release, so it may use only what that has.
  */
 final class OldData implements AutoCloseable {
-    record Recording(StoppedWorld stopped, Future future) {}
+    /** @param kept see {@link #kept}. It is null in the recordings of format 9 and older. */
+    record Recording(StoppedWorld stopped, Future future, Map<String, List<String>> kept) {}
 
     /**
      * @param stamp of the last batch, when it is sent again
@@ -67,13 +70,18 @@ final class OldData implements AutoCloseable {
             cluster.work();
             StoppedWorld stopped = StoppedWorld.of(cluster.world);
             cluster.startAll();
-            out.write(Json.write(new Recording(stopped, cluster.future(stopped.nowMillis()))));
+            Map<String, List<String>> kept = cluster.kept(stopped.nowMillis());
+            out.write(Json.write(new Recording(stopped, cluster.future(stopped.nowMillis()), kept)));
         }
     }
 
     void startAll() {
+        startAll(TUNING);
+    }
+
+    private void startAll(Tuning tuning) {
         for (Machine machine : world.machines()) {
-            Engine engine = new Engine(machine.boot(TUNING), TOPOLOGY, machine.name());
+            Engine engine = new Engine(machine.boot(tuning), TOPOLOGY, machine.name());
             engines.put(machine.name(), engine);
             machine.platform().scope().spawn("start", () -> {
                 engine.start();
@@ -87,11 +95,45 @@ final class OldData implements AutoCloseable {
         return world.machine("a-2").call(() -> request.apply(engines.get("a-2")));
     }
 
+    /** What was stored beside the counts. Each field is named, so that a later release may add others. */
+    Map<String, List<String>> kept(long stopMillis) {
+        return Map.of(
+                "dates",
+                export(ExportTable.AGES, secondAfter(stopMillis), row -> row[0] + " " + row[1] + " " + row[3]),
+                "erasures",
+                lines(
+                        engine -> engine.privacy().erasures(0, null).erasures(),
+                        order -> order.stamp() + " " + order.done() + " " + order.fingerprints()),
+                "tokens",
+                lines(
+                        engine -> engine.operations().tokens(),
+                        listed -> listed.token().id() + " " + listed.token().name() + " "
+                                + listed.token().role() + " " + listed.token().recordsPerDay() + " "
+                                + listed.revoked()),
+                "watch list",
+                lines(
+                        engine -> engine.alerts().numbers(Alerts.ListName.WATCH).numbers(),
+                        listed -> listed.subscriber() + " " + listed.author() + " " + listed.note()),
+                "alert events",
+                lines(
+                        engine -> engine.alerts().events(0, 100).events(),
+                        event -> event.position() + " " + event.event() + " "
+                                + event.alert().id()));
+    }
+
+    private <T> List<String> lines(Function<Engine, List<T>> request, Function<T, String> line) {
+        return call(request).stream().map(line).sorted().toList();
+    }
+
+    private static long secondAfter(long millis) {
+        return millis / 1_000 * 1_000 + 1_000;
+    }
+
     Future future(long stopMillis) {
-        long first = stopMillis / 1_000 * 1_000 + 1_000;
+        long first = secondAfter(stopMillis);
         long stamp = save(BATCHES - 1);
-        List<String> edges = export(ExportTable.EDGES, first);
-        List<String> subscribers = export(ExportTable.SUBSCRIBERS, first);
+        List<String> edges = export(ExportTable.EDGES, first, Arrays::toString);
+        List<String> subscribers = export(ExportTable.SUBSCRIBERS, first, Arrays::toString);
         Alerts.Filter all = new Alerts.Filter(0, Set.of(Alerts.State.FRAUD), null);
         List<String> alerts = call(engine -> engine.alerts().list(all, 10, null)).alerts().stream()
                 .map(alert -> call(engine -> engine.alerts().get(Long.parseLong(alert.id()))))
@@ -115,7 +157,17 @@ final class OldData implements AutoCloseable {
 
     /** At the stop, edges are expiring, one node is behind, and the last batches and an erasure are only in the lanes. */
     private void work() {
-        startAll();
+        // Cramped tallies write snapshots too.
+        startAll(withCramped("store", "tally"));
+        for (String name : List.of("kari", "nils")) {
+            Token token = new Token("id-of-" + name, name, Role.INGEST, world.nowMillis(), null, 1_000L);
+            call(engine -> {
+                engine.operations().register(token);
+                return true;
+            });
+        }
+        call(engine -> engine.operations().revoke("nils", false));
+        call(engine -> engine.alerts().add(Alerts.ListName.WATCH, 3_800_000, "a reason", "kari"));
         Edges ring = new Edges(0);
         LongStream.range(0, 144).forEach(pair -> ring.add(3_900_000 + pair / 12, 3_900_000 + pair % 12));
         call(engine -> engine.ingest().save(new Ingest.Batch(null, 0, ring)));
@@ -125,8 +177,9 @@ final class OldData implements AutoCloseable {
             world.runFor(batch < BATCHES - 20 ? 250 : 0);
             if (batch == BATCHES - 6) {
                 world.machine("c-2").setSlowness(2_000);
-            } else if (batch == BATCHES - 2) {
-                call(engine -> engine.privacy().erase(List.of(1_000_003L)));
+            } else if (batch == BATCHES / 2 || batch == BATCHES - 2) {
+                long number = batch == BATCHES / 2 ? 1_000_006L : 1_000_003L;
+                call(engine -> engine.privacy().erase(List.of(number)));
             }
             save(batch);
         }
@@ -139,7 +192,9 @@ final class OldData implements AutoCloseable {
         for (int i = 0; i < 8; i++) {
             records.add(i == 0 ? HUB : number(random), number(random));
         }
-        return call(engine -> engine.ingest().save(new Ingest.Batch("p", batch, records)))
+        // A fifth of the calls were made minutes, days or months ago. The last batch, which is sent again, has no date.
+        long calledAt = batch % 5 == 1 ? world.nowMillis() - (600_000L << batch / 5 % 15) : Ingest.ANY_TIME;
+        return call(engine -> engine.ingest().save(new Ingest.Batch("p", batch, records).withCalledAt(calledAt)))
                 .stamp();
     }
 
@@ -148,13 +203,13 @@ final class OldData implements AutoCloseable {
         return (1 + person % 3) * 1_000_000L + person;
     }
 
-    private List<String> export(ExportTable table, long stamp) {
+    private List<String> export(ExportTable table, long stamp, Function<long[], String> line) {
         List<String> rows = new ArrayList<>();
         String cursor = null;
         do {
             String from = cursor;
             Answers.ExportPage page = call(engine -> engine.answers().export(table, 10_000, from, Moment.asOf(stamp)));
-            Arrays.stream(page.rows()).map(Arrays::toString).forEach(rows::add);
+            Arrays.stream(page.rows()).map(line).forEach(rows::add);
             cursor = page.next();
         } while (cursor != null);
         return rows.stream().sorted().toList();

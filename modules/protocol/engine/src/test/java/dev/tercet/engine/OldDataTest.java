@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldDataTest {
     /** Each edge leaves at a second that follows from its age, so the counts check all ages.  */
     @ParameterizedTest
-    @ValueSource(ints = {5, 8, 9})
+    @ValueSource(ints = {5, 8, 9, 10})
     void itAnswersAsTheOldReleaseWouldHaveUntilTheLastEdgeHasExpired(int format) throws IOException {
         OldData.Recording old = read(format);
         assertThat(old.future().edges()).hasSizeGreaterThan(400);
@@ -44,6 +44,45 @@ class OldDataTest {
             assertThat(cluster.world.machines())
                     .flatMap(machine -> machine.disk().files())
                     .noneMatch(path -> path.startsWith("set-aside/"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = 10)
+    void datesErasuresTokensAndListsAreKeptBeforeAndAfterTheUpgradeIsFinalized(int format) throws IOException {
+        OldData.Recording old = read(format);
+        assertThat(old.kept()).allSatisfy((_, lines) -> assertThat(lines).isNotEmpty());
+        try (OldData cluster = new OldData(5)) {
+            old.stopped().putInto(cluster.world);
+            cluster.startAll();
+            assertThat(cluster.kept(old.stopped().nowMillis())).isEqualTo(old.kept());
+
+            raiseFormat(cluster);
+            cluster.world.machines().forEach(Machine::losePower);
+            cluster.startAll();
+            assertThat(cluster.kept(old.stopped().nowMillis())).isEqualTo(old.kept());
+        }
+    }
+
+    /** A newer format may give an edge another second to leave in, so only the first and the last counts are compared. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 8, 9, 10})
+    void oldEdgesStillExpireOnceTheUpgradeIsFinalized(int format) throws IOException {
+        OldData.Recording old = read(format);
+        try (OldData cluster = new OldData(6)) {
+            old.stopped().putInto(cluster.world);
+            cluster.startAll();
+            raiseFormat(cluster);
+
+            OldData.Future future = cluster.future(old.stopped().nowMillis());
+            assertThat(future)
+                    .usingRecursiveComparison()
+                    .ignoringFields("counts")
+                    .isEqualTo(old.future());
+            assertThat(future.counts())
+                    .startsWith(old.future().counts().subList(0, 2).toArray(Long[]::new))
+                    .endsWith(0L, 0L);
+            assertWhole(cluster);
         }
     }
 

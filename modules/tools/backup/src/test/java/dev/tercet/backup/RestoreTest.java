@@ -27,6 +27,7 @@ import dev.tercet.model.Build;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -265,9 +266,9 @@ class RestoreTest {
         assertThat(stored).isEqualTo(dates);
     }
 
-    /** Earlier releases took these backups, as in bin/upgrade-with-stop, and listed the ages and any dates. */
+    /** Earlier releases took these backups, as bin/record-old-backup does, and listed the ages and any dates. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 5, 8, 9})
+    @ValueSource(ints = {3, 5, 8, 9, 10})
     void theBackupOfAnEarlierReleaseHasItsCountsAndAges(int format) throws IOException {
         Path old = Path.of("src/test/resources/old-backups/format-" + format);
         Map<List<Long>, Long> dates = new HashMap<>();
@@ -301,6 +302,32 @@ class RestoreTest {
                 .allMatch(row -> row.getLast() == Dates.stampOf(shown.fade(Dates.of(dates.get(row.subList(0, 2))))));
         ingest(graph.grow(500));
         assertExact();
+    }
+
+    /** That release's own answers are stored beside its backup. */
+    @ParameterizedTest
+    @ValueSource(ints = 10)
+    void theBackupOfAnEarlierReleaseHasItsAlertAndWatchList(int format) throws IOException {
+        Path old = Path.of("src/test/resources/old-backups/format-" + format);
+        Alerts.Details saved = Json.read(Files.readAllBytes(old.resolve("alert.json")), Alerts.Details.class);
+        location = Location.of(old.toString());
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+
+        Alerts.Details restored = askAlerts(
+                "a-1", alerts -> alerts.get(Long.parseLong(saved.alert().id())));
+        assertThat(restored.alert().state()).isEqualTo(Alerts.State.FRAUD);
+        assertThat(restored)
+                .usingRecursiveComparison()
+                .ignoringExpectedNullFields()
+                .ignoringFields("watermark", "edges.firstSeen")
+                .isEqualTo(saved);
+        long firstSeen = saved.edges().getFirst().firstSeen();
+        assertThat(restored.edges())
+                .extracting(Alerts.Edge::firstSeen)
+                .containsOnly(Dates.stampOf(Dates.shownAt(world.nowMillis()).fade(Dates.of(firstSeen))));
+        Alerts.Numbers watched = askAlerts("a-1", alerts -> alerts.numbers(Alerts.ListName.WATCH));
+        assertThat(watched).isEqualTo(Json.read(Files.readAllBytes(old.resolve("watch.json")), Alerts.Numbers.class));
     }
 
     /** A node would have to hold the whole row on its heap to slice it. */
