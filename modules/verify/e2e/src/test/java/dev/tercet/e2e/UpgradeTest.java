@@ -34,7 +34,7 @@ class UpgradeTest {
     private static final Clique CLIQUE = new Clique(60);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-    private static final String LAST_RELEASE = "3b9a6fe80e441859de25229a96ef98f6f87b6a42";
+    private static final String LAST_RELEASE = "3cb1708c62e00e0e0f8b102788c967f1541d5f83";
 
     /** This and the next are launchers, or null for the build under test. */
     private String from = System.getProperty("tercet.upgrade.from");
