@@ -8,7 +8,7 @@
     <relativePath>../../../pom.xml</relativePath>
   </parent>
   <artifactId>tercet-benchmarks</artifactId>
-  <description>Benchmarks of single parts. They are built with the product so that they stay current; bin/jmh runs them.</description>
+  <description>Benchmarks of single parts. They are built with the product so that they stay current; bin/jmh runs them, and bin/cost uses the agent.</description>
 
   <dependencies>
     <dependency>
@@ -23,6 +23,11 @@
       <groupId>org.openjdk.jmh</groupId>
       <artifactId>jmh-core</artifactId>
       <version>1.37</version>
+    </dependency>
+    <dependency>
+      <groupId>tools.profiler</groupId>
+      <artifactId>async-profiler</artifactId>
+      <version>4.6</version>
     </dependency>
   </dependencies>
 
