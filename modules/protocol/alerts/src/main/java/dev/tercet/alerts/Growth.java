@@ -40,7 +40,7 @@ final class Growth {
                 if (!isKnown || ring.hasMostOf(other.summary())) {
                     changed.add(other.grownBy(ring));
                 }
-            } else if (mayBecomeAPart(other) && canTakeIn(whole.summary(), other.summary())) {
+            } else if (mayBecomeAPart(other, whole) && canTakeIn(whole.summary(), other.summary())) {
                 whole = whole.takingIn(other, ring.formed());
                 changed.add(other.asPartOf(whole, ring.formed()));
             }
@@ -49,10 +49,9 @@ final class Growth {
         return changed;
     }
 
-    /** A part that nobody has taken up leaves the lists, and its notes would go out of sight with it. */
-    private static boolean mayBecomeAPart(StoredAlert alert) {
-        return alert.verdicts().isEmpty()
-                && (alert.notes().isEmpty() || alert.summary().isTakenUp());
+    /** Whoever judges the whole must see what has been said about its parts. */
+    private static boolean mayBecomeAPart(StoredAlert alert, StoredAlert whole) {
+        return alert.verdicts().isEmpty() && whole.hasRoomFor(alert.passedOn(alert.notes()));
     }
 
     private static boolean canTakeIn(Summary whole, Summary other) {

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -24,14 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The analysts' view of the store, and the rules for their edits. */
 final class Inbox implements Alerts {
-    private static final int MAX_NOTES = 100;
     private static final int MAX_REMEMBERED_EDITS = 200;
     private static final int MAX_NOTE_LENGTH = 2_000;
     private static final int MAX_LISTED = 10_000;
     private static final int MAX_LABEL_LENGTH = 200;
-
-    /** Each edit copies the alert's whole page to every site. This keeps the text of a page under 1 MB. */
-    private static final int MAX_NOTES_BYTES = 20_000;
 
     /** Every event is kept for the readers that are behind. A ring's own growth makes at most two for each member. */
     private static final int MAX_CHANGES = 1_000;
@@ -147,6 +144,7 @@ final class Inbox implements Alerts {
                 membership.peers().requireNotAbandoned(takenUpMillis);
             }
             StoredAlert alert = found.edits().contains(fingerprint) ? found : edited(found, edit, author, fingerprint);
+            wholeOf(found, draft).ifPresent(whole -> draft.put(told(whole, found, alert)));
             draft.put(alert);
             return details(alert, draft, watermark);
         });
@@ -227,16 +225,9 @@ final class Inbox implements Alerts {
         }
         requireEvidenceAsSeen(alert, edit);
         long now = membership.clock().nowMillis();
-        List<Note> notes = new ArrayList<>(alert.notes());
         String text = edit.note();
-        if (text != null && !text.isBlank()) {
-            notes.add(new Note(author, now, text));
-            if (notes.size() > MAX_NOTES || StoredAlert.bytesOf(notes) > MAX_NOTES_BYTES) {
-                throw new TercetException(
-                        ErrorCode.CONFLICT,
-                        "an alert holds at most " + MAX_NOTES + " notes, of " + MAX_NOTES_BYTES + " bytes together");
-            }
-        }
+        List<Note> added = text == null || text.isBlank() ? List.of() : List.of(new Note(author, now, text));
+        List<Note> notes = withNotes(alert, added, "an alert").notes();
         State state = Objects.requireNonNullElse(edit.state(), before.state());
         List<Note> history = new ArrayList<>();
         if (!owner.equals(oldOwner)) {
@@ -261,6 +252,41 @@ final class Inbox implements Alerts {
                 alert.verdicts(),
                 alert.changes(),
                 alert.earlierSizes());
+    }
+
+    /** The alert that stands for this one's ring, if that is another, and has not expired. */
+    private static Optional<StoredAlert> wholeOf(StoredAlert part, Draft draft) {
+        return Optional.ofNullable(part.summary().partOf())
+                .flatMap(draft::get)
+                .map(whole -> wholeOf(whole, draft).orElse(whole));
+    }
+
+    /**
+     * Makes sure that those who work on the whole miss no edit of a part. A note is copied to it. A verdict cannot be,
+     * since its author has not seen all members, so a part may only be given the verdict that the whole has.
+     */
+    private static StoredAlert told(StoredAlert whole, StoredAlert before, StoredAlert after) {
+        String name = "alert #" + whole.summary().id();
+        State state = after.summary().state();
+        if (after.summary().isClosed()
+                && state != before.summary().state()
+                && state != whole.summary().state()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT, "this alert is now a part of " + name + ", so give the verdict there");
+        }
+        List<Note> added = after.notes().subList(before.notes().size(), after.notes().size());
+        return withNotes(whole, after.passedOn(added), "this alert is now a part of " + name + ", which");
+    }
+
+    /** @param subject of the refusal's sentence */
+    private static StoredAlert withNotes(StoredAlert alert, List<Note> more, String subject) {
+        if (!more.isEmpty() && !alert.hasRoomFor(more)) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    subject + " holds at most " + StoredAlert.MAX_NOTES + " notes, of " + StoredAlert.MAX_NOTES_BYTES
+                            + " bytes together");
+        }
+        return alert.withNotes(more);
     }
 
     private static void requireEvidenceAsSeen(StoredAlert alert, Edit edit) {

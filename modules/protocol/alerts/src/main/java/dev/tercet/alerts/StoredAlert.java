@@ -41,6 +41,11 @@ record StoredAlert(
     /** The author of what no analyst did. */
     private static final String CLUSTER = "Tercet";
 
+    static final int MAX_NOTES = 100;
+
+    /** Each edit copies the alert's whole page to every site. This keeps the text of a page under 1 MB. */
+    static final int MAX_NOTES_BYTES = 20_000;
+
     private static final int MAX_HISTORY_LINES = 100;
     private static final int MAX_HISTORY_BYTES = 4_000;
 
@@ -103,10 +108,27 @@ record StoredAlert(
         return "Marked as " + state.id();
     }
 
-    static int bytesOf(List<Alerts.Note> notes) {
+    private static int bytesOf(List<Alerts.Note> notes) {
         return notes.stream()
                 .mapToInt(note -> note.text().getBytes(StandardCharsets.UTF_8).length)
                 .sum();
+    }
+
+    boolean hasRoomFor(List<Alerts.Note> more) {
+        return notes.size() + more.size() <= MAX_NOTES && bytesOf(notes) + bytesOf(more) <= MAX_NOTES_BYTES;
+    }
+
+    StoredAlert withNotes(List<Alerts.Note> more) {
+        List<Alerts.Note> all = Stream.concat(notes.stream(), more.stream()).toList();
+        return new StoredAlert(summary, links, all, history, edits, verdicts, changes, earlierSizes);
+    }
+
+    /** Some of its notes, as the alert that has taken this one in shows them. */
+    List<Alerts.Note> passedOn(List<Alerts.Note> some) {
+        String source = "On alert #" + summary.id() + ", a part of this ring: ";
+        return some.stream()
+                .map(note -> new Alerts.Note(note.author(), note.stamp(), source + note.text()))
+                .toList();
     }
 
     /** Its history with these lines added, and without the oldest ones if it is then too long. */
@@ -164,12 +186,13 @@ record StoredAlert(
                 earlierSizesAt(all.size()));
     }
 
-    /** Adds the members and evidence of another alert about the same ring. */
+    /** Adds the members, evidence and notes of another alert about the same ring. */
     StoredAlert takingIn(StoredAlert part, long stamp) {
         Summary other = part.summary;
         StoredAlert grown = grownBy(new Ring(
                 other.members(), part.links, List.of(), other.formed(), other.score(), other.closed(), other.reason()));
-        return grown.with(grown.summary, stamp, "Took in alert #" + other.id() + ", which is a part of this ring");
+        return grown.withNotes(part.passedOn(part.notes))
+                .with(grown.summary, stamp, "Took in alert #" + other.id() + ", which is a part of this ring");
     }
 
     StoredAlert asPartOf(StoredAlert whole, long stamp) {

@@ -171,8 +171,47 @@ class AlertsTest {
         assertThat(ask("c-1", alerts -> alerts.feed(0, 10)).alerts())
                 .map(Alerts.Alert::partOf)
                 .containsExactly("2", null);
-        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.FRAUD, null, null, null), "kari"));
-        assertThat(list("a-1")).hasSize(2);
+    }
+
+    @Test
+    void aPartTakesNoVerdictButThatOfItsWhole() {
+        mergeTheSecondAlertIntoTheFirst();
+        Alerts.Edit fraud = new Alerts.Edit(State.FRAUD, null, null, null);
+
+        assertThatThrownBy(() -> ask("b-1", alerts -> alerts.edit(2, fraud, "kari")))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
+                .hasMessageContaining("a part of alert #1");
+        ask("b-1", alerts -> alerts.edit(1, fraud, "nils"));
+        ask("b-1", alerts -> alerts.edit(2, fraud, "kari"));
+
+        assertThat(list("a-1")).map(Alerts.Alert::state).containsExactly(State.FRAUD, State.FRAUD);
+    }
+
+    @Test
+    void theWholeShowsEachNoteOfAPartOnce() {
+        mergeTheSecondAlertIntoTheFirst();
+
+        for (String node : List.of("b-1", "c-2")) {
+            ask(node, alerts -> alerts.edit(2, note("after").withId("retried"), "kari"));
+        }
+
+        assertThat(ask("c-1", alerts -> alerts.get(1)).notes())
+                .map(note -> note.author() + "|" + note.text())
+                .containsExactly(
+                        "kari|On alert #2, a part of this ring: before", "kari|On alert #2, a part of this ring: after");
+        assertThat(ask("c-1", alerts -> alerts.get(2)).notes())
+                .map(Alerts.Note::text)
+                .containsExactly("before", "after");
+    }
+
+    private void mergeTheSecondAlertIntoTheFirst() {
+        start(29);
+        raise(0);
+        raise(1);
+        ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.OPEN, "nils", null, null), "nils"));
+        ask("b-1", alerts -> alerts.edit(2, new Alerts.Edit(State.OPEN, "kari", "before", null), "kari"));
+        save(clique(Stream.concat(ring(0, 8).stream(), ring(1, 8).stream()).toList()));
+        world.runFor(SCANNED_MILLIS);
     }
 
     @Test

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What analysts were promised of their work on alerts. */
 final class ReviewChecks {
+    /** Such a note comes from an edit of another alert, which this one has taken in. */
+    private static final String COPIED_FROM_A_PART = "On alert #";
+
     private ReviewChecks() {}
 
     static Stream<String> notesAndVerdictsSurvive(History history) {
@@ -22,7 +25,7 @@ final class ReviewChecks {
     private static Optional<String> fault(Review review, History history) {
         if (!review.reply().isOk()) {
             ErrorCode error = review.reply().error();
-            // An alert that is full of notes refuses more.
+            // An alert that is full of notes refuses more, and a part of another refuses a verdict of its own.
             return error == null || error.httpStatus() == 503 || error == ErrorCode.CONFLICT
                     ? Optional.empty()
                     : Optional.of("the alert is gone, or the error is wrong");
@@ -32,6 +35,9 @@ final class ReviewChecks {
         if (Set.copyOf(notes).size() < notes.size()) {
             return Optional.of("a note is there twice");
         }
+        List<String> own = notes.stream()
+                .filter(note -> !note.startsWith(COPIED_FROM_A_PART))
+                .toList();
         return history.reviews.stream()
                 .filter(other ->
                         other.alert() == review.alert() && other.reply().isOk())
@@ -40,7 +46,7 @@ final class ReviewChecks {
                 .filter(note -> !notes.contains(note))
                 .map(note -> "the saved note " + note + " is missing")
                 .findFirst()
-                .or(() -> notes.isEmpty() || stands(history.edits.get(notes.getLast()), shown)
+                .or(() -> own.isEmpty() || stands(history.edits.get(own.getLast()), shown)
                         ? Optional.empty()
                         : Optional.of("the last edit does not stand"));
     }
