@@ -292,7 +292,9 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 
 ## Alerts and questions
 
-- [First calls that are loaded after later ones can raise no alert](first-calls-that-come-last-raise-nothing.md) (**open**)
+- [First calls that are loaded after later ones can raise no alert](first-calls-that-come-last-raise-nothing.md)
+- [An alert kept first calls that had turned out to be wrong](alert-kept-wrong-first-calls.md)
+- [A verdict on a part of a ring never reached the whole](verdict-on-a-part-was-missed.md)
 - [The inbox showed "+undefined and -1 more"](inbox-showed-undefined.md)
 - [An interrupted erasure made the scans skip a long outage](interrupted-erasure-made-late-scans-skip.md)
 - [A node that had been paused said that the past was gone](late-rules-were-called-gone.md)

@@ -25,6 +25,11 @@ public interface Arrivals {
         return true;
     }
 
+    /** Whether the change log may say which dates they lower. */
+    default boolean marksLowerings() {
+        return true;
+    }
+
     Edges records(int pass);
 
     void forEach(int pass, Visitor visitor);

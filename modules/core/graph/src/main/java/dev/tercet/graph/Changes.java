@@ -23,8 +23,14 @@ public final class Changes {
         EDGES,
         MOVE_OUT,
         MOVE_IN,
-        AGES
+        AGES,
+        /** Entries that have just moved out move in again with earlier dates. */
+        LOWERED,
+        /** The same, by live calls, and from dates that still had their minutes. These may reveal a ring. */
+        LOWERED_LIVE
     }
+
+    private static final int CAUSE_OFFSET = 1 + Short.BYTES + Long.BYTES;
 
     public interface Visitor {
         /** @param change the edit (see {@link Value}) that adds an entry which comes or goes, or that renews its age */
@@ -173,6 +179,17 @@ public final class Changes {
         return cause == Cause.MOVE_OUT || (cause == Cause.EDGES && half().departures());
     }
 
+    /** Whether the encoded changes that begin there lower the dates of their entries. */
+    public static boolean lowersDates(byte[] bytes, int offset) {
+        int cause = bytes[offset + CAUSE_OFFSET];
+        return cause == Cause.LOWERED.ordinal() || cause == Cause.LOWERED_LIVE.ordinal();
+    }
+
+    /** Whether it lowers dates in a way that may reveal a ring. */
+    public boolean lowersLiveDates() {
+        return cause == Cause.LOWERED_LIVE;
+    }
+
     public byte[] encode() {
         if (packed != null) {
             return packed.get();
@@ -220,7 +237,7 @@ public final class Changes {
         return switch (cause) {
             case EDGES -> half.sign();
             case MOVE_OUT -> -1;
-            case MOVE_IN, AGES -> 1;
+            case MOVE_IN, AGES, LOWERED, LOWERED_LIVE -> 1;
         };
     }
 

@@ -35,9 +35,6 @@ public final class Forgetting {
         Pass.Outcome pass(HalfEpoch half, Valuation valuation, Function<ShardGroup, Edges> edges);
 
         void apply(List<Changes> changes);
-
-        /** Takes the clues that were found outside a pass. No count depends on them. */
-        default void report(List<Clue> found) {}
     }
 
     interface Sender {
@@ -125,11 +122,7 @@ public final class Forgetting {
 
     private void redate(Redating redating, Arrivals arrivals, int pass) {
         Parcel records = atHolders((group, sender) -> redating.list(group, arrivals, pass, sender));
-        LoweredDates lowered = new LoweredDates(epoch);
-        team.apply(team.compute(group -> redating.changes(group, records, lowered)));
-        if (!lowered.isEmpty()) {
-            team.report(team.compute(lowered::clues));
-        }
+        team.apply(team.compute(group -> redating.changes(group, records, arrivals.marksLowerings())));
     }
 
     private Pass.Outcome inPasses(int passes, IntFunction<Pass.Outcome> run) {

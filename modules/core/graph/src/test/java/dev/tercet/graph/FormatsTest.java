@@ -60,6 +60,19 @@ class FormatsTest {
     }
 
     @Test
+    void theCausesThatLowerDates() {
+        for (Changes.Cause cause : Changes.Cause.values()) {
+            if (cause != Changes.Cause.AGES) {
+                byte[] bytes = new Changes(0, HalfEpoch.arrivalsOf(300), cause, 3, 6, Samples.entries(ROWS)).encode();
+                String head = HexFormat.of().formatHex(bytes, 0, 12);
+                assertThat(Changes.lowersDates(bytes, 0)).isEqualTo(cause.name().startsWith("LOWERED"));
+                assertThat(head.equals("020000590200000000000004")).isEqualTo(cause == Changes.Cause.LOWERED);
+                assertThat(head.equals("020000590200000000000005")).isEqualTo(cause == Changes.Cause.LOWERED_LIVE);
+            }
+        }
+    }
+
+    @Test
     void aLongRow() {
         LongList row = new LongList();
         row.add(5);

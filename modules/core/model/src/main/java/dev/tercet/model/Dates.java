@@ -28,6 +28,9 @@ public record Dates(int minutesFrom, int daysFrom) {
     /** Before this format, an edge kept the date with which it arrived, even if an earlier call came later. */
     public static final int FIRST_CALLS_FORMAT = 10;
 
+    /** From this format on, the change log tells lowered dates from other changes, and alerts follow them. */
+    public static final int LOWERINGS_FORMAT = 11;
+
     public static final Dates UNFADED = new Dates(NONE, NONE);
 
     private static final long MINUTE_MILLIS = 60_000;

@@ -41,7 +41,7 @@ public final class Alerting {
         deliveries = new Deliveries(platform, store);
         lifecycle = new Lifecycle(platform, store);
 
-        Graph graph = new CountedGraph(platform, membership, answerer, store);
+        CountedGraph graph = new CountedGraph(platform, membership, answerer, store);
         scanner = new Scanner(platform, membership, graph, store, lifecycle);
         inbox = new Inbox(
                 platform, membership, store, lifecycle, deliveries, answerer::watermark, scanner::scannedThrough);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -39,6 +40,9 @@ final class Clues {
     /** What a scan has no room for waits here, as it does after a large file. The least doubtful come first. */
     private List<Lead> leads = List.of();
 
+    /** Of the edges that wait in those two lists, the ones that are there because their dates were lowered. */
+    private final Set<Link.Ends> lowered = new HashSet<>();
+
     Clues(Graph graph, AlertTuning tuning, Detector.Offload offload, double mostDoubt) {
         this.graph = graph;
         this.tuning = tuning;
@@ -55,15 +59,20 @@ final class Clues {
         return new Clue(one.epoch(), one.one(), one.other(), thirds, Math.max(one.strength(), other.strength()));
     }
 
-    /** Takes in the clues of the edges that arrived between the stamps, and returns whether any edge is waiting. */
-    boolean fetch(long after, long stamp, long edges) {
+    /**
+     * Takes in the clues of the edges that arrived between the stamps, and returns whether any edge is waiting.
+     *
+     * @param earlier those of edges whose dates were lowered. Their groups do not rest, since they were read with other dates
+     */
+    boolean fetch(long after, long stamp, long edges, List<Clue> earlier) {
         List<Clue> fresh = graph.clues(after, stamp, FETCHED_SCANS * tuning.clues);
         return offload.run(() -> {
             resting.fit(edges);
             List<Lead> more = new ArrayList<>();
             List<Clue> others = new ArrayList<>();
-            Stream.concat(fresh.stream(), unchecked.stream()).forEach(clue -> {
-                if (resting.has(Lead.endsOf(clue), stamp)) {
+            earlier.forEach(clue -> lowered.add(Lead.endsOf(clue)));
+            Stream.of(fresh, earlier, unchecked).flatMap(List::stream).forEach(clue -> {
+                if (!lowered.contains(Lead.endsOf(clue)) && resting.has(Lead.endsOf(clue), stamp)) {
                     more.add(Lead.resting(Lead.endsOf(clue), Lead.cornersOf(clue)));
                 } else {
                     others.add(clue);
@@ -75,6 +84,7 @@ final class Clues {
                 more.add(resting.has(lead.ends(), stamp) ? Lead.resting(lead.ends(), lead.corners()) : lead);
             }
             keep(more);
+            dropLoweredThatNoLongerWait();
             return !unchecked.isEmpty() || !leads.isEmpty();
         });
     }
@@ -102,6 +112,11 @@ final class Clues {
             }
             return leads.subList(0, taken);
         });
+    }
+
+    /** Whether the group has been found because one of its links got an earlier date. */
+    boolean wasLowered(Group group) {
+        return !lowered.isEmpty() && group.links().stream().map(Link::ends).anyMatch(lowered::contains);
     }
 
     /** Whether more leads are waiting than it can hold, so that the most doubtful are dropped. */
@@ -139,6 +154,15 @@ final class Clues {
         unchecked = unchecked.stream()
                 .filter(clue -> Collections.disjoint(Lead.cornersOf(clue), erased))
                 .toList();
+        dropLoweredThatNoLongerWait();
+    }
+
+    private void dropLoweredThatNoLongerWait() {
+        if (!lowered.isEmpty()) {
+            lowered.retainAll(Stream.concat(
+                            unchecked.stream().map(Lead::endsOf), leads.stream().map(Lead::ends))
+                    .collect(Collectors.toSet()));
+        }
     }
 
     private void lookAgain(Lead lead, long due) {

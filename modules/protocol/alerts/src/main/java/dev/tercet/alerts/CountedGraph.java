@@ -15,15 +15,20 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.query.Answerer;
 import dev.tercet.query.Contacts;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The cluster's own graph, reached by the queries that analysts use. */
 final class CountedGraph implements Graph {
+    private static final int NUMBERS_AT_ONCE = 500;
+
     private final Scheduler scheduler;
     private final AlertTuning tuning;
     private final long cluesTimeoutMillis;
@@ -142,16 +147,38 @@ final class CountedGraph implements Graph {
 
     @Override
     public List<Link> dated(long stamp, List<Link> links) {
+        return inherited.restore(stamp, asStored(stamp, links));
+    }
+
+    /** Like {@link #dated}, by the graph alone. */
+    List<Link> asStored(long stamp, List<Link> links) {
         Edges edges = new Edges(links.size());
         links.forEach(link -> edges.add(link.low(), link.high()));
-        // The later the moment, the more first calls are known, and the less of the logs has to be read to get there.
-        long at = isLongAgo(stamp) ? stamp : Math.max(stamp, state.watermarkMillis());
-        int[] dates =
-                answerer.contacts().datesOf(edges, state.record().settings().epochAt(at));
-        return inherited.restore(
-                stamp,
-                IntStream.range(0, dates.length)
-                        .mapToObj(i -> links.get(i).withDate(Dates.keptAt(stamp).fade(dates[i])))
-                        .toList());
+        int[] dates = answerer.contacts().datesOf(edges, epochForDates(stamp));
+        return IntStream.range(0, dates.length)
+                .mapToObj(i -> links.get(i).withDate(Dates.keptAt(stamp).fade(dates[i])))
+                .toList();
+    }
+
+    /** Those of the links that are there. The links of one group should come together. */
+    Set<Link.Ends> present(long stamp, List<Link> links) {
+        Set<Link.Ends> found = new HashSet<>();
+        Set<Long> numbers = new TreeSet<>();
+        for (int i = 0; i < links.size(); i++) {
+            numbers.addAll(List.of(links.get(i).low(), links.get(i).high()));
+            if (numbers.size() >= NUMBERS_AT_ONCE || i == links.size() - 1) {
+                long[] ascending = numbers.stream().mapToLong(number -> number).toArray();
+                Edges edges = answerer.contacts().among(ascending, epochForDates(stamp));
+                IntStream.range(0, edges.size())
+                        .forEach(at -> found.add(Link.Ends.of(edges.first(at), edges.second(at))));
+                numbers.clear();
+            }
+        }
+        return found;
+    }
+
+    /** The later the moment, the more first calls are known, and the less of the logs has to be read to get there. */
+    long epochForDates(long stamp) {
+        return state.record().settings().epochAt(isLongAgo(stamp) ? stamp : Math.max(stamp, state.watermarkMillis()));
     }
 }

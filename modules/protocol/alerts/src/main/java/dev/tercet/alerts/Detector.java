@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>It starts from {@link Clues}, and from {@link Suspects} among those who closed the most triangles.
+ *       {@link EarlierCalls} add to both.
  *   <li>Their contacts are read and searched for groups. A promising group's other members are then read too.
  *   <li>The {@link Judge} says which of them are rings, and watched numbers are held against their {@link Thresholds}.
  * </ol>
@@ -42,6 +43,7 @@ final class Detector {
     private long searchedAt;
     private @Nullable Pace lastPace;
     private long pacedAt;
+    private long loweredSincePace;
     private int spareRounds;
     private boolean wasCutShort;
 
@@ -59,11 +61,16 @@ final class Detector {
         this.clues = new Clues(graph, tuning, offload, mostDoubt);
     }
 
+    /** For a window in which no date was lowered. */
+    List<Ring> scan(long scanned, long stamp, long oldest, Lists lists) {
+        return scan(scanned, stamp, oldest, lists, EarlierCalls.NONE);
+    }
+
     /**
      * @param scanned the stamp of the last scan whose rings were saved
      * @param oldest the graph knows no stamps before this one
      */
-    List<Ring> scan(long scanned, long stamp, long oldest, Lists lists) {
+    List<Ring> scan(long scanned, long stamp, long oldest, Lists lists, EarlierCalls earlier) {
         int unknownS = Math.clamp((stamp - inflow.knownThrough()) / 1000, 1, tuning.lookBackS);
         inflow.add(graph.growth(stamp, unknownS), graph.retentionS(), stamp - 2_000L * tuning.lookBackS);
         long windowStart = stamp - windowS * 1000L;
@@ -74,9 +81,10 @@ final class Detector {
         spareRounds = Math.min(tuning.savedWatchedRounds, spareRounds + tuning.watchedRounds);
         clues.done(scanned >= searchedAt ? searched : Set.of());
         searched = Set.of();
-        boolean hasClues = clues.fetch(scanned, stamp, inflow.size());
+        boolean hasClues = clues.fetch(scanned, stamp, inflow.size(), earlier.clues());
+        loweredSincePace += earlier.edges();
         List<Answers.Subscriber> suspects =
-                new Suspects(graph, tuning, windowS, offload).at(stamp, inflow, leftOut, watched);
+                new Suspects(graph, tuning, windowS, offload).at(stamp, inflow, leftOut, watched, earlier.watched());
         if (!hasClues && suspects.isEmpty()) {
             return List.of();
         }
@@ -85,6 +93,8 @@ final class Detector {
         // The other half is for the rest of their groups.
         List<Lead> leads = clues.best(stamp, pace, rows / 2);
         Set<Link.Ends> seeds = leads.stream().map(Lead::ends).collect(Collectors.toSet());
+        Set<Link.Ends> starts = new HashSet<>(seeds);
+        starts.addAll(earlier.watchedEdges());
         List<Long> ends = leads.stream()
                 .flatMap(lead -> lead.corners().stream())
                 .filter(number -> !leftOut.contains(number))
@@ -109,7 +119,7 @@ final class Detector {
         for (int reads = 1; !unread.isEmpty(); reads++) {
             reading.read(unread, rows);
             GroupSearch search = new GroupSearch(neighbourhood, pace);
-            List<Group> found = offload.run(() -> search.groups(windowStart, seeds).stream()
+            List<Group> found = offload.run(() -> search.groups(windowStart, starts).stream()
                     .filter(group -> group.promise() >= 1
                             || (group.hasAnyOf(watched) && group.surprise().digits() >= Group.PROMISING_DIGITS))
                     .sorted(Comparator.comparingDouble(
@@ -124,7 +134,12 @@ final class Detector {
         wasCutShort |= reading.wasCutShort();
         List<Ring> rings =
                 new Judge(offload, reading, neighbourhood, pace, windowStart, stamp).rings(groups, watched, clues);
-        Thresholds thresholds = new Thresholds(tuning, offload, lists.thresholds(), windowStart, readingOf);
+        Thresholds thresholds = new Thresholds(
+                tuning,
+                offload,
+                lists.thresholds(),
+                new WatchedTriangles.News(windowStart, stamp, earlier.watchedEdges()),
+                readingOf);
         List<Ring> passed = thresholds.passed(closers, neighbourhood, rings, this::takeRounds);
         wasCutShort |= thresholds.wasCutShort();
         searched = seeds;
@@ -173,9 +188,11 @@ final class Detector {
 
     /** A sample shows nothing of the last thousandth of the edges, which at the real size take a quarter of an hour. */
     private Pace paceAt(long stamp) {
-        if (lastPace == null || inflow.share(pacedAt, stamp) > 0.001 || stamp - pacedAt > tuning.lookBackS * 1000L) {
+        double changed = inflow.share(pacedAt, stamp) + loweredSincePace / (inflow.size() + Inflow.PRIOR_EDGES);
+        if (lastPace == null || changed > 0.001 || stamp - pacedAt > tuning.lookBackS * 1000L) {
             lastPace = Pace.of(graph, inflow, stamp);
             pacedAt = stamp;
+            loweredSincePace = 0;
         }
         return lastPace;
     }

@@ -159,18 +159,13 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
 
     /** It names no number, so that an erasure need not change it. */
     String reason(Neighbourhood neighbourhood, Pace pace) {
-        List<Link> sudden = surprise.sudden();
         int size = members.size();
-        int stages = surprise.bursts().size();
-        String span = span(sudden.getFirst(), sudden.getLast());
         double share = surprise.bursts().stream().mapToDouble(pace::share).sum();
         long newcomers = members.stream()
                 .filter(member -> neighbourhood.contactsOf(member)
                         == links.stream().filter(link -> link.touches(member)).count())
                 .count();
-        return size + " numbers made " + sudden.size() + " of their " + pairs()
-                + " possible links, whose first calls were made "
-                + (stages == 1 ? "within " + span : "in " + stages + " bursts over " + span)
+        return formation()
                 + ", while the rest of the network gained "
                 + (share < 0.001 ? "under 0.1" : String.format(Locale.ROOT, "%.1f", 100 * share)) + "% of its links. "
                 + (newcomers == 0
@@ -178,6 +173,20 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
                         : newcomers == size
                                 ? "None of them had any other contact then."
                                 : newcomers + " of them had no other contact then.");
+    }
+
+    /** The opening of a reason, which follows from the links alone. */
+    String formation() {
+        List<Link> sudden = surprise.sudden();
+        String made = members.size() + " numbers made " + (sudden.isEmpty() ? links : sudden).size() + " of their "
+                + pairs() + " possible links";
+        if (sudden.isEmpty()) {
+            return made;
+        }
+        int stages = surprise.bursts().size();
+        String span = span(sudden.getFirst(), sudden.getLast());
+        return made + ", whose first calls were made "
+                + (stages == 1 ? "within " + span : "in " + stages + " bursts over " + span);
     }
 
     private long triangles(Set<Link.Ends> edges) {

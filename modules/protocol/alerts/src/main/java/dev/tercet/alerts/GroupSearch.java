@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -104,12 +105,18 @@ final class GroupSearch {
     /**
      * What a live scan would have found at each link that has come late, so that a file hides no group which was a ring
      * only for a time. The smallest groups come first, and each one's latest stage.
+     *
+     * @param wasLowered whether earlier calls have changed a group's dates, so that even its old links may have come late
      */
-    static List<Group> stagesOf(List<Group> groups, Neighbourhood neighbourhood, Pace pace) {
+    static List<Group> stagesOf(
+            List<Group> groups, Predicate<Group> wasLowered, Neighbourhood neighbourhood, Pace pace) {
         Stream<Link> late = groups.stream()
                 .sorted(Comparator.comparingInt(group -> group.links().size()))
-                .flatMap(group -> group.surprise().sudden().reversed().stream())
-                .filter(link -> link.stamp() != Link.OLD && !link.arrivedAtOnce())
+                .flatMap(group -> {
+                    boolean hasOldOnes = wasLowered.test(group);
+                    return group.surprise().sudden().reversed().stream()
+                            .filter(link -> (hasOldOnes || link.stamp() != Link.OLD) && !link.arrivedAtOnce());
+                })
                 .distinct();
         Set<Group> stages = new LinkedHashSet<>();
         long stepsLeft = MAX_STEPS;

@@ -13,6 +13,7 @@ final class Growth {
     static boolean belongsTo(Ring ring, Summary alert) {
         return alert.partOf() == null
                 && (ring.isPartOf(alert)
+                        || ring.hasSameHourAs(alert)
                         || (!alert.isClosed()
                                 && alert.members().size() + ring.members().size() <= Ring.MAX_MEMBERS
                                 && ring.isTiedTo(alert)));

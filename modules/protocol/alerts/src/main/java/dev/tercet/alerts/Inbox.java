@@ -274,7 +274,8 @@ final class Inbox implements Alerts {
             throw new TercetException(
                     ErrorCode.CONFLICT, "this alert is now a part of " + name + ", so give the verdict there");
         }
-        List<Note> added = after.notes().subList(before.notes().size(), after.notes().size());
+        List<Note> added =
+                after.notes().subList(before.notes().size(), after.notes().size());
         return withNotes(whole, after.passedOn(added), "this alert is now a part of " + name + ", which");
     }
 

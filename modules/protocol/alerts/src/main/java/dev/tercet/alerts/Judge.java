@@ -29,9 +29,10 @@ record Judge(
     List<Ring> rings(List<Group> groups, Set<Long> watched, Clues clues) {
         List<Group> sudden =
                 offload.run(() -> groups.stream().filter(this::canBeJudged).toList());
-        List<Group> stages = offload.run(() -> GroupSearch.stagesOf(sudden, neighbourhood, pace).stream()
-                .filter(stage -> canBeJudged(stage) && stage.isKnitEnough())
-                .toList());
+        List<Group> stages =
+                offload.run(() -> GroupSearch.stagesOf(sudden, clues::wasLowered, neighbourhood, pace).stream()
+                        .filter(stage -> canBeJudged(stage) && stage.isKnitEnough())
+                        .toList());
         reading.sample(offload.run(() -> toSample(Stream.concat(sudden.stream(), stages.stream())
                 .filter(group -> group.isKnitEnough() || group.hasAnyOf(watched)))));
         List<Acquaintance> pasts = offload.run(() -> {

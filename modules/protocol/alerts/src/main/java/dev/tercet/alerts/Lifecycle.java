@@ -191,7 +191,7 @@ final class Lifecycle {
         Set<Long> members = new HashSet<>();
         rings.stream().flatMap(Ring::reach).forEach(members::add);
         NavigableMap<Long, Summary> found = new TreeMap<>();
-        long activeSince = rings.stream().mapToLong(Ring::formed).min().orElse(0) - tuning.quietMillis;
+        long activeSince = rings.stream().mapToLong(Ring::lastCall).min().orElse(0) - tuning.quietMillis;
         index.visit(
                 page -> page.active() >= activeSince,
                 (_, page) -> page.alerts().stream()
@@ -213,7 +213,7 @@ final class Lifecycle {
                 || ring.members().stream()
                         .anyMatch(member ->
                                 watched.contains(member) && !summary.members().contains(member));
-        return alert.lastActive() >= ring.formed() - tuning.quietMillis
+        return alert.lastActive() >= ring.lastCall() - tuning.quietMillis
                 && summary.formed() >= ring.formed() - tuning.keepMillis / 2
                 && !(needsRoom && members > Ring.MAX_MEMBERS);
     }

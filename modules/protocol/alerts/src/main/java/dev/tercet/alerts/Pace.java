@@ -27,6 +27,11 @@ record Pace(
     /** One busy number must not stand for the whole network. */
     private static final int SAMPLED_PER_NUMBER = 32;
 
+    /** That of a network in which nothing else happens. */
+    static Pace still() {
+        return new Pace(new Inflow(), new TreeMap<>(), 0, new TreeMap<>(), new TreeMap<>());
+    }
+
     static Pace of(Graph graph, Inflow inflow, long stamp) {
         Map<Long, Integer> taken = new HashMap<>();
         List<Link> sample = graph.dated(

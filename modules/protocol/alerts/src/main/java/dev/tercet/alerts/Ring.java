@@ -1,8 +1,10 @@
 package dev.tercet.alerts;
 
+import dev.tercet.model.Dates;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +22,25 @@ record Ring(
     /** Whether the two share most of the smaller one's members. */
     boolean isPartOf(Summary alert) {
         return 2 * sharedWith(alert) > Math.min(alert.members().size(), members.size());
+    }
+
+    /** Whether a threshold's alert shows other corners of the same hour, which has more than one alert holds. */
+    boolean hasSameHourAs(Summary alert) {
+        if (!WatchedTriangles.gave(reason) || !WatchedTriangles.gave(alert.reason())) {
+            return false;
+        }
+        Set<Long> corners = reach().collect(Collectors.toSet());
+        return 2 * alert.members().stream().filter(corners::contains).count()
+                > alert.members().size();
+    }
+
+    /** When its last first call was made. That is long before it formed if the calls were loaded late. */
+    long lastCall() {
+        return links.stream()
+                .filter(link -> Dates.isLive(link.date()))
+                .mapToLong(Link::calledAt)
+                .max()
+                .orElse(formed);
     }
 
     /**

@@ -1,16 +1,21 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
+import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
+import dev.tercet.reads.EdgeChanges.Place;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -28,8 +33,18 @@ import org.slf4j.LoggerFactory;
 final class Scanner {
     private static final Logger LOG = LoggerFactory.getLogger(Scanner.class);
 
-    /** @param standIn the node that scans in place of the cluster's first live one, if any */
-    record Position(long scannedThrough, @Nullable String standIn) {}
+    /**
+     * @param standIn the node that scans in place of the cluster's first live one, if any
+     * @param unsearchedFrom the first epoch that has {@link LoweredDates} which are still to be searched, if any has
+     */
+    record Position(
+            long scannedThrough,
+            @Nullable String standIn,
+            @Nullable Long unsearchedFrom) {
+        Position by(@Nullable String other) {
+            return new Position(scannedThrough, other, unsearchedFrom);
+        }
+    }
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -37,7 +52,8 @@ final class Scanner {
     private final Membership membership;
     private final ClusterState state;
     private final Timetable timetable;
-    private final Graph graph;
+    private final CountedGraph graph;
+    private final LoweredDates loweredDates;
     private final AlertStore store;
     private final Lifecycle lifecycle;
 
@@ -54,7 +70,12 @@ final class Scanner {
 
     private int costlyFailures;
 
-    Scanner(Platform platform, Membership membership, Graph graph, AlertStore store, Lifecycle lifecycle) {
+    /** What this node's last scan left to be searched, which is more exact than what the registry holds. */
+    private Map<Part, Place> unsearched = Map.of();
+
+    private long unsearchedAt = -1;
+
+    Scanner(Platform platform, Membership membership, CountedGraph graph, AlertStore store, Lifecycle lifecycle) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().alerts();
@@ -62,10 +83,11 @@ final class Scanner {
         this.state = membership.state();
         this.timetable = Timetable.of(tuning, historyMillis());
         this.graph = graph;
+        this.loweredDates = new LoweredDates(platform, membership, graph);
         this.store = store;
         this.lifecycle = lifecycle;
 
-        this.position = new Document<>(platform, "alerts-scanned", Position.class, new Position(0, null));
+        this.position = new Document<>(platform, "alerts-scanned", Position.class, new Position(0, null, null));
         this.scannedThrough = firstStamp();
     }
 
@@ -76,10 +98,11 @@ final class Scanner {
             // erasures.
             Detector detector = new Detector(graph, tuning, timetable.windowS(), scheduler::offload, Double.MAX_VALUE);
             LateScans late = new LateScans(platform, membership, timetable);
+            OpenAlerts open = new OpenAlerts(tuning, graph, store);
             while (isInCharge.getAsBoolean()) {
                 try {
                     if (state.changed().await(this::isDue, timetable.stepMillis())) {
-                        scanNext(detector, late);
+                        scanNext(detector, late, open);
                     } else {
                         late.note(scannedThrough, newest());
                     }
@@ -125,7 +148,7 @@ final class Scanner {
         if (stillRounds >= tuning.standInRounds + state.site() && !Objects.equals(seen.standIn, self)) {
             LOG.warn("The scans for rings stand still at {}, so this node takes them over", seen.scannedThrough);
             platform.counters().increment(Counter.ALERT_SCAN_TAKEOVERS);
-            learn(position.change(old -> old.equals(seen) ? new Position(old.scannedThrough, self) : old));
+            learn(position.change(old -> old.equals(seen) ? old.by(self) : old));
         }
     }
 
@@ -179,8 +202,8 @@ final class Scanner {
                 * timetable.stepMillis();
     }
 
-    private void scanNext(Detector detector, LateScans late) {
-        learn(position.read().value());
+    private void scanNext(Detector detector, LateScans late, OpenAlerts open) {
+        Position last = learn(position.read().value());
         late.note(scannedThrough, newest());
         if (!isDue()) {
             return;
@@ -188,7 +211,16 @@ final class Scanner {
         long stamp = nextStamp(late);
         long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
         Index index = store.index();
-        List<Ring> rings = detector.scan(scannedThrough, stamp, oldest, index.lists());
+        boolean followsOn = unsearchedAt == scannedThrough;
+        if (!followsOn) {
+            unsearched = last.unsearchedFrom == null ? Map.of() : loweredDates.allFrom(last.unsearchedFrom);
+        }
+        LoweredDates.Window lowered = loweredDates.between(
+                scannedThrough == 0 ? stamp - timetable.windowS() * 1000L : scannedThrough,
+                stamp,
+                unsearched,
+                index.lists().numbers(Alerts.ListName.WATCH));
+        List<Ring> rings = detector.scan(scannedThrough, stamp, oldest, index.lists(), lowered.found());
         List<Ring> joined =
                 detector.joiners(stamp, oldest, index.lists()).of(closedLately(stamp), scannedThrough, rings);
         if (detector.wasCutShort()) {
@@ -199,7 +231,17 @@ final class Scanner {
         Stream.concat(rings.stream(), joined.stream())
                 .gather(Gatherers.windowFixed(tuning.ringsPerChange))
                 .forEach(some -> lifecycle.raise(some, stamp));
-        learn(position.change(old -> new Position(Math.max(old.scannedThrough, stamp), old.standIn)));
+        if (state.record().format() >= Dates.LOWERINGS_FORMAT) {
+            open.follow(stamp, followsOn ? lowered.ends() : null);
+        }
+        Long unsearchedFrom = lowered.unsearched().values().stream()
+                .map(Place::epoch)
+                .min(Long::compare)
+                .orElse(null);
+        learn(position.change(
+                old -> old.scannedThrough < stamp ? new Position(stamp, old.standIn, unsearchedFrom) : old));
+        unsearched = lowered.unsearched();
+        unsearchedAt = stamp;
         detector.forget(store.index().lists().erasures());
         lifecycle.expire(state.watermarkMillis(), scannedThrough);
     }

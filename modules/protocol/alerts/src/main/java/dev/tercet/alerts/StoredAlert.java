@@ -77,6 +77,14 @@ record StoredAlert(
 
     static StoredAlert of(Alerts.Details details) {
         Alerts.Alert alert = details.alert();
+        // The links of verdicts come first, but with the alert's own dates.
+        Map<Link.Ends, Link> byEnds = new LinkedHashMap<>();
+        Stream.concat(
+                        details.verdicts().stream().flatMap(verdict -> verdict.edges().stream()),
+                        details.edges().stream())
+                .map(Link::of)
+                .forEach(link -> byEnds.put(link.ends(), link));
+        List<Link> links = List.copyOf(byEnds.values());
         return new StoredAlert(
                 new Summary(
                         Long.parseLong(alert.id()),
@@ -89,16 +97,13 @@ record StoredAlert(
                         alert.state(),
                         alert.owner(),
                         alert.partOf() == null ? null : Long.valueOf(alert.partOf())),
-                Stream.concat(
-                                details.verdicts().stream().flatMap(verdict -> verdict.edges().stream()),
-                                details.edges().stream())
-                        .map(Link::of)
-                        .distinct()
-                        .toList(),
+                links,
                 details.notes(),
                 details.history(),
                 List.of(),
-                details.verdicts().stream().map(Verdict::of).toList(),
+                details.verdicts().stream()
+                        .map(verdict -> Verdict.of(verdict, links))
+                        .toList(),
                 List.of(),
                 List.of());
     }
@@ -186,6 +191,24 @@ record StoredAlert(
                 earlierSizesAt(all.size()));
     }
 
+    /** Puts links with earlier dates in the place of its own, unless a verdict rests on those. */
+    StoredAlert redated(Map<Link, Link> earlier, long stamp) {
+        List<Link> all =
+                links.stream().map(link -> earlier.getOrDefault(link, link)).toList();
+        if (summary.isClosed() || all.equals(links)) {
+            return this;
+        }
+        return new StoredAlert(
+                summary.retold(Retelling.of(summary, all), stamp),
+                all,
+                notes,
+                history,
+                edits,
+                verdicts.stream().map(verdict -> verdict.keeping(links, all)).toList(),
+                changes,
+                earlierSizes);
+    }
+
     /** Adds the members, evidence and notes of another alert about the same ring. */
     StoredAlert takingIn(StoredAlert part, long stamp) {
         Summary other = part.summary;
@@ -214,8 +237,8 @@ record StoredAlert(
 
     private StoredAlert reopened(long stamp) {
         Alerts.Note closing = closing();
-        Verdict verdict =
-                new Verdict(summary.state(), closing.author(), closing.stamp(), summary.members(), links.size());
+        Verdict verdict = new Verdict(
+                summary.state(), closing.author(), closing.stamp(), summary.members(), links.size(), List.of());
         String line = "Reopened, because the ring has gained members. The verdict of "
                 + summary.state().id() + " rested on " + summary.members().size() + " members and " + links.size()
                 + " links";

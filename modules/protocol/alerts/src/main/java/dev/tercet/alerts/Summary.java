@@ -51,6 +51,20 @@ record Summary(
         return new Summary(id, members, formed, updated, score, closed, reason, state, owner, whole);
     }
 
+    Summary retold(Retelling told, long stamp) {
+        return new Summary(
+                id,
+                members,
+                formed,
+                Math.max(updated, stamp),
+                score,
+                told.closed(),
+                told.reason(),
+                state,
+                owner,
+                partOf);
+    }
+
     boolean isClosed() {
         return state == Alerts.State.FRAUD || state == Alerts.State.BENIGN;
     }

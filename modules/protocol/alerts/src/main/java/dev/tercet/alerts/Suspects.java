@@ -19,11 +19,16 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
 
     private record Suspect(Answers.Subscriber counts, double lead) {}
 
-    /** All watched numbers that have closed a triangle, and then those others who are furthest ahead. */
-    List<Answers.Subscriber> at(long stamp, Inflow inflow, Set<Long> leftOut, Set<Long> watched) {
+    /**
+     * All watched numbers that have closed a triangle, and then those others who are furthest ahead.
+     *
+     * @param redated the watched numbers that count as such, because a side of a triangle has got an earlier date
+     */
+    List<Answers.Subscriber> at(long stamp, Inflow inflow, Set<Long> leftOut, Set<Long> watched, Set<Long> redated) {
         long windowStart = stamp - windowS * 1000L;
         // Most who surge close one triangle, which says too little to be worth a look-up.
-        List<Answers.Surge> surges = withWatched(graph.surges(stamp, windowS, tuning.surgers), watched, stamp).stream()
+        List<Answers.Surge> surges = withRedated(
+                        withWatched(graph.surges(stamp, windowS, tuning.surgers), watched, stamp), redated)
                 .filter(surge -> surge.closed() > 1 || watched.contains(surge.subscriber()))
                 .filter(surge -> !leftOut.contains(surge.subscriber()))
                 .toList();
@@ -55,6 +60,12 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
         top.forEach(surge -> others.remove(surge.subscriber()));
         return Stream.concat(top.stream(), graph.surgesOf(stamp, windowS, List.copyOf(others)).stream())
                 .toList();
+    }
+
+    private static Stream<Answers.Surge> withRedated(List<Answers.Surge> surges, Set<Long> redated) {
+        Set<Long> others = new TreeSet<>(redated);
+        surges.forEach(surge -> others.remove(surge.subscriber()));
+        return Stream.concat(surges.stream(), others.stream().map(number -> new Answers.Surge(number, 0)));
     }
 
     /** Past counts serve only to rank the suspects. A late scan that read them would fall ever further behind. */

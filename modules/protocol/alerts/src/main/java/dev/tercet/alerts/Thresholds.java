@@ -18,7 +18,7 @@ final class Thresholds {
     private final AlertTuning tuning;
     private final Detector.Offload offload;
     private final Map<Long, Integer> watched;
-    private final long windowStart;
+    private final WatchedTriangles.News news;
     private final Function<Neighbourhood, Reading> readingOf;
     private boolean wasCutShort;
 
@@ -27,12 +27,12 @@ final class Thresholds {
             AlertTuning tuning,
             Detector.Offload offload,
             Map<Long, Integer> watched,
-            long windowStart,
+            WatchedTriangles.News news,
             Function<Neighbourhood, Reading> readingOf) {
         this.tuning = tuning;
         this.offload = offload;
         this.watched = watched;
-        this.windowStart = windowStart;
+        this.news = news;
         this.readingOf = readingOf;
     }
 
@@ -107,7 +107,7 @@ final class Thresholds {
 
     private List<Ring> judge(List<Long> numbers, Neighbourhood around, List<Ring> rings) {
         return numbers.stream()
-                .map(number -> WatchedTriangles.of(number, around, windowStart))
+                .flatMap(number -> WatchedTriangles.byHour(number, around, news))
                 .filter(closed ->
                         closed.countOutside(rings) >= watched.getOrDefault(closed.number(), Integer.MAX_VALUE))
                 .map(closed -> closed.ring(around, Judge.MIN_SCORE))

@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The triangles of a watched number that have closed within one hour. They count however old their other edges are,
@@ -17,41 +19,76 @@ import java.util.TreeSet;
 record WatchedTriangles(long number, List<Triangle> triangles) {
     private static final long HOUR_MILLIS = 3_600_000;
 
-    /** @param arrived the stamp of its last edge, or {@link Link#OLD} if that was no live call, as in a backfill */
+    private static final String OPENING = "A number on the watch-list closed ";
+
+    /** Which links a scan has not seen as they are: those that arrived after a stamp, and those with lowered dates. */
+    record News(long after, long stamp, Set<Link.Ends> lowered) {
+        static final News ALL = new News(Long.MIN_VALUE, 0, Set.of());
+
+        /** When the triangle became what it is, or {@link Link#OLD} if that was by no live call, as in a backfill. */
+        long arrivalOf(List<Link> sides) {
+            if (sides.stream().map(Link::ends).anyMatch(lowered::contains)) {
+                return stamp;
+            }
+            Link last =
+                    Collections.max(sides, Comparator.comparingLong(Link::stamp).thenComparingInt(Link::date));
+            return Dates.isLive(last.date()) ? last.stamp() : Link.OLD;
+        }
+    }
+
     record Triangle(long one, long other, Link closing, long arrived) {}
 
-    /** The fullest hour that has an edge which arrived after the stamp. The number and its contacts must have been read.
-     * A triangle with two unread corners is missed. */
-    static WatchedTriangles of(long number, Neighbourhood neighbourhood, long after) {
-        List<Long> contacts = neighbourhood.rowOf(number);
+    /**
+     * The fullest hour that has news, and then the same of the triangles that are left, since one file may bring several.
+     * The number and its contacts must have been read. A triangle with two unread corners is missed.
+     */
+    static Stream<WatchedTriangles> byHour(long number, Neighbourhood neighbourhood, News news) {
+        List<Triangle> left = trianglesOf(number, neighbourhood, news);
+        Stream.Builder<WatchedTriangles> hours = Stream.builder();
+        for (List<Triangle> hour = fullest(left, news); !hour.isEmpty(); hour = fullest(left, news)) {
+            hours.add(new WatchedTriangles(number, List.copyOf(hour)));
+            hour.clear();
+        }
+        return hours.build();
+    }
+
+    /** Whether an alert with this reason is about a threshold. */
+    static boolean gave(String reason) {
+        return reason.startsWith(OPENING);
+    }
+
+    /** The latest first. */
+    private static List<Triangle> trianglesOf(long number, Neighbourhood neighbourhood, News news) {
         List<Triangle> triangles = new ArrayList<>();
-        for (long one : contacts) {
+        for (long one : neighbourhood.rowOf(number)) {
             for (long other : neighbourhood.rowOf(one)) {
                 if (neighbourhood.find(number, other).isPresent()
                         && (one < other || !neighbourhood.read().contains(other))) {
                     List<Link> sides = neighbourhood.linksAmong(List.of(number, one, other));
                     Link closing = Collections.max(sides, Comparator.comparingInt(Link::date));
                     if (Dates.isLive(closing.date())) {
-                        Link last = Collections.max(
-                                sides, Comparator.comparingLong(Link::stamp).thenComparingInt(Link::date));
-                        triangles.add(
-                                new Triangle(one, other, closing, Dates.isLive(last.date()) ? last.stamp() : Link.OLD));
+                        triangles.add(new Triangle(one, other, closing, news.arrivalOf(sides)));
                     }
                 }
             }
         }
         triangles.sort(Comparator.comparingInt(triangle -> -triangle.closing.date()));
+        return triangles;
+    }
+
+    /** A view of the list. */
+    private static List<Triangle> fullest(List<Triangle> triangles, News news) {
         List<Triangle> fullest = List.of();
         int fresh = 0;
         for (int first = 0, end = 0; first < triangles.size(); first++) {
             long from = triangles.get(first).closing.minute() - HOUR_MILLIS;
             for (; end < triangles.size() && triangles.get(end).closing.minute() >= from; end++) {
-                fresh += triangles.get(end).arrived > after ? 1 : 0;
+                fresh += triangles.get(end).arrived > news.after ? 1 : 0;
             }
             fullest = fresh > 0 && end - first > fullest.size() ? triangles.subList(first, end) : fullest;
-            fresh -= triangles.get(first).arrived > after ? 1 : 0;
+            fresh -= triangles.get(first).arrived > news.after ? 1 : 0;
         }
-        return new WatchedTriangles(number, fullest);
+        return fullest;
     }
 
     long countOutside(List<Ring> rings) {
@@ -63,7 +100,7 @@ record WatchedTriangles(long number, List<Triangle> triangles) {
                 .count();
     }
 
-    /** The number and the corners of its latest triangles, as many as an alert holds. The reason names no number. */
+    /** The number and the corners of its latest triangles, as many as an alert holds. The others are its ties. */
     Ring ring(Neighbourhood neighbourhood, double score) {
         NavigableSet<Long> members = new TreeSet<>(List.of(number));
         triangles.stream()
@@ -73,11 +110,20 @@ record WatchedTriangles(long number, List<Triangle> triangles) {
         return new Ring(
                 List.copyOf(members),
                 neighbourhood.linksAmong(members),
-                List.of(),
+                triangles.stream()
+                        .flatMap(triangle -> Stream.of(triangle.one, triangle.other))
+                        .filter(corner -> !members.contains(corner))
+                        .distinct()
+                        .flatMap(corner -> neighbourhood.find(number, corner).stream())
+                        .toList(),
                 formed,
                 score,
                 triangles.size(),
-                "A number on the watch-list closed " + triangles.size() + " triangles within "
-                        + Group.span(triangles.getLast().closing, triangles.getFirst().closing) + ".");
+                reason());
+    }
+
+    String reason() {
+        return OPENING + triangles.size() + " triangles within "
+                + Group.span(triangles.getLast().closing, triangles.getFirst().closing) + ".";
     }
 }

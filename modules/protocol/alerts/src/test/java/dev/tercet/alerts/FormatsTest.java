@@ -3,11 +3,13 @@ package dev.tercet.alerts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Wire;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** If one of these fails, a format has changed, and this release cannot read what the last one stored or sends. */
@@ -47,6 +49,27 @@ class FormatsTest {
     }
 
     @Test
+    void aVerdictWhoseAlertHasGotEarlierDates() {
+        List<Link> judged = List.of(new Link(2, 3, 4, 20), new Link(2, 5, 4, 20));
+        List<Link> now = List.of(new Link(2, 3, 4, 10), judged.getLast(), new Link(3, 5, 6, 30));
+        Verdict plain = new Verdict(Alerts.State.FRAUD, "n", 9, List.of(2L), 2, List.of());
+        Verdict verdict = plain.keeping(judged, now);
+
+        assertJson(plain, "{'state':'fraud','author':'n','stamp':9,'members':[2],'links':2}");
+        assertJson(
+                verdict, "{'state':'fraud','author':'n','stamp':9,'members':[2],'links':2,'as_judged':[[2,3,4,20]]}");
+        Alerts.Details backup = new Alerts.Details(
+                0,
+                SUMMARY.shown(Set.of()),
+                Link.shown(now, Dates.UNFADED),
+                List.of(),
+                List.of(),
+                List.of(verdict.shown(now, Dates.UNFADED)));
+        assertThat(StoredAlert.of(backup).links()).isEqualTo(now);
+        assertThat(StoredAlert.of(backup).verdicts()).containsExactly(verdict);
+    }
+
+    @Test
     void theLists() {
         assertBytes(
                 new Lists(List.of(new Alerts.Listed(1, "n", 2, "t")), List.of(), List.of(new Erasure(3, 4))),
@@ -67,8 +90,9 @@ class FormatsTest {
                 new Manifest(1, 2, 0, 3, List.of(NAME)),
                 "{'format':1,'last_id':2,'erased_through':3,'pages':['1-5-4bf5122f344554c5']}");
         assertJson(new Ages.Seen(3, List.of(new Ages.Gap(2, 1))), "{'through':3,'gaps':[{'through':2,'millis':1}]}");
-        assertJson(new Scanner.Position(4, null), "{'scanned_through':4}");
-        assertJson(new Scanner.Position(4, "n"), "{'scanned_through':4,'stand_in':'n'}");
+        assertJson(new Scanner.Position(4, null, null), "{'scanned_through':4}");
+        assertJson(new Scanner.Position(4, "n", null), "{'scanned_through':4,'stand_in':'n'}");
+        assertJson(new Scanner.Position(4, null, 3L), "{'scanned_through':4,'unsearched_from':3}");
 
         assertJson(
                 new Deliveries.Position(new Alerts.Webhook("u", "c"), 5),

@@ -3,7 +3,6 @@ package dev.tercet.closing;
 import dev.tercet.graph.Agenda;
 import dev.tercet.graph.Calendar;
 import dev.tercet.graph.Changes;
-import dev.tercet.graph.Clue;
 import dev.tercet.graph.Forgetting;
 import dev.tercet.graph.HalfEpoch;
 import dev.tercet.graph.Message;
@@ -156,11 +155,6 @@ final class EpochCloser implements Forgetting.Team {
         clues.add(step.pass.clues(), step.pass.looksTaken());
         passMillis += scheduler.monotonicMillis() - beganMillis;
         return step.outcome;
-    }
-
-    @Override
-    public void report(List<Clue> found) {
-        clues.add(found, 0);
     }
 
     /** Takes the epoch's last round. */

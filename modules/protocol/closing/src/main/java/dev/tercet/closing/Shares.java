@@ -72,6 +72,11 @@ final class Shares implements Arrivals {
     }
 
     @Override
+    public boolean marksLowerings() {
+        return format >= Dates.LOWERINGS_FORMAT;
+    }
+
+    @Override
     public Edges records(int pass) {
         Edges records = new Edges((int) (count / passes) + 1);
         forEach(pass, (smaller, larger, _) -> records.add(smaller, larger));

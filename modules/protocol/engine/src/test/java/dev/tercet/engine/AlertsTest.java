@@ -11,7 +11,6 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -29,6 +28,7 @@ import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +53,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class AlertsTest {
     private static final long SCANNED_MILLIS = 15_000;
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final long DAY_MILLIS = 24 * HOUR_MILLIS;
     private static final Alerts.Filter ALL = new Alerts.Filter(0, Set.of(), null);
     private static final Tuning CRAMPED = Tuning.from(new Draw() {
         @Override
@@ -198,7 +200,8 @@ class AlertsTest {
         assertThat(ask("c-1", alerts -> alerts.get(1)).notes())
                 .map(note -> note.author() + "|" + note.text())
                 .containsExactly(
-                        "kari|On alert #2, a part of this ring: before", "kari|On alert #2, a part of this ring: after");
+                        "kari|On alert #2, a part of this ring: before",
+                        "kari|On alert #2, a part of this ring: after");
         assertThat(ask("c-1", alerts -> alerts.get(2)).notes())
                 .map(Alerts.Note::text)
                 .containsExactly("before", "after");
@@ -658,7 +661,7 @@ class AlertsTest {
         for (int from = 0; from < ring.size(); from += callsInABatch) {
             Edges calls = new Edges(0);
             IntStream.range(from, from + callsInABatch).forEach(i -> calls.add(ring.first(i), ring.second(i)));
-            world.await(send(new Ingest.Batch(null, 0, calls).withCalledAt(first)));
+            saveAt(first, calls);
             world.runFor(1_000);
         }
         world.runFor(2 * SCANNED_MILLIS);
@@ -678,21 +681,79 @@ class AlertsTest {
         assertThat(list("b-2")).isEmpty();
     }
 
-    @Test
-    @KnownBug(page = "first-calls-that-come-last-raise-nothing", failsWith = "the alert of the first calls")
-    void theyAlsoCountTowardsAWatchedNumbersThreshold() {
-        Edges closing = watchWithAShortHistory(1_000_009_000);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theyAlsoCountTowardsAWatchedNumbersThreshold(boolean allNodesStop) {
+        Edges closing = watchWithOldContacts(ring(0, 20));
         long first = saveHoursApart(closing);
 
-        world.await(send(new Ingest.Batch(null, 0, closing).withCalledAt(first)));
-        world.runFor(2 * SCANNED_MILLIS);
+        saveAt(first, closing);
+        if (allNodesStop) {
+            world.runFor(2_500);
+            world.machines().forEach(Machine::kill);
+            world.machines().forEach(this::launch);
+        }
+        world.runFor(3 * SCANNED_MILLIS);
 
-        assertThat(list("b-2")).as("the alert of the first calls").hasSize(1);
+        assertThat(list("b-2")).map(Alerts.Alert::reason).containsExactly(closedWithin(10, "1 min"));
     }
 
     @Test
-    @KnownBug(page = "first-calls-that-come-last-raise-nothing", failsWith = "the alert of the first calls")
-    void andTowardsARingThatTookAllDay() {
+    void alsoWhenTheEdgesThatSeemedToCloseItsTrianglesAreDaysOld() {
+        start(20);
+        long watched = 1_000_009_000;
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, watched, "", "nils"));
+        Edges couples = couples(ring(0, 20));
+        long first = saveHoursApart(couples);
+        saveAt(first - HOUR_MILLIS, star(watched, ring(0, 20)));
+        world.runFor(SCANNED_MILLIS);
+        assertThat(list("b-2")).map(Alerts.Alert::reason).noneMatch(reason -> reason.contains("closed 10"));
+
+        saveAt(first - 96 * HOUR_MILLIS, couples);
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("b-2"))
+                .map(Alerts.Alert::reason)
+                .anyMatch(reason -> reason.startsWith(closedWithin(10, "1 min")));
+    }
+
+    @Test
+    void eachHourInWhichTheyPassAThresholdHasItsAlert() {
+        Edges morning = couples(ring(0, 20));
+        Edges night = couples(ring(1, 20));
+        long first = saveHoursApart(watchWithOldContacts(
+                Stream.concat(ring(0, 20).stream(), ring(1, 20).stream()).toList()));
+
+        List.of(
+                        send(new Ingest.Batch(null, 0, morning).withCalledAt(first)),
+                        send(new Ingest.Batch(null, 0, night).withCalledAt(first - 3 * HOUR_MILLIS)))
+                .forEach(world::await);
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(list("b-2")).map(alert -> alert.members().size()).containsExactly(21, 21);
+    }
+
+    /** An alert holds 49 such triangles, and the latest of 150 are others afterwards. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 150})
+    void aThresholdThatLaterCallsHavePassedIsNotRaisedAgain(int triangles) {
+        List<Long> contacts = ring(10, 2 * triangles);
+        long now = save(watchWithOldContacts(contacts));
+        world.runFor(SCANNED_MILLIS);
+
+        List.of(
+                        send(new Ingest.Batch(null, 0, couples(contacts.subList(0, triangles)))
+                                .withCalledAt(now - 3 * HOUR_MILLIS - 120_000)),
+                        send(new Ingest.Batch(null, 0, couples(contacts.subList(triangles, 2 * triangles)))
+                                .withCalledAt(now - 3 * HOUR_MILLIS)))
+                .forEach(world::await);
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(list("b-2")).singleElement().matches(alert -> alert.reason().contains("Earlier calls came"));
+    }
+
+    @Test
+    void theyCountTowardsARingThatTookAllDay() {
         start(20);
         long now = save(Edges.wrap(1, 2));
         List<Long> members = ring(0, 7);
@@ -703,21 +764,150 @@ class AlertsTest {
         // Each member's links are over two hours apart.
         for (int one = 0; one < members.size(); one++) {
             for (int other = one + 1; other < members.size(); other++) {
-                Ingest.Batch call = new Ingest.Batch(null, 0, Edges.wrap(members.get(one), members.get(other)));
-                world.await(send(call.withCalledAt(now - other * 7_500_000L - one * 60_000L)));
+                saveAt(now - other * 7_500_000L - one * 60_000L, Edges.wrap(members.get(one), members.get(other)));
             }
         }
         world.runFor(2 * SCANNED_MILLIS);
 
-        assertThat(list("b-2")).as("the alert of the first calls").hasSize(1);
+        assertThat(list("b-2")).hasSize(1);
+    }
+
+    /** With tiny sizes, a part searches eight lowered edges in each scan. */
+    @Test
+    void whatIsStillToBeSearchedOutlivesTheScanningNode() {
+        tuning = CRAMPED;
+        start(20);
+        long now = save(Edges.wrap(1, 2));
+        Edges calls =
+                couples(LongStream.range(1_000_000_000, 1_000_000_200).boxed().toList());
+        List<Long> members =
+                LongStream.range(1_000_005_000, 1_000_005_006).boxed().toList();
+        calls.addAll(clique(members));
+        world.await(send(new Ingest.Batch(null, 0, calls).withCalledAt(now).asBackfill()));
+        world.runFor(SCANNED_MILLIS);
+
+        saveAt(now - HOUR_MILLIS, calls);
+        world.runFor(SCANNED_MILLIS);
+        assertThat(list("b-2")).isEmpty();
+        world.machine("a-1").kill();
+        world.runFor(120_000);
+
+        assertThat(list("b-2")).map(Alerts.Alert::members).containsExactly(members);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOpenAlertFollowsLoweredDates(boolean scannerDies) {
+        start(20);
+        long now = save(clique(ring(0, 6)));
+        world.runFor(SCANNED_MILLIS);
+        List<Alerts.Edge> before = ask("c-1", alerts -> alerts.get(1)).edges();
+
+        long day = (now / DAY_MILLIS - 4) * DAY_MILLIS;
+        world.await(send(new Ingest.Batch(null, 0, couples(ring(0, 6)))
+                .withCalledAt(day + HOUR_MILLIS)
+                .asBackfill()));
+        if (scannerDies) {
+            world.machine("a-1").kill();
+        }
+        world.runFor(3 * SCANNED_MILLIS);
+
+        Alerts.Details after = ask("c-1", alerts -> alerts.get(1));
+        assertThat(after.edges()).filteredOn(edge -> edge.firstSeen() == day).hasSize(3);
+        assertThat(after.edges()).filteredOn(before::contains).hasSize(12);
+        assertThat(after.edges()).allMatch(edge -> edge.stamp() == now);
+        assertThat(list("b-2"))
+                .map(Alerts.Alert::reason)
+                .containsExactly(
+                        "6 numbers made 12 of their 15 possible links, whose first calls were made within 1 min."
+                                + " Earlier calls came after the alert was raised. Its oldest link began on "
+                                + LocalDate.ofEpochDay(day / DAY_MILLIS) + ".");
+    }
+
+    /** With tiny sizes, a scan lists twelve lowered dates. */
+    @Test
+    void soDoesOneAmongMoreLoweredDatesThanAScanLists() {
+        tuning = CRAMPED;
+        start(20);
+        Edges calls =
+                couples(LongStream.range(1_000_000_000, 1_000_000_200).boxed().toList());
+        calls.addAll(clique(ring(50, 6)));
+        long now = save(calls);
+        world.runFor(SCANNED_MILLIS);
+
+        saveAt(now - 100 * DAY_MILLIS, calls);
+        world.runFor(SCANNED_MILLIS);
+
+        Alerts.Details after = ask("c-1", alerts -> alerts.get(1));
+        assertThat(after.edges()).hasSize(15).allMatch(edge -> edge.firstSeen() == null);
+        assertThat(after.alert().reason())
+                .endsWith("is too old to have a date.")
+                .doesNotContain("within");
+    }
+
+    @Test
+    void edgesThatHaveExpiredKeepTheirDatesInAnAlert() {
+        topology = Topologies.of(3, 2, Settings.DEFAULT.withForgetting(60, 800));
+        start(20);
+        raise(0);
+        Alerts.Details before = ask("c-1", alerts -> alerts.get(1));
+        world.runFor(120_000);
+
+        world.machine("a-1").kill();
+        world.runFor(3 * SCANNED_MILLIS);
+
+        assertThat(ask("c-1", alerts -> alerts.get(1)).edges()).isEqualTo(before.edges());
+    }
+
+    @Test
+    void aVerdictKeepsTheDatesThatItRestedOnThoughItsAlertFollowsOnceItIsReopened() {
+        start(20);
+        raise(0);
+        Alerts.Details judged =
+                ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.FRAUD, null, null, null), "nils"));
+        long earlier = judged.edges().getFirst().firstSeen() - HOUR_MILLIS;
+        saveAt(earlier, couples(ring(0, 8)));
+        world.runFor(SCANNED_MILLIS);
+        assertThat(ask("c-1", alerts -> alerts.get(1)).edges()).isEqualTo(judged.edges());
+        assertThat(list("a-1")).containsExactly(judged.alert());
+
+        save(clique(ring(0, 9)));
+        world.runFor(SCANNED_MILLIS);
+
+        Alerts.Details reopened = ask("c-1", alerts -> alerts.get(1));
+        assertThat(reopened.edges())
+                .filteredOn(edge -> edge.firstSeen() == earlier)
+                .hasSize(4);
+        assertThat(reopened.verdicts()).map(Alerts.Verdict::edges).containsExactly(judged.edges());
+    }
+
+    /** Returns calls that close one triangle of the watched number for each two contacts. */
+    private Edges watchWithOldContacts(List<Long> contacts) {
+        long watched = 1_000_009_000;
+        start(3);
+        saveAt(world.nowMillis() - 30 * DAY_MILLIS, star(watched, contacts));
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, watched, "", "nils"));
+        return couples(contacts);
+    }
+
+    private static String closedWithin(int triangles, String span) {
+        return "A number on the watch-list closed " + triangles + " triangles within " + span + ".";
+    }
+
+    /** The first number calls the second, the third calls the fourth, and so on. */
+    private static Edges couples(List<Long> numbers) {
+        return Edges.wrap(numbers.stream().mapToLong(number -> number).toArray());
+    }
+
+    private void saveAt(long calledAt, Edges calls) {
+        world.await(send(new Ingest.Batch(null, 0, calls).withCalledAt(calledAt)));
     }
 
     /** Returns a time before all these calls. */
     private long saveHoursApart(Edges calls) {
         long first = save(Edges.wrap(1, 2)) - 43_200_000;
         for (int i = 0; i < calls.size(); i++) {
-            Ingest.Batch later = new Ingest.Batch(null, 0, Edges.wrap(calls.first(i), calls.second(i)));
-            world.await(send(later.withCalledAt(first + (i + 1) * 1_100_000L)));
+            saveAt(first + (i + 1) * 1_100_000L, Edges.wrap(calls.first(i), calls.second(i)));
         }
         world.runFor(2 * SCANNED_MILLIS);
         assertThat(list("b-2")).isEmpty();

@@ -76,6 +76,14 @@ public final class GraphClient {
                 nearest.graphs(ask.upTo().part(), ask.upTo().epoch()), GraphCalls.CHANGES, _ -> ask, withPart);
     }
 
+    public Lowerings.Listed lowered(Lowerings.Stretch ask) {
+        return hedge.call(nearest.graphs(ask.part(), ask.through()), Lowerings.LIST, _ -> ask, withPart);
+    }
+
+    public Lowerings.Found searchLowered(Lowerings.Search ask) {
+        return hedge.call(nearest.graphs(ask.stretch().part(), ask.epoch()), Lowerings.SEARCH, _ -> ask, withDuty);
+    }
+
     RowQuestion.Reply rows(Part part, RowQuestion question) {
         var ask = new RowQuestion.Ask(part, question);
         return hedge.call(nearest.graphs(part, question.epoch()), RowQuestion.RPC, _ -> ask, withPart);

@@ -55,6 +55,9 @@ public final class GraphReads {
         network.serve(GraphCalls.PACKED_EDGES, ask -> edges(ask, list -> PackedEdgeList.of(ask, list)));
         network.serve(GraphCalls.CONTACTS, this::contacts);
         network.serve(GraphCalls.DATES, this::dates);
+        network.serve(
+                Lowerings.LIST, ask -> reader(ask.part()).lowered(ask, false).listed());
+        network.serve(Lowerings.SEARCH, this::searchLowered);
     }
 
     private GraphCalls.Triangles triangles(GraphCalls.ListTriangles ask) {
@@ -136,6 +139,13 @@ public final class GraphReads {
     private GraphCalls.EdgeDates dates(GraphCalls.DateEdges ask) {
         return new GraphCalls.EdgeDates(
                 new DutyRows(platform, begin(), client, ask.duty(), ask.epoch(), ask.epoch()).dates(ask.ends()));
+    }
+
+    private Lowerings.Found searchLowered(Lowerings.Search ask) {
+        Part part = ask.stretch().part();
+        Read read = begin();
+        DutyRows rows = new DutyRows(platform, read, client, part.duty(), ask.epoch(), ask.epoch());
+        return new LoweredSearch(platform, read, rows, ask).run(reader(part).lowered(ask.stretch(), true));
     }
 
     private Read begin() {

@@ -141,6 +141,10 @@ final class PartReader {
         return readChanges(ask.since(), ask.upTo(), log -> log.inWholeEpochs(ask.since(), ask.withValues()));
     }
 
+    LoweredEdges lowered(Lowerings.Stretch ask, boolean onlyLive) {
+        return admit(ask.through(), (store, read) -> LoweredEdges.read(platform, store, read, ask, onlyLive));
+    }
+
     private <T> T readChanges(long since, GraphCalls.ScanEdges upTo, Function<ChangeReads, T> work) {
         requireSameCounters(since, upTo.epoch());
         return admit(upTo.epoch(), (store, read) -> work.apply(new ChangeReads(platform, state, store, read, upTo)));

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -46,6 +47,15 @@ final class ChangeCodec {
             }
         });
         return changes;
+    }
+
+    /** Visits only the changes that lower dates. Most epochs have none, and then nothing is decoded. */
+    static void forEachLowering(byte[] payload, Consumer<Changes> visitor) {
+        Sections.forEach(payload, Sections.ALL, (_, bytes, offset, length) -> {
+            if (Changes.lowersDates(bytes, offset)) {
+                visitor.accept(Changes.decode(Arrays.copyOfRange(bytes, offset, offset + length)));
+            }
+        });
     }
 
     /**

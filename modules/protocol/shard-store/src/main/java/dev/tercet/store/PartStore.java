@@ -27,6 +27,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -309,6 +310,22 @@ public final class PartStore implements AutoCloseable {
      */
     public void scan(long after, long through, IntPredicate shards, Read read, Consumer<Changes> visitor) {
         List<Integer> wanted = shape.shards().stream().filter(shards::test).toList();
+        scanLog(after, through, read, payload -> {
+            ChangeCodec.decode(payload, wanted, node.tuning.looseEntries).forEach(visitor);
+            return (long) payload.length * wanted.size() / shape.shards().size();
+        });
+    }
+
+    /** Like {@link #scan}, for the changes of all shards that lower dates. */
+    public void scanLowerings(long after, long through, Read read, Consumer<Changes> visitor) {
+        scanLog(after, through, read, payload -> {
+            ChangeCodec.forEachLowering(payload, visitor);
+            return payload.length;
+        });
+    }
+
+    /** @param reader returns how many of an epoch's bytes it has gone through */
+    private void scanLog(long after, long through, Read read, ToLongFunction<byte[]> reader) {
         forVisitor(() -> {
             if (through > logged()) {
                 throw new TercetException(ErrorCode.NOT_READY, folder + " has not reached epoch " + through);
@@ -318,13 +335,7 @@ public final class PartStore implements AutoCloseable {
                             after,
                             through,
                             items -> read.run(items.stream()
-                                    .<Read.Job>map(item -> _ -> {
-                                        ChangeCodec.decode(item.payload(), wanted, node.tuning.looseEntries)
-                                                .forEach(visitor);
-                                        return (long) item.payload().length
-                                                * wanted.size()
-                                                / shape.shards().size();
-                                    })
+                                    .<Read.Job>map(item -> _ -> reader.applyAsLong(item.payload()))
                                     .toList()));
             return true;
         });

@@ -12,11 +12,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -174,8 +176,17 @@ final class AlertsCommand implements Callable<Void> {
                         edge.firstSeen() == null ? "unknown" : Instant.ofEpochMilli(edge.firstSeen()),
                         edge.stamp() == 0 ? "earlier" : Instant.ofEpochMilli(edge.stamp()),
                         Words.numbers(edge.members())));
-        return headline(alert) + "\nThat was recorded as the ring formed, from " + Instant.ofEpochMilli(alert.formed())
-                + " on.\nState: " + alert.state().id() + ". Owner: "
+        LongSummaryStatistics calls = details.edges().stream()
+                .flatMap(edge -> Stream.ofNullable(edge.firstSeen()))
+                .mapToLong(stamp -> stamp)
+                .summaryStatistics();
+        String made = calls.getCount() == 0
+                ? ""
+                : "The first calls were made from " + Instant.ofEpochMilli(calls.getMin()) + " to "
+                        + Instant.ofEpochMilli(calls.getMax()) + ". ";
+        return headline(alert) + "\n" + made + "The ring's records had arrived by "
+                + Instant.ofEpochMilli(alert.formed())
+                + ".\nState: " + alert.state().id() + ". Owner: "
                 + Words.printable(Objects.requireNonNullElse(alert.owner(), "nobody")) + ".\n\n" + edges
                 + details.verdicts().stream()
                         .map(verdict -> "\nEarlier, " + verdict.author() + " marked "

@@ -64,6 +64,18 @@ public final class AlertTuning extends DerivedSection {
     /** Unused ones are saved up to this many, which is half a million rows. That makes the scans late for a while. */
     public final int savedWatchedRounds = 128;
 
+    /** A scan lists this many lowered dates. If there are more, it checks all open alerts in turn. */
+    public final int listedLowerings = shrink(200_000, 12);
+
+    /** It has each part search the triangles of at most this many, which is more than fit in its time. */
+    public final int searchedLowerings = shrink(50_000, 8);
+
+    /** It checks the dates in this many open alerts, and so in 6,000 within a minute. */
+    public final int followedAlerts = 500;
+
+    /** It takes no further alert once they have this many links, so that the next scan is not late. */
+    public final int followedLinks = 30_000;
+
     /** An alert that has been quiet for this long takes nothing more in. */
     public final long quietMillis = DAY_MILLIS;
 
