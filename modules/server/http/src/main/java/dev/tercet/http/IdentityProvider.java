@@ -3,12 +3,10 @@ package dev.tercet.http;
 import static dev.tercet.http.SignInClaims.refused;
 
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
@@ -37,7 +35,6 @@ import com.nimbusds.openid.connect.sdk.Prompt;
 import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
-import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -77,8 +74,7 @@ final class IdentityProvider {
             long expiresInMs,
             @Nullable String refreshToken) {}
 
-    /** @param ofFirst lets a token pass that has expired within the longest session */
-    private record Discovered(OIDCProviderMetadata metadata, IDTokenValidator ofLatest, IDTokenValidator ofFirst) {}
+    private record Discovered(OIDCProviderMetadata metadata, IdTokenCheck check) {}
 
     /** A sign-in's first ID token, and the token that follows it. A lone token is both. */
     private record Chain(String first, String latest) {
@@ -161,7 +157,7 @@ final class IdentityProvider {
     private Token validate(String bearer, @Nullable Nonce nonce) {
         try {
             Chain chain = Chain.of(bearer);
-            IDTokenClaimsSet latest = discover().ofLatest.validate(SignedJWT.parse(chain.latest), null);
+            IDTokenClaimsSet latest = discover().check.claimsOf(chain.latest, null, SignInClaims.CLOCK_SKEW);
             IDTokenClaimsSet known = nonce == null ? firsts.get(chain.first) : null;
             IDTokenClaimsSet first = known != null ? known : validateFirst(chain.first, nonce);
             Token token = new SignInClaims(settings).tokenOf(first, latest);
@@ -183,7 +179,8 @@ final class IdentityProvider {
     private IDTokenClaimsSet validateFirst(String first, @Nullable Nonce nonce)
             throws BadJOSEException, JOSEException, ParseException {
         try {
-            return discover().ofFirst.validate(SignedJWT.parse(first), nonce);
+            // It may have expired within the longest session.
+            return discover().check.claimsOf(first, nonce, SignInClaims.LONGEST_SESSION);
         } catch (RateLimitReachedException e) {
             throw refused("the provider has withdrawn the key of this sign-in, so sign in again");
         }
@@ -246,13 +243,7 @@ final class IdentityProvider {
                     .refreshAheadCache(false)
                     .outageTolerant(SignInClaims.LONGEST_LIFE.toMillis())
                     .build();
-            var publicKeys = new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, keys);
-            known = new Discovered(
-                    metadata,
-                    new IDTokenValidator(issuer, client, publicKeys, null),
-                    new IDTokenValidator(issuer, client, publicKeys, null));
-            known.ofLatest.setMaxClockSkew((int) SignInClaims.CLOCK_SKEW.toSeconds());
-            known.ofFirst.setMaxClockSkew((int) SignInClaims.LONGEST_SESSION.toSeconds());
+            known = new Discovered(metadata, new IdTokenCheck(issuer, client, keys));
             discovered = known;
             return known;
         } catch (IOException | GeneralException e) {

@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Decides what the provider's ID tokens, whose signatures are checked already, say about a person and their sign-in. */
 record SignInClaims(SignInSettings settings) {
@@ -86,13 +85,22 @@ record SignInClaims(SignInSettings settings) {
                 began);
     }
 
+    /** A provider may add audiences to our own tokens, as Zitadel adds its project. It then names us as their holder. */
     private void requireOurs(IDTokenClaimsSet claims) {
-        boolean isOursAlone = Stream.concat(
-                        claims.getAudience().stream().map(Audience::getValue),
-                        HOLDER_CLAIMS.stream().map(claims::getClaim).filter(Objects::nonNull))
-                .allMatch(settings.clientId()::equals);
-        if (!isOursAlone) {
-            throw refused("the token is also meant for another application than " + settings.clientId());
+        String client = settings.clientId();
+        Optional<String> stranger = claims.getAudience().stream()
+                .map(Audience::getValue)
+                .filter(audience ->
+                        !audience.equals(client) && !settings.otherAudiences().contains(audience))
+                .findFirst();
+        if (!HOLDER_CLAIMS.stream()
+                .map(claims::getClaim)
+                .filter(Objects::nonNull)
+                .allMatch(client::equals)) {
+            throw refused("the token was given to another application than " + client);
+        } else if (stranger.isPresent() && claims.getClaim("azp") == null) {
+            throw refused("the token is also meant for another application, " + stranger.get()
+                    + ", and has no claim azp that says to which it was given");
         } else if ("Bearer".equalsIgnoreCase(claims.getStringClaim("typ"))
                 || "access".equals(claims.getStringClaim("token_use"))) {
             throw refused("the token is an access token, and only an ID token signs a person in");
@@ -125,6 +133,14 @@ record SignInClaims(SignInSettings settings) {
 
     private Role roleOf(String name, IDTokenClaimsSet claims) {
         Object claim = claims.getClaim(settings.groupsClaim());
+        if (claim == null
+                && claims.getClaim("_claim_names") instanceof Map<?, ?> elsewhere
+                && elsewhere.containsKey(settings.groupsClaim())) {
+            throw new TercetException(
+                    ErrorCode.FORBIDDEN,
+                    "the ID token only points to the groups of " + name + " with _claim_names, as a provider does when"
+                            + " they are too many. Let it put in just the groups that are assigned to this application");
+        }
         List<?> groups = claim instanceof List<?> several ? several : Collections.singletonList(claim);
         return settings.roles().entrySet().stream()
                 .filter(group -> groups.contains(group.getKey()))

@@ -13,12 +13,14 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The file {@code sign-in.json} in a secrets folder, which docs/security.md explains.
  *
  * @param roles by the provider's name for a group
+ * @param otherAudiences those that the provider adds to this application's tokens, if it does not name their holder
  */
 record SignInSettings(
         String issuer,
@@ -27,7 +29,8 @@ record SignInSettings(
         Map<String, Role> roles,
         String scope,
         String nameClaim,
-        String groupsClaim) {
+        String groupsClaim,
+        Set<String> otherAudiences) {
     static final String FILE = "sign-in.json";
 
     SignInSettings {
@@ -41,6 +44,7 @@ record SignInSettings(
         scope = Objects.requireNonNullElse(scope, "openid profile");
         nameClaim = Objects.requireNonNullElse(nameClaim, "preferred_username");
         groupsClaim = Objects.requireNonNullElse(groupsClaim, "groups");
+        otherAudiences = Objects.requireNonNullElse(otherAudiences, Set.of());
     }
 
     static Optional<SignInSettings> read(Path secrets) throws IOException {

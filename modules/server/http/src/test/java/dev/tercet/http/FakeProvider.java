@@ -9,12 +9,20 @@ import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.sun.net.httpserver.HttpServer;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.Signature;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +35,16 @@ final class FakeProvider implements AutoCloseable {
     volatile Map<String, Object> nextClaims = Map.of();
 
     private volatile ECKey key = newKey();
+    private final KeyPair edwards = newEdwardsKey();
     private final HttpServer server;
 
     FakeProvider() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         issuer = "http://127.0.0.1:" + server.getAddress().getPort();
-        serve("/keys", () -> new JWKSet(key).toJSONObject());
+        byte[] encoded = edwards.getPublic().getEncoded();
+        Base64URL point = Base64URL.encode(Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length));
+        OctetKeyPair published = new OctetKeyPair.Builder(Curve.Ed25519, point).build();
+        serve("/keys", () -> new JWKSet(List.of(key, published)).toJSONObject());
         serve(
                 "/token",
                 () -> Map.of(
@@ -76,15 +88,35 @@ final class FakeProvider implements AutoCloseable {
         return System.currentTimeMillis() / 1_000 + clockAheadS;
     }
 
-    String sign(Map<String, Object> claims) {
+    private static KeyPair newEdwardsKey() {
+        try {
+            return KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private Payload payload(Map<String, Object> claims) {
         Map<String, Object> all = new HashMap<>(Map.of("iss", issuer, "iat", clockS(), "exp", clockS() + 300));
         all.putAll(claims);
+        return new Payload(all);
+    }
+
+    String signWithEdDsa(JWSHeader header, Map<String, Object> claims) throws GeneralSecurityException {
+        byte[] signed = new JWSObject(header, payload(claims)).getSigningInput();
+        Signature signature = Signature.getInstance("Ed25519");
+        signature.initSign(edwards.getPrivate());
+        signature.update(signed);
+        return new String(signed, StandardCharsets.US_ASCII) + "." + Base64URL.encode(signature.sign());
+    }
+
+    String sign(Map<String, Object> claims) {
         try {
             JWSObject token = new JWSObject(
                     new JWSHeader.Builder(JWSAlgorithm.ES256)
                             .keyID(key.getKeyID())
                             .build(),
-                    new Payload(all));
+                    payload(claims));
             token.sign(new ECDSASigner(key));
             return token.serialize();
         } catch (JOSEException e) {

@@ -2,13 +2,18 @@ package dev.tercet.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
 import dev.tercet.api.Token;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +42,15 @@ class SignOnTest extends Served {
     }
 
     @Test
-    void onlyAnIdTokenForThisApplicationAloneIsAccepted() throws IOException {
+    void onlyAnIdTokenThatWasGivenToThisApplicationIsAccepted() throws IOException {
         assertThat(statusWith(provider.sign(nils(Map.of("azp", "tercet", "typ", "ID")))))
                 .isEqualTo(200);
         for (Map<String, ?> foreign : List.<Map<String, ?>>of(
                 Map.of("aud", List.of("tercet", "account")),
-                Map.of("aud", List.of("tercet", "account"), "azp", "tercet"),
+                Map.of("aud", List.of("tercet", "wiki", "project"), "azp", "wiki"),
+                Map.of("aud", List.of("tercet", "project"), "client_id", "tercet"),
+                Map.of("aud", List.of("tercet", "account"), "azp", "tercet", "typ", "Bearer"),
+                Map.of("aud", List.of("wiki"), "azp", "tercet"),
                 Map.of("azp", "wiki"),
                 Map.of("client_id", "wiki"),
                 Map.of("appid", "wiki"),
@@ -52,6 +60,59 @@ class SignOnTest extends Served {
             assertThat(statusWith(provider.sign(nils(foreign))))
                     .as("%s", foreign)
                     .isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aProviderMayAddAudiencesToThisApplicationsTokens() throws Exception {
+        Map<String, ?> audiences = Map.of("aud", List.of("tercet", "project"));
+        assertThat(statusWith(provider.sign(nils(Map.of("aud", List.of("project", "tercet"), "azp", "tercet")))))
+                .isEqualTo(200);
+
+        Path settings = folder.resolve(SignInSettings.FILE);
+        Files.writeString(
+                settings,
+                Files.readString(settings).replace("\"roles\"", "\"other_audiences\": [\"project\"], \"roles\""));
+        restartWith(Limits.forHeap(0));
+        assertThat(statusWith(provider.sign(nils(audiences)))).isEqualTo(200);
+        for (Map<String, ?> foreign : List.<Map<String, ?>>of(
+                Map.of("aud", List.of("project")),
+                Map.of("aud", List.of("tercet", "project", "wiki")),
+                Map.of("aud", List.of("tercet", "project"), "azp", "project"))) {
+            assertThat(statusWith(provider.sign(nils(foreign))))
+                    .as("%s", foreign)
+                    .isEqualTo(401);
+        }
+    }
+
+    @Test
+    void aTokenThatOnlyPointsToItsGroupsIsRefusedWithThatCause() {
+        Map<String, Object> claims = new HashMap<>(nils(Map.of("_claim_names", Map.of("groups", "src1"))));
+        claims.remove("groups");
+        assertThatThrownBy(() -> Tokens.load(folder).verify(provider.sign(claims)))
+                .hasMessageContaining("_claim_names");
+    }
+
+    @Test
+    void aTokenMayBeSignedWithEdDsa() throws Exception {
+        for (JWSAlgorithm name : List.of(JWSAlgorithm.EdDSA, JWSAlgorithm.Ed25519)) {
+            assertThat(statusWith(provider.signWithEdDsa(new JWSHeader(name), nils(Map.of()))))
+                    .isEqualTo(200);
+        }
+        JWSHeader header = new JWSHeader(JWSAlgorithm.EdDSA);
+        String good = provider.signWithEdDsa(header, nils(Map.of()));
+        String other = provider.signWithEdDsa(header, nils(Map.of("sub", "other")));
+        for (String bad : List.of(
+                other.substring(0, other.lastIndexOf('.')) + good.substring(good.lastIndexOf('.')),
+                good.substring(0, good.length() - 8),
+                provider.signWithEdDsa(header, nils(Map.of("aud", "wiki"))),
+                provider.signWithEdDsa(header, nils(Map.of("exp", provider.clockS() - HOUR_S))),
+                provider.signWithEdDsa(
+                        new JWSHeader.Builder(header)
+                                .type(new JOSEObjectType("at+jwt"))
+                                .build(),
+                        nils(Map.of())))) {
+            assertThat(statusWith(bad)).isEqualTo(401);
         }
     }
 
