@@ -34,7 +34,7 @@ final class S3Location implements Location {
         }
         bucket = parts.group(1);
         prefix = parts.group(2).isEmpty() ? "" : parts.group(2) + "/";
-        S3Settings settings = new S3Settings();
+        S3Settings settings = new S3Settings(System.getenv());
         client = call("", () -> settings.client(builder));
         sendsMd5 = !settings.sendsChecksums();
     }

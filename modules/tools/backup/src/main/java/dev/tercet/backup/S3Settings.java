@@ -1,8 +1,21 @@
 package dev.tercet.backup;
 
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import javax.net.ssl.TrustManagerFactory;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -13,6 +26,7 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.profiles.ProfileProperty;
+import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.LegacyRetryStrategy;
 import software.amazon.awssdk.retries.StandardRetryStrategy;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
@@ -32,6 +46,13 @@ final class S3Settings {
     private static final Duration LONGEST_STALL = Duration.ofSeconds(60);
 
     private final ProfileFile profiles = ProfileFile.defaultProfileFile();
+
+    /** For the variables that AWS's other tools read, and its Java SDK does not. */
+    private final Map<String, String> environment;
+
+    S3Settings(Map<String, String> environment) {
+        this.environment = environment;
+    }
 
     /** Whether the user has asked for the SDK's own checksums. */
     boolean sendsChecksums() {
@@ -63,8 +84,39 @@ final class S3Settings {
                             ? request
                             : request.toBuilder().forcePathStyle(true).build()));
         }
-        return builder.httpClient(new WholeExchanges(UrlConnectionHttpClient.create(), LONGEST_STALL))
+        if (SdkSystemSetting.AWS_REGION.getStringValue().isEmpty()) {
+            variable("AWS_DEFAULT_REGION").map(Region::of).ifPresent(builder::region);
+        }
+        UrlConnectionHttpClient.Builder http = UrlConnectionHttpClient.builder();
+        variable("AWS_CA_BUNDLE")
+                .or(() -> inProfile("ca_bundle"))
+                .map(S3Settings::trusting)
+                .ifPresent(trust -> http.tlsTrustManagersProvider(trust::getTrustManagers));
+        return builder.httpClient(new WholeExchanges(http.build(), LONGEST_STALL))
                 .build();
+    }
+
+    /** As in those tools, the bundle takes the place of the usual authorities. */
+    private static TrustManagerFactory trusting(String bundle) {
+        try (InputStream pem = Files.newInputStream(Path.of(bundle))) {
+            KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+            authorities.load(null, null);
+            for (Certificate authority : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
+                authorities.setCertificateEntry(Integer.toString(authorities.size()), authority);
+            }
+            if (authorities.size() == 0) {
+                throw new CertificateException("it has no certificate");
+            }
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(authorities);
+            return trust;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "cannot use " + bundle + " as AWS_CA_BUNDLE: " + e);
+        }
+    }
+
+    private Optional<String> variable(String name) {
+        return Optional.ofNullable(environment.get(name)).filter(value -> !value.isBlank());
     }
 
     private Optional<String> setting(SdkSystemSetting variable, String property) {
