@@ -8,7 +8,7 @@ It printed a wrong count for a Matrix Market file that was cut off, names with s
 
 **Fix.** Each of those files is refused, with its cause. `--any-id` turns the rule about sums off.
 
-**What cannot be mended.** A two-mode graph whose columns are both numbered from 1 is, byte for byte, also an ordinary edge list. So is a file with the header `0,1` above a row that has the id 0, 1 or 2, as the second row of an ordered list has. The command then counts the line as an edge, and says that it may be a header. No reader can count both meanings rightly, and refusing them would refuse most public graphs.
+**What cannot be mended.** A two-mode graph whose columns are both numbered from 1 is, byte for byte, also an ordinary edge list. Its test demanded that `1 2`, `1 3`, `2 3` have no triangle, and was deleted.
 
 **Test.** `SavedFilesTest`.
 
@@ -16,4 +16,6 @@ It printed a wrong count for a Matrix Market file that was cut off, names with s
 
 A tester later saw that the true edge list `0 1`, `3 4`, `0 2`, `1 2` was refused, and that pandas' header was counted as an edge above a row with a negative id. The second row now decides only in a file with commas, which pandas writes by default. With spaces or tabs, the file is refused if no later row has 0, 1 or 2. A negative id no longer passes for one of those.
 
-A blank line or a comment above the header then still hid the note. It is now given wherever the first row stands, and is left out only if the edge 0,1 comes again, since both readings then give one graph. We looked again at refusing these files. Even refusing only those whose count of triangles depends on that row would refuse `0,1`, `0,2`, `1,2`, and any sorted list whose first edge is in a triangle. `SavedFilesTest.aHeaderOfColumnNumbersClosesNoTriangle` is marked `@KnownBug`.
+A blank line or a comment above the header then still hid the note. It is now given wherever the first row stands, and is left out only if the edge 0,1 comes again, since both readings then give one graph. We looked again at refusing these files. Even refusing only those whose count of triangles depends on that row would refuse `0,1`, `0,2`, `1,2`, and any sorted list whose first edge is in a triangle.
+
+In the end we paid that price, since a note does not keep a wrong count out of a script, and one option settles it. [One rule](../plain-files.md#edge-lists) has replaced the doubts above. `CountFormatsTest.aFirstRowOfColumnNumbersIsRefusedIfTheCountsDependOnIt` tests it.

@@ -22,8 +22,8 @@ A later tester found three more cuts that got through, on real processes.
 | Compare only at the end | The row at the seam has been sent by then |
 | Reject every last line without a line end | Editors and many programs save whole files so |
 
-**Test.** `OrdinaryFilesTest.aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails`, and the three after it. `SavedFilesTest.aLastTimeWithoutALineEndMayHaveLostOnlyItsSeconds`, and the two after it.
+**The guesses are gone.** `LastField` refused whole files, such as one that ends in a German number or a short id. It still missed a cut inside an id that was longer than all before it, since that is, byte for byte, a whole file as editors save it. So it was deleted, with the test of that case, which could never pass. A last line is now judged like any other, and the manual says that only gzip shows a cut.
 
-**Cost.** A whole file that ends without a line end, in a number of a country whose numbers vary in length, may have that line rejected. A cut between rows cannot be seen without gzip. With `--any-id`, a whole file needs its last line end unless its last id is among the longest.
+Most cut numbers are still rejected, because [every number needs a length of its country](../plain-files.md#numbers). What gets in is a cut that leaves a valid row: an id under `--any-id`, a number of a country with several lengths, or a time that is still a time.
 
-**What cannot be mended.** A file that is cut off inside an id which was longer than all before it is, byte for byte, a whole file as editors save it. `OrdinaryFilesTest.norDoesOneThatIsCutOffInItsLongestId` is marked `@KnownBug`. `count` saves nothing, so it also takes a last id that is merely shorter than some above it, as most whole files without a line end have one.
+**Test.** `OrdinaryFilesTest.aFileThatIsEmptiedOrOverwrittenWhileItIsReadGivesNoFalseEdgeAndFails`, and the three after it.

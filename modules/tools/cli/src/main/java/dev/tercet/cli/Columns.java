@@ -13,6 +13,9 @@ import java.util.stream.Stream;
 record Columns(int first, int second) {
     static final Columns LEADING = new Columns(0, 1);
 
+    /** It names no positions, since wrong ones would give a wrong count. */
+    static final String BY_POSITION = "give --no-header, and the positions of the two ends, from 1, as --columns";
+
     private static final List<String> USUAL_NAMES = List.of(
             "caller callee",
             "calling called",
@@ -87,15 +90,15 @@ record Columns(int first, int second) {
             return usual(header, layout)
                     .or(() -> layout.isEdgeList() ? besideAttributes(header) : Optional.empty())
                     .orElseThrow(() -> file.badRequest("does not say which two columns hold an edge's ends" + has
-                            + ". Name them with --columns, or give --no-header --columns 1,2 if that is no header"));
+                            + ". Name them with --columns, or give --no-header if that is no header"));
         }
         return named(layout.columns(), header).orElseThrow(() -> {
             String name = layout.columns().stream()
                     .filter(column -> only(header, column::equalsIgnoreCase).isEmpty())
                     .findFirst()
                     .orElse(layout.columns().getLast());
-            return file.badRequest("must have exactly one column named " + name + has
-                    + ". If that is no header, give --no-header, and positions from 1 as --columns");
+            return file.badRequest(
+                    "must have exactly one column named " + name + has + ". If that is no header, " + BY_POSITION);
         });
     }
 

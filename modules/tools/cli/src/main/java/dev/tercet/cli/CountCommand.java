@@ -116,7 +116,7 @@ final class CountCommand implements Callable<Void> {
             files.checkNoneIs(perVertex);
         }
         Graph.Builder edges = new Graph.Builder();
-        Rejects rejects = files.openRejects();
+        Rejects rejects = files.openRejects(true);
         LongFunction<Object> names = read(edges, rejects);
         rejects.report(output);
         files.requireNoneMisread();

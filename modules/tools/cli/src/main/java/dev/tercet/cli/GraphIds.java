@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.ObjectIntHashMap;
 import dev.tercet.api.RecordSink;
 import dev.tercet.model.Numbers;
 import java.math.BigInteger;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -51,7 +52,12 @@ final class GraphIds implements Ids {
 
     @Override
     public void readPair(String first, String second, RecordSink sink) throws Rejected {
-        hasNames |= !hasIntegers && !hasNames && isName(first) && isName(second);
+        if (!hasIntegers && !hasNames) {
+            hasNames = isName(first) && isName(second);
+            if (!hasNames && isOtherText(first) && isOtherText(second)) {
+                throw new Rejected("the ids are neither integers nor names" + AS_WRITTEN);
+            }
+        }
         sink.add(read(first), read(second));
     }
 
@@ -63,20 +69,22 @@ final class GraphIds implements Ids {
         } else if (hasNames) {
             return named(text);
         }
-        text = SubscriberReader.plain(text);
+        text = Spelling.plain(Spelling.withoutAddress(text));
         long id = SubscriberReader.digits(text);
         if (id < 0 || id >= SubscriberReader.TOO_MANY_DIGITS) {
             if (INTEGER.matcher(text).matches()) {
                 id = wide(new BigInteger(text));
-            } else if (text.startsWith("+") && text.contains(" ")) {
+            } else if (text.startsWith("+")) {
                 id = Long.parseLong(PhoneNumbers.INTERNATIONAL.normalise(text));
             } else {
                 throw SubscriberReader.notDigits(
-                        text, "expected an integer as an id; --region reads telephone numbers" + AS_WRITTEN);
+                        text,
+                        "expected an integer as an id"
+                                + (Heading.isNumber(text) ? "; --region reads telephone numbers" : ""));
             }
         }
         if (text.startsWith("+") && id >= LEAST_WITH_TRUNK && id <= Numbers.MAX) {
-            id = TrunkPrefixes.drop(id);
+            id = NumberingPlan.subscriber(id, true);
         }
         requireOneSpelling(text);
         hasIntegers = true;
@@ -118,7 +126,7 @@ final class GraphIds implements Ids {
         if (id.bitLength() >= Long.SIZE && !isUnsigned || isNegative && hasUnsigned || isUnsigned && hasNegative) {
             throw new Rejected("the ids do not fit in 64 bits" + AS_WRITTEN);
         } else if (isNegative && id.longValue() >= LEAST_PLACEHOLDER) {
-            throw new Rejected("a small negative id often stands for nobody" + AS_WRITTEN);
+            throw new Rejected("a small negative id often stands for nobody");
         }
         hasNegative |= isNegative;
         hasUnsigned |= isUnsigned;
@@ -126,7 +134,17 @@ final class GraphIds implements Ids {
     }
 
     private static boolean isName(String text) {
-        return NAME.matcher(text).matches() && !MISSING.matcher(text).matches() && !TextRows.isError(text);
+        return NAME.matcher(Spelling.withoutAddress(text)).matches() && !isGap(text);
+    }
+
+    /** Such as {@code (0, 1)}, but no number however it is written. */
+    private static boolean isOtherText(String text) {
+        String plain = Spelling.plain(text);
+        return !plain.isEmpty() && !isGap(text) && !Heading.isNumber(plain.replaceAll("[,'](?=[0-9])", ""));
+    }
+
+    private static boolean isGap(String text) {
+        return MISSING.matcher(text).matches() || TextRows.isError(text);
     }
 
     private long named(String name) throws Rejected {
@@ -136,10 +154,16 @@ final class GraphIds implements Ids {
         } else if (name.indexOf(UNDECODABLE) >= 0) {
             throw new Rejected("the id is not UTF-8");
         } else if (!asWritten && !isName(name) && !HASH.matcher(name).matches()) {
-            throw new Rejected("the file's first ids are names, but this is a number or a gap" + AS_WRITTEN);
+            throw new Rejected("the file's first ids are names, but this is a number or a gap");
+        }
+        // An accent may be part of its letter, or follow it.
+        String composed = Normalizer.normalize(name, Normalizer.Form.NFC);
+        if (composed.equals(name)) {
+            names.add(name);
+        } else {
+            index = (int) named(composed);
         }
         indexes.put(name, index);
-        names.add(name);
         return index;
     }
 }

@@ -3,7 +3,9 @@ package dev.tercet.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -27,13 +29,18 @@ record Heading(
         char delimiter,
         @Nullable String firstRow,
         OptionalLong declaredRows) {
-    static final String HEADER_OR_ROW = " may be a header or an edge. Name a header's two columns with --columns, or"
-            + " give --no-header --columns 1,2";
+    static final String HEADER_OR_ROW =
+            " may be a header or an edge. Name a header's two columns with --columns, or give --no-header";
+    static final String COMMENT_OR_ROW = "an id begins as a comment does, so rows may be taken for comments. Begin each"
+            + " comment with # and a space, and give --no-header";
 
     private static final int MAX_TITLE_LINES = 20;
     private static final Pattern NUMBER = Pattern.compile("[-+(]*[0-9][0-9 ().-]*([eE][+-]?[0-9]+)?");
     private static final Pattern BEGINS_WITH_NUMBER = Pattern.compile("[\\s\"'=+(-]*[0-9]");
     private static final Pattern NOT_TEXT = Pattern.compile("[\\x00-\\x08\\x0e-\\x1a]");
+    private static final Pattern KONECT = Pattern.compile("%\\s*a?sym\\s+\\w+");
+    private static final Pattern ATTRIBUTES = Pattern.compile("[\\s,;|]\\{(['\"].*)?}\\s*$");
+    private static final Pattern LAST_COMMENT = Pattern.compile("(?<=\\S)\\s+# .*");
     private static final Pattern TWO_MODES = Pattern.compile("(?i)[%#]\\s*(bip|bipartite|two-mode)\\b.*");
 
     Heading(List<String> names, @Nullable Columns columns, char delimiter, @Nullable String firstRow) {
@@ -57,12 +64,12 @@ record Heading(
     }
 
     static boolean isNumber(String field) {
-        return NUMBER.matcher(field).matches();
+        return NUMBER.matcher(Spelling.withoutAddress(field)).matches();
     }
 
     static boolean beginsWithNumber(String text) {
         return SubscriberReader.digits(text) >= 0
-                || BEGINS_WITH_NUMBER.matcher(text).lookingAt();
+                || BEGINS_WITH_NUMBER.matcher(Spelling.withoutAddress(text)).lookingAt();
     }
 
     /** Those that a file may have. */
@@ -99,6 +106,9 @@ record Heading(
         /** The last line that has only one field, and so cannot be a header. */
         private @Nullable String loneWords;
 
+        /** The first comment that may be a row of names, or 0. */
+        private long markedLine;
+
         Search(InputFile file, Layout layout, Lines lines) {
             this.file = file;
             this.layout = layout;
@@ -113,7 +123,7 @@ record Heading(
                 Optional<Heading> header = layout.noHeader() ? Optional.empty() : asHeader(line);
                 if (header.isPresent()) {
                     return header.get();
-                } else if (TextRows.isComment(line, layout)) {
+                } else if (TextRows.isComment(line, layout) && !(layout.noHeader() && hasMarkedIds(line))) {
                     addComment(line.strip());
                 } else if (layout.noHeader() || isRow(line)) {
                     return above(line);
@@ -129,6 +139,7 @@ record Heading(
                     loneWords = line;
                 }
             }
+            requireNoMarkedRow();
             if (titles.isEmpty() && loneWords != null) {
                 titles.add(loneWords);
             }
@@ -137,7 +148,7 @@ record Heading(
                 List<String> names = fields(titles.getFirst(), delimiterOf(titles.getFirst()));
                 if (layout.columns().isEmpty()) {
                     throw file.badRequest("has neither numbers nor a known header. Name two columns with --columns, or"
-                            + " give --no-header --columns 1,2 if it has no header");
+                            + " give --no-header if it has none");
                 }
                 Columns.of(file, layout, names);
             } else if (!layout.columns().isEmpty() && !layout.noHeader()) {
@@ -172,7 +183,10 @@ record Heading(
         private Heading above(String row) throws IOException {
             char delimiter = delimiterOf(row);
             List<String> fields = fields(row, delimiter);
-            if (layout.noHeader()) {
+            if (titles.isEmpty() && fields.stream().limit(2).noneMatch(Heading::isNumber)) {
+                requireNoMarkedRow();
+            }
+            if (layout.noHeader() && !layout.columns().isEmpty()) {
                 List<Integer> at =
                         layout.columns().stream().map(Integer::valueOf).toList();
                 return new Heading(List.of(), new Columns(at.getFirst() - 1, at.getLast() - 1), delimiter, row);
@@ -194,6 +208,8 @@ record Heading(
                         delimiter,
                         null,
                         OptionalLong.of(SubscriberReader.digits(fields.get(2))));
+            } else if (layout.columns().isEmpty() && comments.stream().anyMatch(KONECT.asMatchPredicate())) {
+                return new Heading(List.of(), Columns.LEADING, Fields.BLANKS, row);
             }
             for (String comment : comments.reversed()) {
                 String text = comment.replaceFirst("^[#%]+\\s*((?i)(columns|fields|format)\\s*:\\s*)?", "");
@@ -231,12 +247,29 @@ record Heading(
                     || Columns.isAttribute(names.get(1))
                     || names.getFirst().equalsIgnoreCase("id")) {
                 throw file.badRequest("has a comment that may name its columns, and the first two may not be an edge's"
-                        + " ends. Give their positions, as in --no-header --columns 1,2");
+                        + " ends. So " + Columns.BY_POSITION);
             }
             return false;
         }
 
-        private void addComment(String comment) {
+        private boolean hasMarkedIds(String line) throws IOException {
+            List<String> fields = fields(line, delimiterOf(line));
+            return TextRows.mayBeRowOfNames(line) && fields.size() > 1 && TextRows.isComment(fields.get(1), layout);
+        }
+
+        private void requireNoMarkedRow() {
+            if (markedLine > 0) {
+                throw file.badLine(markedLine, COMMENT_OR_ROW);
+            }
+        }
+
+        private void addComment(String comment) throws IOException {
+            if (markedLine == 0
+                    && TextRows.mayBeRowOfNames(comment)
+                    && Columns.usual(fields(comment, delimiterOf(comment)), layout)
+                            .isEmpty()) {
+                markedLine = lines.rowLine();
+            }
             if (TWO_MODES.matcher(comment).matches()) {
                 throw file.badLine(
                         lines.rowLine(),
@@ -255,19 +288,37 @@ record Heading(
                             >= (layout.columns().isEmpty() ? 1 : 2)
                     || layout.columns().isEmpty()
                             && BEGINS_WITH_NUMBER.matcher(line).lookingAt()
+                    || layout.isEdgeList() && ATTRIBUTES.matcher(line).find()
                     || TextRows.isError(line);
         }
 
-        /** The one that gives most fields. Blanks are the last resort, since other fields may hold them. */
+        /**
+         * The one that gives most numbers, or else a tab, which no field holds, or else the one that gives most fields.
+         * Blanks are the last resort, since other fields may hold them.
+         */
         private char delimiterOf(String line) throws IOException {
-            List<Character> delimiters = delimiters(layout);
-            List<Integer> widths = new ArrayList<>();
-            for (char delimiter : delimiters) {
-                int width = fields(line, delimiter).size();
-                widths.add(delimiter == Fields.BLANKS ? Math.min(width, 2) : width);
+            String text = layout.isEdgeList()
+                    ? ATTRIBUTES
+                            .matcher(LAST_COMMENT.matcher(line).replaceFirst(""))
+                            .replaceFirst("")
+                    : line;
+            Map<Character, List<String>> splits = new LinkedHashMap<>();
+            for (char delimiter : delimiters(layout)) {
+                List<String> fields = fields(text, delimiter);
+                if (fields.size() > 1 && (delimiter != Fields.BLANKS || splits.isEmpty())) {
+                    splits.put(delimiter, fields);
+                }
             }
-            return delimiters.get(widths.indexOf(
-                    widths.stream().max(Comparator.naturalOrder()).orElseThrow()));
+            return splits.entrySet().stream()
+                    .max(Comparator.comparingLong(
+                                    (Map.Entry<Character, List<String>> split) -> split.getValue().stream()
+                                            .filter(field ->
+                                                    SubscriberReader.digits(Spelling.withoutAddress(field)) >= 0)
+                                            .count())
+                            .thenComparing(split -> split.getKey() == '\t')
+                            .thenComparingInt(split -> split.getValue().size()))
+                    .map(Map.Entry::getKey)
+                    .orElse(delimiters(layout).getFirst());
         }
 
         private List<String> fields(String line, char delimiter) throws IOException {

@@ -80,7 +80,7 @@ final class IngestCommand implements Callable<Void> {
         }
         Producer producer = new Producer(
                 client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()), output::note);
-        Rejects rejects = files.openRejects();
+        Rejects rejects = files.openRejects(false);
         Thread lastWords = new Thread(() -> reportSignal(producer, rejects));
         Runtime.getRuntime().addShutdownHook(lastWords);
         try {

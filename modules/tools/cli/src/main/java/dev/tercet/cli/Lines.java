@@ -23,7 +23,6 @@ final class Lines {
     private long rowLine;
     private long rowChars;
     private boolean hasEnded;
-    private boolean lacksLineEnd;
 
     Lines(InputFile file, InputStream in) throws IOException {
         text = new BufferedReader(new ProxyReader(decode(in)) {
@@ -52,8 +51,6 @@ final class Lines {
     String continueRow() throws IOException {
         String line = peek();
         peeked = null;
-        // A line that has its end is given before any more is read.
-        lacksLineEnd = hasEnded;
         linesRead++;
         return line;
     }
@@ -64,11 +61,6 @@ final class Lines {
             peeked = text.readLine();
         }
         return peeked;
-    }
-
-    /** Whether the current row is the last, and has no line end. */
-    boolean lacksLineEnd() {
-        return lacksLineEnd;
     }
 
     /** Where the current row began, counted from 1. */

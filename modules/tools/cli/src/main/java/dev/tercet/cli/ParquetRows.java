@@ -7,6 +7,7 @@ import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.schema.SchemaNode;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -67,8 +68,8 @@ final class ParquetRows {
                     if (row % ROWS_BETWEEN_CHECKS == 1) {
                         requireUnchanged(file, opened);
                     }
-                    Object caller = valueOf(rows, columns.get(0), unsigned);
-                    Object callee = valueOf(rows, columns.get(1), unsigned);
+                    Object caller = asId(valueOf(rows, columns.get(0), unsigned));
+                    Object callee = asId(valueOf(rows, columns.get(1), unsigned));
                     List<Object> times = when.isEmpty()
                             ? List.of()
                             : when.stream()
@@ -121,6 +122,13 @@ final class ParquetRows {
             case Long large when large < 0 -> new BigInteger(Long.toUnsignedString(large));
             case null, default -> value;
         };
+    }
+
+    /** One gap makes pandas store a column of integers as doubles, which hold any 15 digits. */
+    private static Object asId(Object value) {
+        return value instanceof Double number && number == Math.rint(number) && Math.abs(number) <= Numbers.MAX
+                ? (Object) number.longValue()
+                : value;
     }
 
     private static void requireUnchanged(InputFile file, InputFile.Version opened) {

@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongHashSet;
 import com.google.i18n.phonenumbers.NumberParseException;
 import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
-import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
@@ -29,6 +28,11 @@ final class PhoneNumbers {
     /** Its eight digits are a valid number in several countries, none of which groups them so. */
     private static final Pattern DATE =
             Pattern.compile("[0-3][0-9]-[0-3][0-9]-20[0-9]{2}|20[0-9]{2}-[01][0-9]-[0-3][0-9]");
+
+    private static final int MEXICO = 52;
+    private static final int BRAZIL = 55;
+    private static final Pattern OLD_MEXICAN = Pattern.compile("^1([0-9]{10})$");
+    private static final Pattern OLD_BRAZILIAN = Pattern.compile("^([1-9]{2})([689][0-9]{7})$");
 
     /** The library's name for no region. */
     private static final String NOWHERE = "ZZ";
@@ -77,24 +81,6 @@ final class PhoneNumbers {
 
     static boolean isValid(long number) {
         return validReading(number).equals(Optional.of(number));
-    }
-
-    static boolean hasRightLength(long number) {
-        return lengthOf(number) == ValidationResult.IS_POSSIBLE;
-    }
-
-    static boolean isTooLong(long number) {
-        return lengthOf(number) == ValidationResult.TOO_LONG;
-    }
-
-    /** A 0 that the library drops as it parses is counted all the same. */
-    private static ValidationResult lengthOf(long number) {
-        return INTERNATIONAL
-                .parse("+" + number)
-                .map(parsed -> INTERNATIONAL.digits(parsed).equals(Long.toString(number))
-                        ? INTERNATIONAL.library.isPossibleNumberWithReason(parsed)
-                        : INTERNATIONAL.library.isPossibleNumberWithReason(parsed.setItalianLeadingZero(true)))
-                .orElse(ValidationResult.INVALID_LENGTH);
     }
 
     /** Returns the country code and the national number, as digits alone. */
@@ -167,10 +153,21 @@ final class PhoneNumbers {
 
     private Optional<PhoneNumber> parse(String text) {
         try {
-            return Optional.of(library.parse(text, region));
+            return Optional.of(asSpeltToday(library.parse(text, region)));
         } catch (NumberParseException e) {
             return Optional.empty();
         }
+    }
+
+    /** Mexico has dropped a 1 from its mobile numbers, and Brazil has added a 9. Many records still have the old forms. */
+    private static PhoneNumber asSpeltToday(PhoneNumber number) {
+        String national = Long.toString(number.getNationalNumber());
+        return number.setNationalNumber(Long.parseLong(
+                switch (number.getCountryCode()) {
+                    case MEXICO -> OLD_MEXICAN.matcher(national).replaceFirst("$1");
+                    case BRAZIL -> OLD_BRAZILIAN.matcher(national).replaceFirst("$1\\9$2");
+                    default -> national;
+                }));
     }
 
     private String digits(PhoneNumber number) {

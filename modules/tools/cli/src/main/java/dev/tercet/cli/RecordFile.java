@@ -25,7 +25,7 @@ record RecordFile(InputFile file, @Nullable Format format, Layout layout, LongCo
     /** Reads pairs of any ids, and stops at the first bad one. */
     static void read(String name, @Nullable Format format, RecordSink sink) throws IOException {
         new RecordFile(new InputFile(name), format, Layout.PAIRS, _ -> {})
-                .read(SubscriberReader.ANY_ID, () -> SubscriberReader.ANY_ID, sink, new Rejects(null));
+                .read(SubscriberReader.ANY_ID, () -> SubscriberReader.ANY_ID, sink, new Rejects(null, true));
     }
 
     boolean isBinary() {

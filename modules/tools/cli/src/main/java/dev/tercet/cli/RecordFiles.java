@@ -22,7 +22,8 @@ final class RecordFiles {
 
     @Parameters(
             paramLabel = "FILE",
-            description = "Lines of a,b, CSV, Parquet or *.bin; - is standard input. Text and *.bin may be gzipped.")
+            description =
+                    "Lines of a,b, CSV, Parquet, *.bin or a folder of them; - is standard input. Text and *.bin may be gzipped.")
     private List<String> names = List.of();
 
     @Option(names = "--format", paramLabel = "csv|binary", description = "Default: by the file's name and content.")
@@ -36,7 +37,7 @@ final class RecordFiles {
 
     // This reads records that come without a header. It is off because a header could then pass for a record. Turn it
     // on if the first line is a record (journal/files-as-they-come.md).
-    @Option(names = "--no-header", description = "The files have no header, and --columns gives positions from 1.")
+    @Option(names = "--no-header", description = "The files have no header, so --columns gives positions from 1.")
     private boolean noHeader;
 
     @Option(
@@ -65,19 +66,20 @@ final class RecordFiles {
 
     private final AtomicLong bytesRead = new AtomicLong();
     private final List<String> misread = new ArrayList<>();
+    private @Nullable List<InputFile> files;
     private long taken;
     private @Nullable SiteCountries countries;
 
     /** Checks the options and the files' names first, so that a mistake in them changes nothing. */
-    Rejects openRejects() throws IOException {
+    Rejects openRejects(boolean isCounted) throws IOException {
         refuseIf(
                 columns != null
                         && (columnNames().size() != 2
                                 || columnNames().getFirst().equals(columnNames().getLast())),
                 "--columns takes two different names, as in caller,callee");
         refuseIf(
-                noHeader && (columns == null || !columnNames().stream().allMatch(at -> at.matches("[1-9][0-9]{0,5}"))),
-                "--no-header needs two positions from 1, as in --columns 2,3");
+                noHeader && !columnNames().stream().allMatch(at -> at.matches("[1-9][0-9]{0,5}")),
+                "with --no-header, --columns takes two positions from 1");
         Layout layout = layout(false, null);
         numbers.reader(() -> SiteCountries.NONE);
         for (InputFile file : files()) {
@@ -89,7 +91,7 @@ final class RecordFiles {
         if (rejectsPath != null) {
             checkNoneIs(rejectsPath);
         }
-        return new Rejects(rejectsPath);
+        return new Rejects(rejectsPath, isCounted);
     }
 
     /** Fails if writing the output would destroy one of the files. */
@@ -181,9 +183,7 @@ final class RecordFiles {
     /** 0 if that is unknown, as it is for a pipe. */
     long totalBytes() {
         return files().stream().allMatch(InputFile::isRegular)
-                ? names.stream()
-                        .mapToLong(name -> Path.of(name).toFile().length())
-                        .sum()
+                ? files().stream().mapToLong(file -> file.version().bytes()).sum()
                 : 0;
     }
 
@@ -213,8 +213,13 @@ final class RecordFiles {
         return new Layout(columnNames(), noHeader, between, !noQuotes, isEdgeList, time);
     }
 
-    private List<InputFile> files() {
-        return (areGiven() ? names : List.of("-")).stream().map(InputFile::new).toList();
+    /** A folder is listed once, so that a file of rejects in it is not read. */
+    private synchronized List<InputFile> files() {
+        if (files == null) {
+            files = (areGiven() ? names : List.of("-"))
+                    .stream().map(InputFile::new).flatMap(InputFile::parts).toList();
+        }
+        return files;
     }
 
     private List<String> columnNames() {

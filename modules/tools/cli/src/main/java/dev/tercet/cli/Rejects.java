@@ -7,9 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.csv.CSVFormat;
@@ -25,12 +23,14 @@ final class Rejects implements Closeable {
             .get();
 
     private final @Nullable Path path;
+    private final String advice;
     private final @Nullable CSVPrinter printer;
     private final Map<String, Long> byReason = new HashMap<>();
-    private final List<String> doubts = new ArrayList<>();
     private final AtomicLong count = new AtomicLong();
 
-    Rejects(@Nullable Path path) throws IOException {
+    /** @param isCounted the option is then not suggested, since the other lines would give a count that is not the file's */
+    Rejects(@Nullable Path path, boolean isCounted) throws IOException {
+        this.advice = isCounted ? "" : "; --rejects FILE sets such lines aside";
         this.path = path;
         printer = path == null ? null : new CSVPrinter(open(path), FORMAT);
     }
@@ -52,16 +52,11 @@ final class Rejects implements Closeable {
 
     synchronized void add(InputFile file, long line, String reason, String text) throws IOException {
         if (printer == null) {
-            throw file.badLine(line, reason + "; --rejects FILE sets such lines aside");
+            throw file.badLine(line, reason + advice);
         }
         printer.printRecord(file.label(), line, reason, Cells.asText(text));
         byReason.merge(reason, 1L, Long::sum);
         count.incrementAndGet();
-    }
-
-    /** About a line that was kept. */
-    synchronized void addDoubt(String note) {
-        doubts.add(note);
     }
 
     /** Any thread may ask. */
@@ -71,7 +66,6 @@ final class Rejects implements Closeable {
 
     /** Tells the user, if there were any. */
     synchronized void report(Output output) {
-        doubts.forEach(output::note);
         if (count() > 0) {
             output.note(Words.number(count()) + " lines rejected, and written to " + path + ":\n"
                     + summary(">LINES", byReason));

@@ -21,11 +21,7 @@ final class SubscriberReader implements Ids {
     private static final String RANGE = BadRecord.RANGE + "; docs/clients.md says how to send longer pseudonyms";
     private static final Pattern FORMATTED =
             Pattern.compile("[0-9]+([.,'][0-9]+){1,5}([eE][+-]?[0-9]+)?|[0-9][eE][+-][0-9]+");
-    private static final Pattern UNSEEN = Pattern.compile("\\p{Cf}");
-    private static final Pattern SPACE = Pattern.compile("\\p{Zs}");
-    private static final Pattern HYPHEN = Pattern.compile("\\p{Pd}");
-    private static final Pattern GUARDED = Pattern.compile("^=\"(.*)\"$|^'([^']*)'?$");
-    private static final String OTHER_IDS = "; give --any-id if the ids are not telephone numbers";
+    private static final String OTHER_IDS = "; only if none of the ids is a telephone number, give --any-id";
 
     private final @Nullable PhoneNumbers region;
     private final SiteCountries countries;
@@ -49,7 +45,7 @@ final class SubscriberReader implements Ids {
     /** @param field text, its UTF-8 bytes, or a whole number; null if it is missing */
     @Override
     public long read(@Nullable Object field) throws Rejected {
-        String text = plain(text(field));
+        String text = Spelling.plain(isTelephone ? Spelling.withoutAddress(text(field)) : text(field));
         if (text.isEmpty()) {
             throw new Rejected("a number is missing");
         } else if (region != null) {
@@ -69,10 +65,9 @@ final class SubscriberReader implements Ids {
         } else if (!hasPlus && number <= Numbers.MAX && !PhoneNumbers.isPlaceholder(number)) {
             countries.requireNotNational(text);
         }
-        return checked(
-                isTelephone && number <= Numbers.MAX && !PhoneNumbers.isPlaceholder(number)
-                        ? TrunkPrefixes.drop(number)
-                        : number);
+        checked(number);
+        long subscriber = isTelephone ? NumberingPlan.subscriber(number, hasPlus) : number;
+        return subscriber == number ? number : checked(subscriber);
     }
 
     @Override
@@ -83,17 +78,6 @@ final class SubscriberReader implements Ids {
     @Override
     public boolean areAsWritten() {
         return !isTelephone;
-    }
-
-    /** A number as it looks: without a spreadsheet's guard against rounding, unseen marks, or unusual spaces and hyphens. */
-    static String plain(String text) {
-        if (digits(text) >= 0) {
-            return text;
-        }
-        String spaced = SPACE.matcher(UNSEEN.matcher(text).replaceAll("")).replaceAll(" ");
-        return GUARDED.matcher(HYPHEN.matcher(spaced).replaceAll("-").strip())
-                .replaceFirst("$1$2")
-                .strip();
     }
 
     /** A line of {@code a,b}, with a comma or a tab. One that is empty, or begins with {@code "# "}, is skipped. */

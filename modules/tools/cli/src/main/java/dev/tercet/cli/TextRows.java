@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -15,18 +16,16 @@ final class TextRows {
     private static final Pattern SPREADSHEET_ERROR =
             Pattern.compile("#(N/A|NV|[\\p{Lu}/0_¡¿]+[!?]|#+\\s*[,;\t]\\s*\\d)");
     private static final Pattern DIALLED_CODE = Pattern.compile("#[0-9]+[#*]");
-    private static final Pattern SPACED_NUMBERS_OR_NAME =
-            Pattern.compile("\\s*([+(\\p{L}]|([0-9 -]{7,}|[0-9]+ [0-9 -]+)[,;\t|]\\s*[0-9+(][0-9()-]* +[0-9])");
+    private static final Pattern MARKED_WORD = Pattern.compile("\\s*[#%][^\\s#%]+[\\s,;|]+\\S");
 
     private final InputFile file;
     private final Layout layout;
     private final Lines lines;
     private final Records records;
     private final Rejects rejects;
-    private final EdgeListDoubts doubts;
+    private final EdgeListShape shape;
     private final Predicate<String> isLikeHeader;
     private final LaterHeaders headers;
-    private final LastField lastField = new LastField();
     /** The lines of the current row after its first. */
     private final List<String> furtherLines = new ArrayList<>();
     /** How many fields each row of a table has. It is 0 until the first row. */
@@ -38,8 +37,6 @@ final class TextRows {
 
     private List<String> row = List.of();
     private long rows;
-    private boolean hasPairs;
-    private boolean mayHaveBlanks;
 
     TextRows(InputFile file, Layout layout, Lines lines, Heading heading, Records records, Rejects rejects) {
         this.file = file;
@@ -48,7 +45,10 @@ final class TextRows {
         this.heading = heading;
         this.records = records;
         this.rejects = rejects;
-        this.doubts = new EdgeListDoubts(file);
+        this.shape = new EdgeListShape(
+                file,
+                layout.noHeader(),
+                heading.delimiter() != Fields.BLANKS && (heading.delimiter() != '\t' || lines.rowLine() == 1));
         this.headers = new LaterHeaders(file, layout);
         this.isLikeHeader = heading.likeNamesOfEnds();
     }
@@ -64,6 +64,11 @@ final class TextRows {
                 : text.equals("#") || text.startsWith("# ");
     }
 
+    /** Among names, a comment such as {@code #ann bo} may as well be a row. */
+    static boolean mayBeRowOfNames(String comment) {
+        return MARKED_WORD.matcher(comment).lookingAt();
+    }
+
     /** Whether the text begins as a spreadsheet's cell does when its formula has failed. */
     static boolean isError(String text) {
         return SPREADSHEET_ERROR.matcher(text).lookingAt();
@@ -73,7 +78,8 @@ final class TextRows {
         Columns columns = heading.columns();
         TimeColumn time = layout.time();
         if (time != null && columns == null && heading.firstRow() != null) {
-            throw file.badRequest("has no header, so give positions, as in --no-header --columns 1,2 --time-column 3");
+            throw file.badRequest(
+                    "has no header, so give --no-header, and positions from 1 as --columns and --time-column");
         }
         readBy(heading);
         String line = heading.firstRow() != null ? heading.firstRow() : lines.beginRow();
@@ -92,8 +98,7 @@ final class TextRows {
                 rejects.add(file, lines.rowLine(), e.reason(), String.join("\n", furtherLines));
             }
         }
-        doubts.atEnd();
-        doubts.remainingDoubt().ifPresent(rejects::addDoubt);
+        shape.atEnd();
         if (heading.declaredRows().orElse(rows) != rows) {
             throw file.badRequest(
                     "says that it has " + Words.number(heading.declaredRows().getAsLong()) + " entries, but "
@@ -110,56 +115,48 @@ final class TextRows {
     }
 
     private void addPair(String line) throws IOException, Rejected {
-        if (line.isBlank() || isComment(line, layout)) {
+        boolean isMarked = isComment(line, layout);
+        if (line.isBlank() || (isMarked && !(hasNames() && mayBeRowOfNames(line)))) {
             return;
         }
         char delimiter = delimiterOfPair(line);
         row = layout.hasQuotes() ? Fields.split(line, delimiter, () -> null) : Fields.splitPlainly(line, delimiter);
-        while (!row.isEmpty() && row.getLast().isBlank()) {
-            row.removeLast();
+        int filled = row.size();
+        while (filled > 0 && row.get(filled - 1).isBlank()) {
+            filled--;
         }
-        if (row.isEmpty()) {
+        if (filled == 0) {
             return;
-        } else if (row.size() < 2) {
+        } else if (filled < 2) {
             throw new Rejected("expected two ids and a delimiter between them, as in 4791234567,4798765432");
         } else if (delimiter == Fields.BLANKS
                 && row.get(0).startsWith("+")
                 && !row.get(1).startsWith("+")) {
             throw new Rejected("this may be one telephone number with spaces in it");
-        } else if (layout.isEdgeList() && isComment(row.get(1), layout)) {
-            throw file.badLine(
-                    lines.rowLine(),
-                    "an id begins as a comment does, so rows may be taken for comments. Give --no-header --columns 1,2");
+        } else if (layout.isEdgeList() && !layout.noHeader() && (isMarked || isComment(row.get(1), layout))) {
+            throw file.badLine(lines.rowLine(), Heading.COMMENT_OR_ROW);
         } else if (layout.isEdgeList()) {
-            doubts.add(
-                    row, lines.rowLine(), delimiter == Fields.BLANKS, delimiter == Fields.BLANKS && line.contains(" "));
-        } else if (row.size() > 2) {
-            throw new Rejected("the row has more than two fields; choose two with --no-header --columns 1,2");
+            shape.add(row, lines.rowLine());
+        } else if (filled > 2) {
+            throw new Rejected("the row has more than two fields; " + Columns.BY_POSITION);
         }
-        take(line, Columns.LEADING, "");
+        take(Columns.LEADING, "");
     }
 
-    /** Spaces part the ids only in an edge list that began without commas, since they also part a number's digits or a name's words. */
+    private boolean hasNames() {
+        return layout.isEdgeList() && !Heading.beginsWithNumber(Objects.toString(heading.firstRow(), ""));
+    }
+
+    /** That of the first row, if the line has it. Files that were joined may differ, and some mix tabs and spaces. */
     private char delimiterOfPair(String line) {
-        if (layout.delimiter() != null) {
-            return layout.delimiter();
+        char usual = heading.delimiter();
+        if (usual == Fields.BLANKS || line.indexOf(usual) >= 0) {
+            return usual;
         }
-        int at = 0;
-        while (at < line.length()
-                && (Character.isDigit(line.charAt(at)) || Fields.USUAL_DELIMITERS.indexOf(line.charAt(at)) < 0)) {
-            at++;
-        }
-        boolean isFirst = !hasPairs;
-        hasPairs = true;
-        char found = at < line.length() ? line.charAt(at) : Fields.BLANKS;
-        boolean isBlanks = found == Fields.BLANKS
-                || (found == '\t' || line.substring(0, at).strip().contains(" "))
-                        && !(line.contains(" ")
-                                && SPACED_NUMBERS_OR_NAME.matcher(line).lookingAt());
-        if (isFirst) {
-            mayHaveBlanks = layout.isEdgeList() && isBlanks;
-        }
-        return isBlanks && mayHaveBlanks ? Fields.BLANKS : found == Fields.BLANKS ? ',' : found;
+        return Heading.delimiters(layout).stream()
+                .filter(other -> other == Fields.BLANKS ? usual == '\t' && !hasNames() : line.indexOf(other) >= 0)
+                .findFirst()
+                .orElse(usual);
     }
 
     private void addRow(String line, Columns columns) throws IOException, Rejected {
@@ -180,23 +177,11 @@ final class TextRows {
         if (layout.isEdgeList() && layout.columns().isEmpty()) {
             requireNoIdInHeader(columns);
         }
-        take(line, columns, columns.contains(filled) ? "" : row.get(filled));
+        take(columns, columns.contains(filled) ? "" : row.get(filled));
     }
 
-    private void take(String line, Columns columns, String label) throws Rejected {
+    private void take(Columns columns, String label) throws Rejected {
         headers.beforeRecord(row, columns);
-        String earlier = row.get(Math.min(columns.first(), columns.second()));
-        String later = row.get(columns.reach() - 1);
-        // A closing quote or a delimiter shows that the field is whole.
-        if (lines.lacksLineEnd() && line.endsWith(row.getLast())) {
-            if (columns.reach() == row.size()) {
-                lastField.noteId(earlier);
-                lastField.requireWholeId(later, row.size(), records.ids(), !layout.isEdgeList());
-            } else if (when.contains(row.size() - 1)) {
-                lastField.requireWholeTime(row.getLast());
-            }
-        }
-        lastField.noteRow(row);
         records.add(
                 row.get(columns.first()),
                 row.get(columns.second()),
@@ -206,8 +191,6 @@ final class TextRows {
                         : when.stream()
                                 .map(at -> at < row.size() ? row.get(at) : "")
                                 .toList());
-        lastField.noteId(earlier);
-        lastField.noteId(later);
         headers.afterRecord();
     }
 
@@ -232,7 +215,7 @@ final class TextRows {
     private boolean turnsToHeader(String line, Columns columns) throws IOException {
         if (row.size() >= columns.reach()
                 && Heading.beginsWithNumber(row.get(columns.first()))
-                && !row.equals(heading.names())) {
+                && (layout.isEdgeList() || !row.equals(heading.names()))) {
             return false;
         }
         Optional<Heading> next = headers.asHeader(line, heading)

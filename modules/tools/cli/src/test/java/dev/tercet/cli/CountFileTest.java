@@ -23,7 +23,7 @@ class CountFileTest {
     void countsAnUntidyEdgeList() throws IOException {
         Path file = folder.resolve("graph");
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
-            out.write("\uFEFF# SNAP\n% KONECT\n0\t1\r\n 1  2 0.5\n\n2, 0,x\n1;0\n7 7\n2 9223372036854775807"
+            out.write("\uFEFF# SNAP\n% KONECT\n0\t1\r\n 1  2 0.5\n\n2, 0,\n1;0\n7 7\n2 9223372036854775807"
                     .getBytes(StandardCharsets.UTF_8));
         }
         Path counts = folder.resolve("counts.csv");

@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One graph of 5 triangles among 8 edges, saved in many ways. */
 class CountFormatsTest {
     private static final int[][] EDGES = {{1, 2}, {1, 3}, {1, 4}, {2, 3}, {2, 4}, {3, 4}, {4, 5}, {3, 5}};
+    private static final Pattern ADVICE =
+            Pattern.compile("--any-id|--no-header|--no-quotes|--rejects|--columns \\d+,\\d+");
 
     @TempDir
     Path folder;
@@ -96,13 +102,13 @@ class CountFormatsTest {
         assertRefused("numbered separately", "% bip unweighted\n" + rows("%d %d"));
         assertRefused("--columns", "userId,movieId,rating\n" + rows("%d,%d,5"));
         assertRefused("numbered separately", "# bipartite\n" + rows("%d %d"));
-        assertRefused("in groups", rows("912 30 00%d 912 30 00%d"));
-        assertRefused("in groups", rows("1,00%d,1,00%d"));
+        assertRefused("not plainly", rows("912 30 00%d 912 30 00%d"));
+        assertRefused("leading zeros", rows("1,00%d,1,00%d"));
         assertRefused("neighbours", "5 8\n2 3 4\n1 3 4\n1 2 4 5\n1 2 3 5\n3 4\n");
-        assertRefused("adjacency matrix", "0 1 1\n1 0 1\n1 1 0\n");
+        assertRefused("matrices", "0 1 1\n1 0 1\n1 1 0\n");
         assertRefused("numbers of vertices and edges", "5 8\n" + rows("%d %d"));
         assertRefused("square", "%%MatrixMarket matrix coordinate pattern general\n4 5 8\n" + rows("%d %d"));
-        assertRefused("--columns 2,3", rows("%3$d %1$d %2$d"));
+        assertRefused("columns 2 and 3", rows("%3$d %1$d %2$d"));
         assertRight(rows("%3$d %1$d %2$d"), "--no-header", "--columns=2,3");
     }
 
@@ -131,8 +137,8 @@ class CountFormatsTest {
 
     @Test
     void firstColumnsThatShareNoIdAreRefusedIfOthersDo() throws IOException {
-        assertRefused("--columns 1,3", rows("479123000%1$d,%3$d,479123000%2$d"));
-        assertRefused("--columns 3,4", rows("%3$d,17000%3$05d,479123000%1$d,479123000%2$d"));
+        assertRefused("columns 1 and 3", rows("479123000%1$d,%3$d,479123000%2$d"));
+        assertRefused("columns 3 and 4", rows("%3$d,17000%3$05d,479123000%1$d,479123000%2$d"));
         assertThat(count("0 1 7\n0 2 5\n0 3 7\n0 4 5\n").json().get("edges").asInt())
                 .isEqualTo(4);
     }
@@ -159,6 +165,103 @@ class CountFormatsTest {
         assertRight("% sym weighted\n% 8 5 5\n" + rows("%d %d 1\t%d"));
         assertRight("#Nodes: 5\n# FromNodeId\tToNodeId\n" + rows("%d\t%d"));
         assertRight(rows("%d %d {'weight': 2, 'at': %d}") + "1 2 {}");
+    }
+
+    @Test
+    void whatNetworkXAndRAndPandasWriteByDefaultIsRead() throws IOException {
+        assertRight(rows("n%d n%d {}"));
+        assertRight(rows("n%d n%d {'weight': 2, 'kind': 'a, b; c'}"));
+        assertRight("\"from\",\"to\"\n" + rows("10000%d,10000%d").replace("100003", "1e+05"));
+        assertRight(rows("%d.0,%d"));
+        assertRight(rows("%d.000000000000000000e+00 %d.000000000000000000e+00"));
+        assertRight(rows("sip:+479123000%d@a.example;user=phone,tel:+47-912-30-00%d"));
+        for (String rounded : List.of("1E+05", "4.79e+09", "1.23457e+07", "1.000")) {
+            assertRefused("rounded", rows("%d,%d") + "1," + rounded);
+        }
+    }
+
+    @Test
+    void aNameIsOneVertexWhereverItsAccentIsStored() throws IOException {
+        assertRight("source,target\n" + rows("\u00e5se%d,a\u030ase%d"));
+        assertRight(rows("a\u030ase%d,\u00e5se%d"), "--any-id", "--no-header");
+    }
+
+    @Test
+    void aTabPartsTheColumnsWhateverTheIdsHold() throws IOException {
+        assertRefused("--any-id", rows("(0, %d)\t(0, %d)"));
+        assertRight(rows("(0, %d)\t(0, %d)"), "--any-id");
+        assertRight(rows("Lee, A%d\tLee, A%d"), "--no-header", "--columns=1,2");
+    }
+
+    @Test
+    void rowsThatBeginAsCommentsDoAreNeverSkippedUnseen() throws IOException {
+        String tags = rows("#tag%d #tag%d");
+        for (String text : List.of(tags, "#n1 n2 {}\n" + rows("n%d n%d {}"), rows("n%d n%d {}") + "#n1 n9 {}\n")) {
+            assertRefused("comment", text);
+        }
+        assertRight(tags, "--no-header");
+        assertRight("# tags\n" + tags, "--no-header", "--columns=1,2");
+        assertRight("#Nodes: 5\n" + rows("%d %d") + "#1 5\n");
+    }
+
+    /** Whoever follows the advice of a refusal must get the right count, or another refusal. */
+    @Test
+    void noRefusalSuggestsAnOptionThatMiscounts() throws IOException {
+        for (String text : List.of(
+                "1 3\n2 {}\n3 {}\n4 {}\n2 2\n3 {}\n4 {}\n3 2\n4 {}\n5 {}\n4 1\n5 {}\n5 0\n",
+                "n1 n2 n3 n4\nn2 n3 n4\nn3 n4 n5\nn4 n5\n",
+                rows("(0, %d) (0, %d) {}"),
+                rows("n%d\tcalls\tn%d\t%d"),
+                rows("n%d,calls,n%d"),
+                rows("%d 1 %d"),
+                rows("e %d %d"),
+                rows("Ann N%d Ann N%d"),
+                rows("n%d -- n%d;"),
+                rows("%d,%d") + "NA,1\n",
+                rows("%d,%d") + "-1,1\n",
+                "*Vertices 5\n1 n1\n2 n2\n*Edges\n" + rows("%d %d"))) {
+            List<String> options = new ArrayList<>();
+            Run run = count(text);
+            for (String advice; run.exitCode() != 0 && (advice = newAdvice(run, options)) != null; ) {
+                options.add(advice);
+                run = count(text, options.toArray(String[]::new));
+            }
+            if (run.exitCode() == 0) {
+                assertRight(text, options.toArray(String[]::new));
+            }
+        }
+    }
+
+    @Test
+    void aFirstRowOfColumnNumbersIsRefusedIfTheCountsDependOnIt() throws IOException {
+        String edges = rows("%d,%d").replace('2', '0');
+        String rest = edges.substring("1,0\n".length());
+        assertRefused("pandas", "0,1\n" + rest);
+        assertRefused("pandas", ("0,1\n" + rest).replace(',', '\t'));
+        assertRight("0,1\n" + rest, "--no-header");
+        assertRight("0,1\n" + edges);
+        assertRight("0,1\n0,1\n" + rest, "--columns=0,1");
+        assertRight("0,1\n" + rows("%d,%d"), "--columns=0,1");
+        assertRight(("0,1\n" + rest).replace(',', ' '));
+        assertRight(("# FromNodeId,ToNodeId\n0,1\n" + rest).replace(',', '\t'));
+    }
+
+    @Test
+    void aLargeSortedListMayHaveWeightsThatLookLikeItsFirstIds() throws IOException {
+        Random random = new Random(1);
+        String text = IntStream.range(0, 100_000)
+                .mapToObj(i -> i / 10 + " " + random.nextInt(10_000) + " " + random.nextInt(1_000) + "\n")
+                .collect(Collectors.joining());
+        assertThat(count(text).out()).contains("\"vertices\":10000");
+    }
+
+    private static @Nullable String newAdvice(Run refusal, List<String> followed) {
+        return ADVICE.matcher(refusal.err())
+                .results()
+                .map(found -> found.group().replace(' ', '=').replace("--rejects", "--rejects=/dev/null"))
+                .filter(option -> !followed.contains(option))
+                .findFirst()
+                .orElse(null);
     }
 
     /** A row's format is given the two ends and a time. */

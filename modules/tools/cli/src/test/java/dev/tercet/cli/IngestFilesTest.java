@@ -63,13 +63,22 @@ class IngestFilesTest {
 
     /** Written by PyArrow, with two row groups, Snappy, Zstandard, nulls and a nested column. */
     @Test
-    void readsParquetButNotItsFloatingPointNumbers() throws IOException {
+    void readsParquet() throws IOException {
         file = Path.of("src/test/resources/calls.parquet");
         readFile("--columns=caller,callee", "--region=NO", "--rejects=" + rejects);
         assertThat(records).containsExactly("4791234567,4791234568", "34612345678,4791234567");
         assertThat(Files.readString(rejects)).hasLineCount(4).contains(file + ",2,", file + ",3,", file + ",4,");
-        assertThatThrownBy(() -> readFile("--columns=callee,rounded")).hasMessageContaining("string or an integer");
         assertThatThrownBy(() -> readFile("--columns=callee,other")).hasMessageContaining("column named other");
+    }
+
+    /** Written by pandas. A gap has made doubles of the callers, and the column single has floats of 32 bits. */
+    @Test
+    void parquetsDoublesAreReadIfTheyHoldEveryDigit() throws IOException {
+        file = Path.of("src/test/resources/floats.parquet");
+        readFile("--columns=caller,callee", "--international", "--rejects=" + rejects);
+        assertThat(records).containsExactly("4791234567,4791234568");
+        assertThat(Files.readString(rejects)).contains(",2,a number is missing", ",3,a number must be stored as");
+        assertThatThrownBy(() -> readFile("--columns=single,callee")).hasMessageContaining("string or an integer");
     }
 
     /** Written by PyArrow. Before the columns a, b and leg.b comes the group leg, with its own a and b. */
@@ -111,7 +120,7 @@ class IngestFilesTest {
     @Test
     void aFieldCannotSmuggleInOtherRecords() throws IOException {
         read(
-                "a,b\n\"1,2\n3\",4\n# 1,2\n47 91234567,2\n4791234567.0,2\n1000000000000000,2\n",
+                "a,b\n\"1,2\n3\",4\n# 1,2\n47 91234567,2\n4791234567.5,2\n1000000000000000,2\n",
                 "--any-id",
                 "--columns=a,b",
                 "--rejects=" + rejects);
@@ -232,7 +241,7 @@ class IngestFilesTest {
         RecordFiles files = CommandLine.populateCommand(
                 new RecordFiles(),
                 Stream.concat(Stream.of(file.toString()), Stream.of(options)).toArray(String[]::new));
-        try (Rejects opened = files.openRejects()) {
+        try (Rejects opened = files.openRejects(false)) {
             files.read((first, second) -> records.add(first + "," + second), opened, () -> SiteCountries.NONE);
         }
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.client.NodeClient;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Edges;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -149,38 +149,63 @@ class OrdinaryFilesTest {
     }
 
     @Test
-    void aFileThatIsCutOffInItsLastNumberGivesNoFalseEdge() throws IOException {
-        for (String start : List.of("479123000", "+3461234567", "+49301234567")) {
-            assertRejects("cut off", "A,B\nB,C\nA," + start);
+    void aLastLineNeedsNoLineEnd() throws IOException {
+        for (String number : List.of("+49301234567", "+551123456789")) {
+            read("A,+4930123456789\nA,+5511912345678\nA," + number);
+            assertThat(records).last().isEqualTo(numbers("A,") + number.substring(1));
         }
-        assertRejects("cut off", "A,B\nB,C\nA,47912300", "--region=NO");
-        assertRejects("cut off", "A,B\nB,C\nA,4791", "--any-id");
-        for (String whole : List.of("+34612345678", "+49301234567\n", "\"+49301234567\"")) {
-            read("A,B\nA," + whole);
-            assertThat(records).hasSize(2);
+        read("7,4021\n315,88\n7,40", "--any-id");
+        assertThat(records).containsExactly("7,4021", "315,88", "7,40");
+    }
+
+    @Test
+    void aNumberOfTheWrongLengthGivesNoFalseEdge() throws IOException {
+        assertRejects("too few digits", "A,B\nB,C\nA,479123000");
+        assertRejects("too long", "caller,callee\nA,B\nA,2201C\nB,C", "--international");
+        assertRejects("country's code", "A,B\nA,999C\nB,C");
+    }
+
+    @Test
+    void floatsAndAddressesGoIn() throws IOException {
+        assertGoesIn("caller,callee\nA.0,B\nB.0,C");
+        assertGoesIn("sip:+A@ims.example;user=phone,sip:+B@ims.example;user=phone\ntel:+B,<sips:+C@x>;tag=1");
+        assertGoesIn("to,from\nsip:+B@x,sip:A@x\nsip:91230003@x,tel:+B", "--columns=from,to", "--region=NO");
+    }
+
+    @Test
+    void aQuoteMayBeEscapedAsSparkDoesOrFollowABackslash() throws IOException {
+        for (String note : List.of(
+                "\"taxi \\\"nord\\\", oslo\"",
+                "\"5\\\"\"",
+                "\"\\\", 4791230009,\\\"\"",
+                "\"one \\\"x\\\"\ntwo\"",
+                "\"one\ntwo \\\"x\\\" \\\\\"",
+                "\"d:\\\"",
+                "\"{\"\"x\"\": \"\"\\\"\"\"\"}\"")) {
+            assertGoesIn("note,caller,callee,more\n" + note + ",A,B,\"x\"\n\"y\",B,C," + note, COLUMNS);
         }
     }
 
-    /** An Irish number is cut to the length of an Icelandic one, and a Brazilian mobile to that of a landline. */
     @Test
-    void evenIfANumberAboveBeginsAlikeAndIsAsShort() {
-        assertThatThrownBy(() -> read("A,+551123456789\nA,+551191234567")).hasMessageContaining("cut off");
-        assertThatThrownBy(() -> read("A,+3546112345\nA,+3538512345")).hasMessageContaining("cut off");
-    }
+    void aFolderIsReadAsSparkWritesIt() throws IOException {
+        Path table = folder.resolve("calls.parquet");
+        Map<String, String> parts = Map.of(
+                "day=1/part-0.csv", "caller,callee\nA,B\n",
+                "day=1/.part-0.csv.crc", "crc\0\1",
+                "day=1/part-1.csv", "",
+                "day=2/part-0.csv", "callee,caller\nC,B\n",
+                "_SUCCESS", "{}");
+        for (var part : parts.entrySet()) {
+            Files.createDirectories(table.resolve(part.getKey()).getParent());
+            Files.writeString(table.resolve(part.getKey()), numbers(part.getValue()));
+        }
+        read(table, COLUMNS);
+        assertThat(records).containsExactly(numbers("A,B"), numbers("B,C"));
 
-    @Test
-    void norDoesOneWhoseIdsHaveManyLengths() throws IOException {
-        assertThatThrownBy(() -> read("7,4021\n315,88\n7,40", "--any-id")).hasMessageContaining("cut off");
-        read("7,4021\n315,88\n7,40\n", "--any-id");
-        assertThat(records).hasSize(3);
-    }
-
-    /** The last id was 1000. */
-    @Test
-    @KnownBug(page = "cut-file-gave-a-false-number", failsWith = "the records that were read")
-    void norDoesOneThatIsCutOffInItsLongestId() throws IOException {
-        read("997,998\n999,100", "--any-id", rejects());
-        assertThat(records).as("the records that were read").doesNotContain("999,100");
+        Path unfinished = Files.createDirectory(table.resolve("_temporary"));
+        assertThatThrownBy(() -> read(table, COLUMNS)).hasMessageContaining("unfinished");
+        assertThatThrownBy(() -> read(unfinished)).hasMessageContaining("no records");
+        assertThat(records).isEmpty();
     }
 
     @Test
@@ -249,7 +274,7 @@ class OrdinaryFilesTest {
         RecordFiles files = CommandLine.populateCommand(
                 new RecordFiles(),
                 Stream.concat(Stream.of(file.toString()), Stream.of(options)).toArray(String[]::new));
-        try (Rejects opened = files.openRejects()) {
+        try (Rejects opened = files.openRejects(false)) {
             files.read((first, second) -> records.add(first + "," + second), opened, () -> SiteCountries.NONE);
         }
     }

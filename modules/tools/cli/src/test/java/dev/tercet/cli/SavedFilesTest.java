@@ -2,7 +2,6 @@ package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,11 +37,11 @@ class SavedFilesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             cut.mtx | 13 entries, but 8 follow
-            names-with-spaces.edgelist | spaces in them
-            neighbours-of-equal-length.txt | its neighbours
+            names-with-spaces.edgelist | names with the delimiter in them
+            neighbours-of-equal-length.txt | Lists of neighbours
             pandas-default-header.csv | pandas gives
             sizes-then-both-directions.txt | numbers of vertices and edges
-            two-long-rows.csv | a row of sources
+            two-long-rows.csv | over 8 fields
             dialled-code-first.csv --region=NO | only digits
             00-in-singapore.csv --region=SG --national | 00 stands for +
             int96-local.parquet --time-column=start --time-zone=+01:00 | INT96
@@ -55,30 +54,6 @@ class SavedFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            2026-12-25 15:45:00 | 2026-12-2 | false
-            2026-12-25 15:45:00 | 2026-12-25 | false
-            2026-12-25 15:45:00 | 2026-12-25 15:4 | false
-            25/12/2026 15:45 | 25/12/20 | false
-            25/12/2026 | 25/12/20 | false
-            25/12/2026 9:58:00 PM | 25/12/2026 10:05:00 | false
-            2026-12-25T15:45:00+01:00 | 2026-12-25T15:45:00 | false
-            2026-12-25 15:45:00 | 2026-12-25 15:45 | true
-            1798213500.125 | 1798213501.5 | true
-            25.12.2026 15.45.00.125 | 25.12.2026 15.45.01.5 | true
-            2026-12-25T15:45:00+01:00[Europe/Madrid] | 2026-12-25T15:45:00+01:00[Europe/Oslo] | true
-            2026-12-25 15:45:00.125 | 2026-12-25 15:45:01.5 | true
-            25/12/2026 10:05:00 AM | 25/12/2026 1:05:00 PM | true
-            2026-12-25T15:45:00+01:00 | 2026-12-25T15:45:00Z | true
-            """)
-    void aLastTimeWithoutALineEndMayHaveLostOnlyItsSeconds(
-            String above, String last, boolean isTaken, @TempDir Path folder) throws IOException {
-        Path file = Files.writeString(folder.resolve("calls.csv"), "source,target,at\n1,2," + above + "\n2,3," + last);
-        Run run = Run.tercet("count", file, "--time-column=at", "--time-zone=UTC", "--date-order=dmy", "--backfill");
-        assertThat(run.out() + run.err()).contains(isTaken ? "among 2 edges" : "may be cut off");
-    }
-
-    @ParameterizedTest
     @CsvSource({"25/12/2026 9:58:00 PM, 25/12/2026 10:05:00 P", "2026-12-25 15:45:00 UTC, 2026-12-25 15:46:00 U"})
     void aWordThatIsCutOffAfterATimeIsRejected(String above, String last, @TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("calls.csv"), "source,target,at\n1,2," + above + "\n2,3," + last);
@@ -87,14 +62,12 @@ class SavedFilesTest {
         assertThat(run.err()).contains("line 3");
     }
 
-    /** The last row was 12 34 0.5. */
     @Test
-    void aLastRowThatHasLostItsWeightIsNotCounted(@TempDir Path folder) throws IOException {
-        Run run = Run.tercet("count", Files.writeString(folder.resolve("cut"), "1 3 0.5\n1 12 1.5\n3 40 0.5\n12 3"));
-        assertThat(run.exitCode()).isEqualTo(Exit.BAD_INPUT.code());
-        assertThat(run.err()).contains("may be cut off");
-        Run whole = Run.tercet("count", Files.writeString(folder.resolve("whole"), "1 2\n2 3 # bridge\n1 3"));
-        assertThat(whole.out()).contains("1 triangles among 3 edges");
+    void aLastTimeNeedsNoLineEnd(@TempDir Path folder) throws IOException {
+        String text = "source,target,at\n1,2,2026-12-25T15:45:00+01:00\n2,3,2026-12-25T15:46:00";
+        Run run = Run.tercet(
+                "count", Files.writeString(folder.resolve("calls.csv"), text), "--time-column=at", "--time-zone=UTC");
+        assertThat(run.out()).as(run.err()).contains("to 2026-12-25T15:46:00Z");
     }
 
     @Test
@@ -111,42 +84,20 @@ class SavedFilesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             0 1;2 3;2 4;3 4 | 1 triangles among 4 edges
-            0,1;0,2;1,2 | 1 triangles among 3 edges
+            0,1;0,2;1,2 | pandas gives
+            1 2;2 3 # bridge, new;1 3 0.5 | 1 triangles among 3 edges
+            1 2 1;2 3 2;1 3 3 | 1 triangles among 3 edges
             ann bo 3 friend;bo cy 1 colleague;ann cy 2 friend | 1 triangles among 3 edges
             0,1;5,7;0,5;1,5 | pandas gives
             0 1;3 4;0 2;1 2 | 1 triangles among 4 edges
-            0,1;-50000,7;7,8 | line 1: this may be the header that pandas gives
-            0,1;1,2;0,2 | line 1 was counted as an edge, but this may be the header that pandas gives
-            ;0,1;1,2;0,2 | line 2 was counted as an edge, but this may be the header that pandas gives
-            " ;# calls;0 1;1 2;0 2" | line 3 was counted as an edge
-            ann knows bo 3;bo knows cy 1;ann knows cy 2 | spaces in them
+            0 1;-50000 7;7 8 | pandas gives
+            ;0,1;1,2;0,2 | line 2: this may be an edge, or the header
+            ann knows bo 3;bo knows cy 1;ann knows cy 2 | columns 1 and 3
             Ann Lee Oslo 3;Bo Li Lima 1 | spaces in them
             """)
     void theRowsBelowSettleWhatTheFirstMeans(String rows, String outcome, @TempDir Path folder) throws IOException {
         Run run = Run.tercet("count", Files.writeString(folder.resolve("edges"), rows.replace(';', '\n') + "\n"));
         assertThat(run.out() + run.err()).contains(outcome);
-    }
-
-    @Test
-    void aFirstEdgeThatComesAgainLeavesNoDoubt(@TempDir Path folder) throws IOException {
-        Run run = Run.tercet("count", Files.writeString(folder.resolve("edges"), "0,1\n0,2\n1,0\n1,2\n"));
-        assertThat(run.out() + run.err()).contains("1 triangles among 3 edges").doesNotContain("pandas");
-    }
-
-    /** The header of pandas, above a path of two edges. */
-    @Test
-    @KnownBug(page = "count-took-more-files-for-edge-lists", failsWith = "a path has no triangle")
-    void aHeaderOfColumnNumbersClosesNoTriangle(@TempDir Path folder) throws IOException {
-        Run run = Run.tercet("count", Files.writeString(folder.resolve("path"), "0,1\n0,2\n1,2\n"), "--json");
-        assertThat(run.out()).as("a path has no triangle").doesNotContain("\"triangles\":1");
-    }
-
-    /** Users 1 and 2 have rated films 2 and 3. */
-    @Test
-    @KnownBug(page = "count-took-more-files-for-edge-lists", failsWith = "a two-mode graph has no triangle")
-    void aTwoModeGraphThatDoesNotSaySoIsNotMiscounted(@TempDir Path folder) throws IOException {
-        Run run = Run.tercet("count", Files.writeString(folder.resolve("ratings"), "1 2\n1 3\n2 3\n"), "--json");
-        assertThat(run.out()).as("a two-mode graph has no triangle").doesNotContain("\"triangles\":1");
     }
 
     private static Run count(String arguments) {

@@ -22,13 +22,18 @@ class SubscriberReaderTest {
                 " 4791234567 ",
                 "+4791234567",
                 "+47 912 34 567",
+                "4791234567.0",
+                "4.791234567E9",
+                "sip:+4791234567;npdi@ims.example;user=phone",
+                "\"Kari\" <SIP:%2B4791234567@10.0.0.1:5060>;tag=7",
+                "tel:912-34-567;phone-context=+47",
                 4_791_234_567L,
                 new BigDecimal("4791234567.00"),
                 "+4791234567".getBytes(StandardCharsets.UTF_8))) {
             assertThat(reader().read(field)).isEqualTo(4_791_234_567L);
         }
         for (Object field :
-                List.of("", "+", "+047912345678", "4791234567.0", 4.79e9, "+4791234567 12", "4".repeat(30))) {
+                List.of("", "+", "+047912345678", "4791234567.5", "4.79E9", 4.79e9, "+4791234567 12", "4".repeat(30))) {
             assertThatThrownBy(() -> reader().read(field)).as("%s", field).isInstanceOf(Rejected.class);
         }
     }
@@ -60,6 +65,37 @@ class SubscriberReaderTest {
         for (String field : List.of("+474791234567", "+47091234567", "+4407700900123")) {
             assertThatThrownBy(() -> reader().read(field)).as(field).hasMessageContaining("not valid");
         }
+    }
+
+    @Test
+    void anOldMobileNumberOfMexicoOrBrazilIsTodays() throws Rejected {
+        for (SubscriberReader reader : List.of(reader(), reader("--region=NO"))) {
+            assertThat(reader.read("+5215541230041")).isEqualTo(525_541_230_041L);
+            assertThat(reader.read("+52 1 55 4123 0041")).isEqualTo(525_541_230_041L);
+            assertThat(reader.read("551187654321")).isEqualTo(5_511_987_654_321L);
+            assertThat(reader.read("+551123456789")).isEqualTo(551_123_456_789L);
+        }
+    }
+
+    @Test
+    void aNumberHasALengthOfItsCountry() throws Rejected {
+        for (String field : List.of("22014791234567", "+47912345678", "479123456789", "346123456789", "1202555012")) {
+            assertThatThrownBy(() -> reader("--international").read(field)).hasMessageContaining("for its country");
+            assertThat(reader("--any-id").read(field)).isEqualTo(Long.parseLong(field));
+        }
+    }
+
+    @Test
+    void anAddressWithoutATelephoneNumberIsRejected() {
+        for (String field : List.of(
+                "sip:anonymous@anonymous.invalid",
+                "sip:2001@pbx.example",
+                "sip:242010000000001@ims.mnc001.mcc242.3gppnetwork.org",
+                "<sip:+4791234567@a>, <tel:+4791234568>")) {
+            assertThatThrownBy(() -> reader().read(field)).as(field).isInstanceOf(Rejected.class);
+        }
+        assertThatThrownBy(() -> reader("--any-id").read("sip:2001@pbx.example"))
+                .isInstanceOf(Rejected.class);
     }
 
     @Test
@@ -127,9 +163,9 @@ class SubscriberReaderTest {
         PhoneNumberUtil library = PhoneNumberUtil.getInstance();
         List<String> fields = new ArrayList<>();
         for (String region : library.getSupportedRegions()) {
-            for (PhoneNumberType type : List.of(PhoneNumberType.MOBILE, PhoneNumberType.FIXED_LINE)) {
+            for (PhoneNumberType type : library.getSupportedTypesForRegion(region)) {
                 PhoneNumber number = library.getExampleNumberForType(region, type);
-                if (number != null) {
+                if (number != null && number.getNationalNumber() >= 10_000) {
                     fields.add(library.format(number, PhoneNumberFormat.E164));
                 }
             }

@@ -1,0 +1,50 @@
+# Reading what is plain, and refusing the rest
+
+**Problem.** Thirteen small files were made in the forms that other projects' users have reported, each with 5 triangles among 14 edges. At `3cb1708c` none came out right. Two saved false subscribers with exit code 0, five were miscounted, and six ordinary ones were refused. Two refusals suggested `--any-id`, which then gave a wrong count.
+The readers had grown by one guess for each earlier fault, so we looked for one rule for each kind.
+
+## Numbers
+
+Without `--region`, any 7 to 15 digits were a subscriber. `22014792702046`, a route's prefix before a Norwegian number, became a second person, and so did Mexico's old `+521`.
+
+| Option | Verdict |
+|---|---|
+| Every number must be valid for libphonenumber | It costs about 50 µs a row, and rejects ranges that are newer than the library |
+| Reject a number if its tail is a valid number | Too many true numbers have such a tail |
+| Allow one digit too many, since plans grow | It lets in Mexico's `1` and a dialled extension |
+| **A number needs one of its country's lengths** | A look-up in a table. It also catches most cut numbers, and national ones without their code |
+
+The rule has one exception, which we do not like. The reference topology has 180 million subscribers under 47 and more than 100 million under 65, so its numbers have nine digits where the real ones have eight. Tests, scripts and the manual's examples use them. Such digits pass if they have no `+`. Binary files are not checked for length, since the generators also write random outsiders.
+
+Mexico's and Brazil's old mobile numbers are rewritten rather than rejected, because each has exactly one form today. Brazil's old form has a landline's length, so lengths alone would have missed it.
+
+**Python** has no libphonenumber, and stays one file that needs only pandas. Debian's `phonenumbers` is several years behind the command's library, so the two would have disagreed anyway. The client has a table of codes, prefixes and lengths, which `PythonNumbersTest` compares with the library.
+We gave both readers 15,568 spellings of the library's example numbers. At first they saved 20 as different subscribers, all of Belarus, and Python kept a stray 0 in countries such as Chile. It now refuses those, and no spelling gives two different numbers. Python still takes about 500 that the command rejects, mostly with the country code twice in a country of many lengths, which only the ranges can show. It refuses four valid service numbers of under nine digits.
+
+**Floats.** `4792704023.0` was rejected as perhaps rounded, but it is no more in doubt than the same digits without `.0`. The rule is now that every digit must be written. R's `1e+05` breaks it, and is taken only below a billion and with a small e. Our first idea was to take any exponent that is shorter than the plain digits, as R does. But awk's `4.42079e+11` passes that test, and is a rounded telephone number.
+
+## Edge lists
+
+`EdgeListDoubts` had a test each for matrices, lists of neighbours, transposed lists, digits in groups, names with spaces, times in the first column and likelier columns. The new files got past them all. `EdgeListShape` asks three things of a file without a header.
+
+1. Its rows are alike.
+2. Its first row is surely an edge, and not pandas' `0,1` or a line of sizes.
+3. No other two columns share their values as much as the first two do. Two columns that are often equal within a row do not count, since ends seldom are.
+
+| How to compare columns | Verdict |
+|---|---|
+| By their ranges, as before | It cannot see names, such as `anna calls bjorn` |
+| By the values of the first thousand rows | In a sorted list, the first ids are small, and look just like weights |
+| **By a MinHash of the whole file** | 32 KB a column, and nothing for bare pairs |
+
+Demanding a header or `--columns` for every file with a third column would have been simpler still, but would refuse SNAP's temporal and signed graphs.
+
+**Advice.** A refusal used to suggest `--no-header --columns 1,2`, which switches every check off. `--no-header` may now stand alone. It says only that the first row is an edge, so it is safe to suggest. A test follows each refusal's advice on twelve bad files, and must end in a refusal or in the right count.
+
+**`0,1`** is refused unless that edge comes again, since the count of edges depends on it even where the triangles do not. Files with spaces, and those with tabs below a comment, keep the older and weaker rule, because many of SNAP's begin with that edge.
+
+## Quotes and folders
+
+Spark writes a quote as `\"`, and RFC 4180 allows a field that ends in a backslash. An option would have been exact, but Spark's default output should need none. A line is read with escapes only if its quotes make sense in no other way.
+
+A folder is read as Spark and Hive read it. A Delta table is refused, because its folder keeps the files of deleted rows, which could bring erased numbers back.

@@ -1,0 +1,181 @@
+package dev.tercet.cli;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Refuses a file without a header unless it is plainly an edge list: all its rows are alike, the first is surely an edge,
+ * and no two columns look as much like the ends of edges as the first two. Graph files of many other formats are also
+ * lines of ids, and say nothing about themselves. No option would read those, so a refusal names none.
+ */
+final class EdgeListShape {
+    private static final String NOT_PLAIN =
+            ", so this is not plainly a list of edges. Lists of neighbours, matrices, and"
+                    + " names with the delimiter in them are not read. If it is a table of edges, put a header above it that calls"
+                    + " the two ends source and target";
+
+    /** An edge seldom has more than a weight and a time beside it. */
+    private static final int MOST_COLUMNS = 8;
+
+    private static final int SAMPLE_ROWS = 1_000;
+
+    /** Fewer rows fit any pattern by chance. */
+    private static final int ENOUGH_ROWS = 4;
+
+    private final InputFile file;
+    private final boolean beginsWithEdge;
+    private final boolean mayBeFromPandas;
+
+    /** There are none for bare pairs. */
+    private final List<ValueSketch> columns = new ArrayList<>();
+
+    /** For each two columns, the rows in which they are equal. */
+    private final long[][] equalRows = new long[MOST_COLUMNS][MOST_COLUMNS];
+
+    private final Set<String> firstIds = new HashSet<>();
+    private List<String> firstRow = List.of();
+    private long firstLine;
+    private long rows;
+    private long leastLaterId = Long.MAX_VALUE;
+    private long greatestLaterId;
+    private long laterImbalance;
+    private boolean linksZeroAndOne;
+
+    /**
+     * @param beginsWithEdge the user has said that there is no header
+     * @param mayBeFromPandas a delimiter parts the fields, and no comment stands above them
+     */
+    EdgeListShape(InputFile file, boolean beginsWithEdge, boolean mayBeFromPandas) {
+        this.file = file;
+        this.beginsWithEdge = beginsWithEdge;
+        this.mayBeFromPandas = mayBeFromPandas;
+    }
+
+    /** @param fields at least two */
+    void add(List<String> fields, long line) {
+        List<String> row = withoutRemarks(fields);
+        if (rows++ == 0) {
+            firstRow = row;
+            firstLine = line;
+            IntStream.range(0, row.size() > 2 ? row.size() : 0).forEach(_ -> columns.add(new ValueSketch()));
+        } else {
+            noteLaterIds(number(row.get(0)), number(row.get(1)));
+        }
+        if (row.get(1).startsWith("{") && !row.get(0).startsWith("{")) {
+            throw file.badLine(line, "it has attributes after only one id" + NOT_PLAIN);
+        } else if (row.size() != firstRow.size() && !differsOnlyInWeights(row)) {
+            throw file.badLine(
+                    line,
+                    "it has " + row.size() + " fields, and line " + firstLine + " has " + firstRow.size() + NOT_PLAIN);
+        } else if (columns.size() > MOST_COLUMNS) {
+            throw file.badLine(line, "it has over " + MOST_COLUMNS + " fields" + NOT_PLAIN);
+        } else if (!columns.isEmpty()) {
+            sketch(row);
+        }
+    }
+
+    void atEnd() {
+        if (!beginsWithEdge && mayBeNumberedColumns()) {
+            throw file.badLine(
+                    firstLine,
+                    "this may be an edge, or the header that pandas gives to unnamed columns, and the counts depend on it."
+                            + " Give --no-header if it is an edge, or --columns 0,1 if it is a header");
+        } else if (!beginsWithEdge && mayBeSizes()) {
+            throw file.badLine(
+                    firstLine,
+                    "this may be the numbers of vertices and edges. If so, take it out. If it is an edge, move it further"
+                            + " down");
+        } else if (!columns.isEmpty()) {
+            requireEndsFirst();
+        }
+    }
+
+    /** Without NetworkX's attributes, or a comment at the end. */
+    private static List<String> withoutRemarks(List<String> row) {
+        for (int at = 2; at < row.size(); at++) {
+            if (row.get(at).startsWith("{") || row.get(at).startsWith("#")) {
+                return row.subList(0, at);
+            }
+        }
+        return row;
+    }
+
+    /** A fraction is no id, and no part of a name. */
+    private boolean differsOnlyInWeights(List<String> row) {
+        return (row.size() > firstRow.size() ? row : firstRow)
+                .stream()
+                        .skip(Math.min(row.size(), firstRow.size()))
+                        .allMatch(field -> field.isBlank() || (Heading.isNumber(field) && field.contains(".")));
+    }
+
+    private void noteLaterIds(long first, long second) {
+        long least = Math.min(first, second);
+        long greatest = Math.max(first, second);
+        leastLaterId = least < 0 ? leastLaterId : Math.min(leastLaterId, least);
+        greatestLaterId = Math.max(greatestLaterId, greatest);
+        laterImbalance += first - second;
+        linksZeroAndOne |= least == 0 && greatest == 1;
+    }
+
+    private void sketch(List<String> row) {
+        if (rows <= SAMPLE_ROWS) {
+            firstIds.add(row.getFirst());
+        }
+        int[] values = new int[Math.min(row.size(), columns.size())];
+        for (int column = 0; column < values.length; column++) {
+            String field = row.get(column).strip();
+            values[column] = (field.endsWith(".0") ? field.substring(0, field.length() - 2) : field).hashCode();
+            if (!field.isEmpty()) {
+                columns.get(column).add(values[column]);
+            }
+            for (int earlier = 0; earlier < column; earlier++) {
+                equalRows[earlier][column] += values[earlier] == values[column] ? 1 : 0;
+            }
+        }
+    }
+
+    /** The two ends draw on the same ids, and are seldom equal in one row. */
+    private void requireEndsFirst() {
+        double ofEnds = columns.get(0).likeness(columns.get(1));
+        // In lists of neighbours, each vertex begins one line. In a transposed list, the columns outnumber the rows.
+        boolean beginsEachLineAnew = rows >= ENOUGH_ROWS && firstIds.size() == Math.min(rows, SAMPLE_ROWS);
+        double enough = rows < columns.size() ? 0 : beginsEachLineAnew ? ofEnds / 2 : ofEnds;
+        for (int second = 2; second < columns.size(); second++) {
+            for (int first = 0; first < second; first++) {
+                double likeness = columns.get(first).likeness(columns.get(second));
+                if (likeness > 0 && likeness >= enough && equalRows[first][second] <= equalRows[0][1] + rows / 10) {
+                    throw file.badRequest("has the same ids in its columns " + (first + 1) + " and " + (second + 1)
+                            + ", which may be the ends as well as the first two" + NOT_PLAIN);
+                }
+            }
+        }
+        if (ofEnds == 0 && firstRow.stream().skip(2).anyMatch(field -> !field.isBlank() && !Heading.isNumber(field))) {
+            throw file.badRequest("has no id in both of its first two columns, and has words after them, as names with"
+                    + " spaces in them would" + NOT_PLAIN);
+        }
+    }
+
+    /** Very many published lists begin with {@code 0 1}. Those have spaces or comments, and 0, 1 or 2 again. */
+    private boolean mayBeNumberedColumns() {
+        return rows > 1
+                && IntStream.range(0, firstRow.size())
+                        .allMatch(at -> firstRow.get(at).equals(Integer.toString(at)))
+                && (mayBeFromPandas ? !linksZeroAndOne : leastLaterId > 2);
+    }
+
+    /** The edges may follow once, or in both directions. A matrix gives the number of vertices twice. */
+    private boolean mayBeSizes() {
+        if (rows < ENOUGH_ROWS || number(firstRow.getFirst()) < Math.max(1, greatestLaterId)) {
+            return false;
+        }
+        long edges = number(firstRow.get(firstRow.size() == 3 && firstRow.get(0).equals(firstRow.get(1)) ? 2 : 1));
+        return edges == rows - 1 || (laterImbalance == 0 && 2 * edges == rows - 1);
+    }
+
+    private static long number(String field) {
+        return SubscriberReader.digits(field.strip());
+    }
+}

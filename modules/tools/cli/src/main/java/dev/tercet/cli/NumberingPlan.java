@@ -1,0 +1,114 @@
+package dev.tercet.cli;
+
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.ValidationResult;
+import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
+import java.util.BitSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the numbers of one country look like. Digits before a number, after it or within it, as in +44 020 7946 0958,
+ * would make a second subscriber of the same person. Only the few numbers that may have them go to the slow library. The
+ * others need just the right length, since the library may not know the newest ranges.
+ *
+ * @param trunk what is dialled before a number only within the country; empty if there is no such prefix
+ * @param lengths those that a number may have after the country's code
+ */
+record NumberingPlan(String code, String trunk, BitSet lengths) {
+    private static final int MOST_CODE_DIGITS = 3;
+    private static final int MOST_DIGITS = 15;
+
+    /** Argentina and Brazil, whose mobile numbers have other spellings of a right length. */
+    private static final Pattern RESPELT = Pattern.compile("54|55..[689].{7}$");
+
+    private static final PhoneNumberUtil LIBRARY = PhoneNumberUtil.getInstance();
+    private static final BitSet CODES = new BitSet();
+
+    /** Each is loaded when it is first needed. */
+    private static final AtomicReferenceArray<@Nullable NumberingPlan> BY_CODE = new AtomicReferenceArray<>(1_000);
+
+    static {
+        LIBRARY.getSupportedCallingCodes().forEach(CODES::set);
+    }
+
+    /** The one spelling under which an international number is saved. */
+    static long subscriber(long number, boolean hasPlus) throws Rejected {
+        String digits = Long.toString(number);
+        int code = 0;
+        for (int at = 0; at < Math.min(MOST_CODE_DIGITS, digits.length() - 1); at++) {
+            code = 10 * code + digits.charAt(at) - '0';
+            if (CODES.get(code)) {
+                return of(code).subscriber(number, digits, hasPlus);
+            }
+        }
+        throw new Rejected("the number does not begin with a country's code");
+    }
+
+    static NumberingPlan of(int code) {
+        NumberingPlan plan = BY_CODE.get(code);
+        if (plan == null) {
+            plan = load(code);
+            BY_CODE.set(code, plan);
+        }
+        return plan;
+    }
+
+    private long subscriber(long number, String digits, boolean hasPlus) throws Rejected {
+        int length = digits.length() - code.length();
+        String prefix = prefixWithin(digits);
+        boolean fits = lengths.get(length) || (!hasPlus && isOfReferenceTopology(length));
+        if (fits
+                && prefix.isEmpty()
+                && !(code.charAt(0) == '5' && RESPELT.matcher(digits).lookingAt())) {
+            return number;
+        }
+        Optional<Long> valid = PhoneNumbers.validReading(number);
+        if (valid.isPresent()) {
+            return valid.get();
+        } else if (!prefix.isEmpty()
+                && ((prefix.equals("0") && prefix.equals(trunk) && lengths.get(length - 1))
+                        || PhoneNumbers.isValid(
+                                Long.parseLong(code + digits.substring(code.length() + prefix.length()))))) {
+            throw new Rejected(
+                    "the number is not valid, and seems to have a 0 or its country code again after that code");
+        } else if (!fits) {
+            throw new Rejected(
+                    length >= lengths.length()
+                            ? "the number is too long for its country, so it may have a route's prefix or an extension"
+                            : "the number has too few digits for its country, so it may be cut off or lack its country code");
+        }
+        return number;
+    }
+
+    /** It has more subscribers in Norway and Singapore than eight digits can number. */
+    private boolean isOfReferenceTopology(int length) {
+        return length == 9 && (code.equals("47") || code.equals("65"));
+    }
+
+    /** The trunk prefix, a 0 or the code again, if one of them follows the code. */
+    private String prefixWithin(String digits) {
+        int at = code.length();
+        String prefix = !trunk.isEmpty() && digits.startsWith(trunk, at)
+                ? trunk
+                : digits.charAt(at) == '0' ? "0" : digits.startsWith(code, at) ? code : "";
+        // No number goes on with a 0 after such a prefix, but ids that are padded with zeros do.
+        return digits.startsWith("0", at + prefix.length()) ? "" : prefix;
+    }
+
+    private static NumberingPlan load(int code) {
+        BitSet lengths = new BitSet();
+        PhoneNumber number = new PhoneNumber().setCountryCode(code);
+        for (int length = 1; length < MOST_DIGITS; length++) {
+            number.setNationalNumber(Long.parseLong("2".repeat(length)));
+            lengths.set(length, LIBRARY.isPossibleNumberWithReason(number) == ValidationResult.IS_POSSIBLE);
+        }
+        String region = LIBRARY.getRegionCodeForCountryCode(code);
+        String trunk =
+                LIBRARY.getSupportedRegions().contains(region) ? LIBRARY.getNddPrefixForRegion(region, true) : null;
+        return new NumberingPlan(Integer.toString(code), Objects.toString(trunk, ""), lengths);
+    }
+}
