@@ -14,6 +14,7 @@ import concurrent.futures
 import contextlib
 import copy
 import dataclasses
+import functools
 import http.client
 import itertools
 import json
@@ -61,11 +62,43 @@ _MAY_HAVE_LANDED = {"in_doubt", "no_reply", "no_quorum", "internal", "corrupt", 
 # As in files, an earlier time is a placeholder, and a later one is a mistake.
 _EARLIEST_CALL_MS = 631_152_000_000
 _MOST_AHEAD_MS = 86_400_000
-# A country code, a 0 and a whole national number, except where subscribers' numbers can begin with 0.
-_TRUNK_ZERO = re.compile(
-    r"\+(?!39|378|22[579]|24[12]|250|268|501|67[69])"
-    r"([17]|2[07]|3[0-46]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|(2[1-69]|3[578]|42|5[09]|6[7-9]|8[58]|9[679])[0-9])0[1-9][0-9]{8}"
-)
+# From libphonenumber, as the command has them: each country's code, the prefix that is dialled only within it, and the
+# lengths that its numbers have after the code, as one hexadecimal digit each.
+_PLAN_TABLE = """
+1:1:a 7:8:ae 20:0:89a 27:0:56789a 30::abc 31:0:56789ab 32:0:89 33:0:9 34::9 36:06:89 39::6789abc 40:0:69 41:0:9c
+43:0:456789abcd 44:0:79a 45::8 46:0:6789ac 47::58 48::6789a 49:0:456789abcde 51:0:89 52::a 53:0:678a 54:0:ab 55:0:89ab
+56::9ab 57:0:8ab 58:0:a 60:0:89a 61:0:56789ac 62:0:789abcde 63:0:689abcd 64:0:56789abcde 65::8ab 66:0:89ad 81:0:89abcde
+82:0:5689abcde 84:0:789a 86:0:789abc 90:0:7acd 91:0:89abcd 92:0:89abc 93:0:9 94:0:9 95:0:6789a 98:0:4567a 211:0:9
+212:0:9 213:0:89 216::8 218:0:9 220::79 221::9 222::8 223::8 224::89 225::a 226::8 227::8 228::8 229::a 230::78a
+231:0:789 232:0:8 233:0:89 234:0:abcde 235::8 236::8 237::89 238::7 239::7 240::9 241::78 242::9 243:0:789a 244::9
+245::79 246::7 247::56 248::7 249:0:9 250:0:89 251:0:9 252:0:6789 253::8 254:0:789a 255:0:9 256:0:9 257::8 258::89
+260:0:9 261:0:9 262:0:9 263:0:79a 264:0:89 265:0:79 266::8 267::78a 268::89 269::7 290::45 291:0:7 297::7 298::6 299::6
+350::8 351::9 352::456789ab 353:0:789a 354::79 355:0:6789 356::8 357::8 358:0:56789abc 359:0:6789c 370:0:8 371::8
+372::78a 373:0:8 374:0:8 375:8:6789ab 376::689 377:0:89 378::8a 380:0:9a 381:0:6789abc 382:0:89 383:0:89abc 385:0:789
+386:0:5678 387:0:89 389:0:8 420::9abc 421:0:679 423:0:79 500::5 501::7b 502::8b 503::78b 504::8b 505::8 506::8a
+507::78ab 508:0:69 509::8 590:0:9 591:0:89 592::7 593:0:89ab 594:0:9 595:0:6789ab 596:0:9 597::67 598:0:456789abcd
+599::78 670::78 672::6 673::7 674::7 675::78 676::57 677::57 678::57 679::7b 680::7 681::69 682::5 683::47 685::567a
+686:0:58 687::6 688::567 689::689 690::4567 691::7 692:1:7 800::8 808::8 850:0:8a 852::56789b 853::78 855:0:89a
+856:0:89a 870::9c 878::c 880:0:6789a 881::9a 882::789abc 883::89abc 886:0:789ab 888::b 960::7a 961:0:78 962:0:89
+963:0:89 964:0:89a 965::78 966:0:9a 967:0:789 968::789 970:0:89a 971:0:56789abc 972:0:789abc 973::8 974::789b 975::78
+976:0:89a 977:0:8ab 979::9 992::9 993:8:8 994:0:9 995:0:9 996:0:9a 998::9
+"""
+_PLANS = {code: (trunk, {int(n, 16) for n in lengths}) for code, trunk, lengths in (row.split(":") for row in _PLAN_TABLE.split())}
+# The reference topology has more subscribers in Norway and Singapore than eight digits can number.
+_REFERENCE_RANGES = re.compile(r"(47|65)[0-9]{9}")
+# Only in these countries may a number begin with 0.
+_WITH_LEADING_ZEROS = {"39", "225", "227", "229", "241", "242", "250", "268", "378", "501", "676", "679"}
+# Mexico has dropped a 1 from its mobile numbers, and Brazil has added a 9.
+_OLD_MOBILES = {"52": (re.compile(r"^1([0-9]{10})$"), r"\1"), "55": (re.compile(r"^([1-9]{2})([689][0-9]{7})$"), r"\g<1>9\2")}
+# Words on a keypad, such as ANONYMOUS; counting along the keys; one digit repeated; and what has overflowed 32 bits.
+_PLACEHOLDERS = {
+    *(lead + word for lead in ("", "1") for word in "266696687 7378742833 2562533 8656696 86282452253 7748283 94844353".split()),
+    *"123456789 1234567890 11234567890 10000000000 19999999999 2147483647 4294967295".split(),
+    *(digit * length for digit in "123456789" for length in range(7, 16)),
+}
+_ID = re.compile(r"(\+?[1-9][0-9]{0,14})(?:\.0)?")
+_ADDRESS = re.compile(r"(?i)(?:[^<>]*<)?(?:sips?|tel):(\+[0-9().-]+|[0-9]+(?!.*phone-context))(?:[;@>][^<,]*)?")
+_GROUPED = re.compile(r"\+[0-9][0-9 ()-]*")
 
 Json = typing.Dict[str, typing.Any]
 
@@ -156,13 +189,14 @@ class Client:
         urls = [node["url"] for node in cluster["nodes"] if node["site"] == site]
         return cls(urls, cluster.get("token"), cluster.get("ca"), **options)
 
-    def ingest(self, records, columns=None, batch=100_000, international=False, called_at: object = None, backfill: bool = False):
+    def ingest(self, records, columns=None, batch=100_000, international=False, called_at: object = None, backfill: bool = False, any_id: bool = False):
         """Sends a frame, or a list of pairs, and returns the highest stamp. Sending it twice changes no count.
 
         `columns` names the caller's and the callee's, unless there are only two. Nothing is sent if any number is invalid.
         The numbers of a frame, an array or any other table need a +, unless `international` vouches that each has its
         country code. Bare digits may be a national number, and a leading 0 is lost when a column is read as integers.
-        Only plain pairs are international by definition.
+        Only plain pairs are international by definition. As in the command, a number is saved in one spelling, and
+        placeholders, short codes and wrong lengths are invalid. With `any_id`, the ids are not telephone numbers.
 
         `called_at` is when the calls were made: a time with a zone, milliseconds since 1970, or the name of a column of
         either. Rows are then sent, and counted in `saved_rows`, in the order of their minutes. A `backfill` raises no alert.
@@ -176,10 +210,9 @@ class Client:
             return 0
         if frame.shape[1] != 2:
             raise ValueError("name the two columns that hold the numbers, as in columns=('caller', 'callee')")
-        pairs = np.column_stack([_numbers(frame.iloc[:, side]) for side in (0, 1)]).astype("<i8")
-        if not international and not _are_plain_pairs(records):
-            if not all(str(number).startswith("+") for side in (0, 1) for number in frame.iloc[:, side]):
-                raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
+        needs_plus = not international and not _are_plain_pairs(records)
+        read = functools.cache(lambda text: int(_id(text)) if any_id else _subscriber(text, needs_plus))
+        pairs = np.column_stack([_numbers(frame.iloc[:, side], read) for side in (0, 1)]).astype("<i8")
         if batch < 1:
             raise ValueError("a batch holds at least one record")
         minutes = None if called_at is None else _minutes(_for_each_row(called_at, records, frame.index))
@@ -370,9 +403,8 @@ class Client:
         """Erases a subscriber for good. This client's later answers are without it."""
         receipt = self.call("DELETE", f"/v1/subscribers/{_number(number)}")
         self._include(receipt.get("done") or receipt["stamp"])
-        written = f"+{_number(number)}"
-        if trunk := _TRUNK_ZERO.match(written):
-            other = trunk[1] + written[trunk.end(1) + 1:]
+        digits = str(_number(number))
+        if (other := _respelt(digits)) != digits:
             if self.subscriber(other)["contacts"]:
                 raise TercetError("conflict", f"files and Kafka save {number} as {other}, which is still in the graph; erase it too if it is meant")
         return receipt
@@ -746,11 +778,15 @@ def _path(start: str, *segments: int | str) -> str:
 
 
 def _number(number: int | str) -> int:
-    return int(_numbers(pd.Series([number], dtype=object))[0])
+    """For a question, which may be about any id. A + says that it is a telephone number."""
+    text = _id(_text(number))
+    if text[0] == "+" and (saved := _respelt(text[1:])) != text[1:]:
+        raise ValueError(f"{text} has a national prefix after its country code, or is an old form; it is saved as +{saved}")
+    return int(text)
 
 
-def _one_or_more(numbers: typing.Any) -> np.ndarray:
-    return _numbers(pd.Series(list(numbers) if pd.api.types.is_list_like(numbers) else [numbers], dtype=object))
+def _one_or_more(numbers: typing.Any) -> list[int]:
+    return [_number(number) for number in (numbers if pd.api.types.is_list_like(numbers) else [numbers])]
 
 
 def _unless_given_up(body, claim):
@@ -807,19 +843,87 @@ def _minutes(times: pd.Series) -> np.ndarray:
     return times.to_numpy("int64") // 60_000 * 60_000
 
 
-def _numbers(column):
-    """Refuses whatever may be somebody else's number: a float may have been rounded, and a leading 0 is national."""
-    if pd.api.types.is_integer_dtype(column):
-        valid = column.between(1, MAX_NUMBER).fillna(False)
+def _numbers(column: pd.Series, read: typing.Callable[[str], int]) -> np.ndarray:
+    """Reads each distinct value once."""
+    places, values = pd.factorize(column.to_numpy(), use_na_sentinel=False)
+    numbers: list[int] = []
+    try:
+        if str(column.dtype).lower().startswith(("float16", "float32")):
+            raise ValueError("a float of under 64 bits has lost digits")
+        for value in values.tolist():
+            numbers.append(read(_text(value)))
+    except ValueError as error:
+        raise ValueError(f"row {column.index[np.argmax(places == len(numbers))]}: {error}") from None
+    return np.array(numbers, "int64")[places]
+
+
+def _text(value: object) -> str:
+    """A float of 64 bits holds any 15 digits, and a smaller one prints as though it did."""
+    return "a rounded float" if isinstance(value, (np.float16, np.float32)) else str(value)
+
+
+def _id(text: str) -> str:
+    """Returns digits, with the + if there was one. A leading 0 is national."""
+    found = _ID.fullmatch(text)
+    if not found:
+        raise ValueError(f"{text} is not an international number, as an integer or digits")
+    return found[1]
+
+
+def _subscriber(text: str, needs_plus: bool) -> int:
+    """Refuses whatever may be nobody's number, or somebody else's."""
+    if not text.isdigit():
+        text = found[1] if (found := _ADDRESS.fullmatch(text.strip())) else text.strip()
+        text = re.sub("[ ()-]", "", text) if _GROUPED.fullmatch(text) else text
+    text = _id(text)
+    if needs_plus and text[0] != "+":
+        raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
+    digits = _respelt(text.lstrip("+"))
+    code = _country(digits)
+    if text.lstrip("+") in _PLACEHOLDERS or digits in _PLACEHOLDERS:
+        problem = "is a placeholder for a withheld or unknown number"
+    # Only a few small places have subscribers with under nine digits.
+    elif len(digits) < (7 if len(code) == 3 else 9):
+        problem = "is too short for a subscriber, as a short code or an extension is"
+    elif not code:
+        problem = "does not begin with a country's code"
+    elif _has_stray_prefix(code, digits[len(code) :]):
+        problem = "seems to have a national prefix after its country code"
+    elif len(digits) - len(code) not in _PLANS[code][1] and not _REFERENCE_RANGES.fullmatch(text):
+        problem = "has too many or too few digits for its country"
     else:
-        column = column.astype(object).map(str)
-        valid = column.map(re.compile(r"\+?[1-9][0-9]{0,14}").fullmatch).notna()
-    if not valid.all():
-        row = int(np.argmin(valid.to_numpy(dtype=bool)))
-        raise ValueError(f"row {column.index[row]}: {column.iloc[row]} is not an international number, as an integer or digits")
-    if not pd.api.types.is_integer_dtype(column) and (found := next(filter(_TRUNK_ZERO.match, column), None)):
-        raise ValueError(f"{found} has a 0 after its country code, so it is not the subscriber's own number; take the 0 out")
-    return column.astype("int64").to_numpy()
+        return int(digits)
+    raise ValueError(f"{text} {problem}; only if none of the ids is a telephone number, pass any_id=True")
+
+
+def _country(digits: str) -> str:
+    """Its code, or nothing."""
+    for length in (1, 2, 3):
+        if digits[:length] in _PLANS:
+            return digits[:length]
+    return ""
+
+
+def _has_stray_prefix(code: str, national: str) -> bool:
+    """Only the country's ranges could tell. No number goes on with a 0 after a prefix, but ids that are padded with zeros do."""
+    trunk, lengths = _PLANS[code]
+    is_prefix = national[0] == trunk or national[0] == "0" and code not in _WITH_LEADING_ZEROS
+    return is_prefix and national[1] != "0" and len(national) - 1 in lengths
+
+
+def _respelt(digits: str) -> str:
+    """Without what is only dialled within its country, as the 0 in +44 020 7946 0958 is, and in today's form."""
+    code = _country(digits)
+    trunk, lengths = _PLANS.get(code, ("", set()))
+    national = digits[len(code) :]
+    if trunk and national.startswith(trunk):
+        rest = national[len(trunk) :]
+        if len(rest) in lengths and rest[0] != "0" and (trunk[0] == "0" or len(national) not in lengths):
+            national = rest
+    if code in _OLD_MOBILES:
+        old, new = _OLD_MOBILES[code]
+        national = old.sub(new, national)
+    return code + national
 
 
 def _frame(rows, columns, watermark, dtype=None):

@@ -16,12 +16,14 @@ import urllib.error
 import urllib.parse
 import urllib.request
 
+import numpy as np
 import pandas as pd
 
 import tercet
 
 CLUSTER = pathlib.Path(os.environ["TERCET_CLUSTER"])
 MEMBERS = [65_000_000_000 + i for i in range(12)]
+PAIR, OTHER_PAIR = (4791230001, 4791230002), (4791230003, 4791230004)
 NOBODY = "http://127.0.0.1:1"
 PATIENCE_S = 180
 FAR_AHEAD = 9_000_000_000_000
@@ -79,19 +81,19 @@ class StandInTest(unittest.TestCase):
     def test_a_server_that_says_yes_to_everything_is_passed_over(self):
         urls = [self.serve(lambda _: (200, {"status": "ok"})), self.healthy()]
         self.assertEqual(tercet.Client(urls).count()["watermark"], 500)
-        self.assertEqual(tercet.Client(urls).ingest([(1, 2)]), 700)
+        self.assertEqual(tercet.Client(urls).ingest([PAIR]), 700)
 
     def test_calls_are_sent_by_the_minute_and_a_time_without_a_zone_is_refused(self):
         sent = []
         client = tercet.Client([self.serve(lambda path: (sent.append(urllib.parse.parse_qs(path)), (200, {"stamp": 700}))[1])])
         at = pd.to_datetime(["2026-03-04 16:07:01", "2026-03-04 16:06:07", "2026-03-04 16:07:59"])
-        calls = pd.DataFrame({"a": [1, 2, 3], "at": at, "b": [4, 5, 6]})
+        calls = pd.DataFrame({"a": MEMBERS[:3], "at": at, "b": MEMBERS[3:6]})
         with self.assertRaisesRegex(ValueError, "zone"):
             client.ingest(calls, international=True, called_at="at")
         with self.assertRaisesRegex(ValueError, "milliseconds"):
-            client.ingest([(1, 2)], called_at=1772636767)
+            client.ingest([PAIR], called_at=1772636767)
         client.ingest(calls.assign(at=at.tz_localize("Europe/Oslo")), international=True, called_at="at")
-        client.ingest([(1, 2)], called_at=1772636767000, backfill=True)
+        client.ingest([PAIR], called_at=1772636767000, backfill=True)
         self.assertEqual([query["called_at"] for query in sent], [["1772636760000"], ["1772636820000"], ["1772636760000"]])
         self.assertEqual([query.get("backfill") for query in sent], [None, None, ["true"]])
 
@@ -122,10 +124,10 @@ class StandInTest(unittest.TestCase):
     def test_a_paused_node_is_left_long_before_the_request_times_out(self):
         with socket.create_server(("127.0.0.1", 0)) as never_accepts:
             paused = f"http://127.0.0.1:{never_accepts.getsockname()[1]}"
-            self.assertEqual(tercet.Client([paused, self.healthy()], patience_s=25).ingest([(1, 2)]), 700)
+            self.assertEqual(tercet.Client([paused, self.healthy()], patience_s=25).ingest([PAIR]), 700)
 
     def test_every_node_is_tried_however_short_the_patience(self):
-        self.assertEqual(tercet.Client([NOBODY, self.healthy()], patience_s=0).ingest([(1, 2)]), 700)
+        self.assertEqual(tercet.Client([NOBODY, self.healthy()], patience_s=0).ingest([PAIR]), 700)
 
     def test_an_ingest_that_fails_part_of_the_way_says_how_many_rows_are_saved(self):
         refused = (429, {"code": "quota_exceeded", "detail": "it is used up", "outcome": "refused"})
@@ -134,7 +136,7 @@ class StandInTest(unittest.TestCase):
             replies = [(200, {"stamp": 700}), (200, {"stamp": 800}), failure]
             client = tercet.Client(self.serve(lambda _: replies.pop(0)), patience_s=0)
             with self.assertRaisesRegex(tercet.TercetError, "the first 4 of 7 rows are saved") as caught:
-                client.ingest([(1, 2)] * 7, batch=2)
+                client.ingest([PAIR] * 7, batch=2)
             error = caught.exception
             self.assertEqual((error.code, error.saved_rows, error.may_be_saved), (failure[1]["code"], 4, failure is unknown))
             self.assertEqual(client.watermark, 800)
@@ -147,7 +149,7 @@ class StandInTest(unittest.TestCase):
             replies = [denial(600), last]
             url = self.serve(lambda _: (504, "a proxy"), lambda _: replies.pop(0))
             client = tercet.Client(url, patience_s=0)
-            self.assertRaises(tercet.TercetError, client.ingest, [(1, 2)])
+            self.assertRaises(tercet.TercetError, client.ingest, [PAIR])
             self.assertEqual((client.settle(), replies), (outcome, []))
 
     def scripted(self, replies, look_up):
@@ -157,23 +159,23 @@ class StandInTest(unittest.TestCase):
     def test_a_resend_does_not_take_the_place_of_the_batch_that_is_in_doubt(self):
         fates = {1: (503, {"code": "not_ready", "detail": "it is starting"}), 2: DENIED}
         client = self.scripted([SAVED, NO_GATEWAY, NO_GATEWAY], fates.get)
-        client.ingest([(1, 2)])
-        self.assertRaisesRegex(tercet.TercetError, "in_doubt", client.ingest, [(3, 4)])
+        client.ingest([PAIR])
+        self.assertRaisesRegex(tercet.TercetError, "in_doubt", client.ingest, [OTHER_PAIR])
         self.assertWarns(UserWarning, client.confirm)
         fates[1] = SAVED
         self.assertIsNone(client.settle())
 
     def test_an_interrupted_batch_is_the_one_that_is_settled(self):
         client = self.scripted([NO_GATEWAY], {1: SAVED, 2: DENIED}.get)
-        self.assertRaisesRegex(tercet.TercetError, "in_doubt", client.ingest, [(1, 2)])
+        self.assertRaisesRegex(tercet.TercetError, "in_doubt", client.ingest, [PAIR])
         with unittest.mock.patch.object(client, "_request", side_effect=KeyboardInterrupt):
-            self.assertRaises(KeyboardInterrupt, client.ingest, [(3, 4)])
+            self.assertRaises(KeyboardInterrupt, client.ingest, [OTHER_PAIR])
         self.assertIsNone(client.settle())
 
     def test_a_batch_that_is_settled_as_saved_is_waited_for_and_held(self):
         fates = {1: SAVED}
         client = self.scripted([NO_GATEWAY, (200, {"stamp": 900})], fates.get)
-        self.assertRaisesRegex(tercet.TercetError, "in_doubt", client.ingest, [(1, 2)])
+        self.assertRaisesRegex(tercet.TercetError, "in_doubt", client.ingest, [PAIR])
         self.assertEqual((client.settle(), client.watermark), (700, 700))
         fates[1] = DENIED
         with self.assertWarnsRegex(UserWarning, "had lost 1 rows"):
@@ -182,9 +184,9 @@ class StandInTest(unittest.TestCase):
     def test_a_failed_resend_leaves_the_account_of_the_new_rows_true(self):
         for failure, code in [((403, {"code": "forbidden", "detail": "no", "outcome": "refused"}), "forbidden"), (NO_GATEWAY, "no_reply")]:
             client = self.scripted([SAVED, SAVED, failure], {1: DENIED}.get)
-            client.ingest([(1, 2)])
+            client.ingest([PAIR])
             with unittest.mock.patch.object(tercet, "_HOLD_S", 0), self.assertRaisesRegex(tercet.TercetError, "has lost 1 rows") as caught:
-                client.ingest([(3, 4)] * 5, batch=2)
+                client.ingest([OTHER_PAIR] * 5, batch=2)
             self.assertEqual((caught.exception.code, caught.exception.saved_rows, caught.exception.may_be_saved), (code, 2, False))
 
     def test_a_watch_of_a_lone_number_leaves_a_paused_node(self):
@@ -201,29 +203,41 @@ class StandInTest(unittest.TestCase):
         client = tercet.Client(NOBODY, patience_s=0)
         now = pd.Timestamp.now(tz="UTC")
         for at, cause in [(now + pd.Timedelta(days=2), "ahead"), (202701081505, "13 digits"), (pd.Timestamp("1980", tz="UTC"), "1990"), ([now] * 2, "2 times")]:
-            self.assertRaisesRegex(ValueError, cause, client.ingest, [(1, 2)], called_at=at)
-        frame = pd.DataFrame([("+1", "+2"), ("+3", "+4")])
+            self.assertRaisesRegex(ValueError, cause, client.ingest, [PAIR], called_at=at)
+        frame = pd.DataFrame([("+4791230001", "+4791230002")] * 2)
         self.assertRaisesRegex(ValueError, "another index", client.ingest, frame, called_at=pd.Series([now, now], index=[1, 0]))
         self.assertRaisesRegex(ValueError, "another index", client.ingest, frame, called_at={1: now, 0: now})
         self.assertRaisesRegex(ValueError, "another index", client.ingest, dict(frame), called_at=pd.Series([now, now], index=[1, 0]))
-        for number in ["+4402079460958", "+3530871234567"]:
-            self.assertRaisesRegex(ValueError, "after its country code", client.ingest, [("+4791234567", number)])
-        self.assertEqual(tercet.Client(self.healthy()).ingest([("+390236618300", "+420601123456")]), 700)
 
-    def test_a_table_of_pseudonyms_is_taken_as_it_is(self) -> None:
-        table = pd.DataFrame({"a": [440_123_456_789], "b": [449_876_543_210]})
-        self.assertEqual(tercet.Client(self.healthy()).ingest(table, international=True), 700)
+    def saved(self, callers, **options):
+        """The numbers that `ingest` sends for a column."""
+        client = tercet.Client(self.healthy())
+        client.ingest(pd.DataFrame({"a": callers, "b": "+4791230001"}), **options)
+        return [int(number) for held in client._held.values() for number in np.frombuffer(held.body, "<i8")[::2]]
 
-    # A known bug: see journal/bugs/one-number-had-two-readings.md.
-    @unittest.expectedFailure
-    def test_a_national_zero_is_refused_without_a_plus_too(self) -> None:
-        table = pd.DataFrame({"a": [4402079460958], "b": [4791234567]})
-        self.assertRaisesRegex(ValueError, "after its country code", tercet.Client(self.healthy()).ingest, table, international=True)
+    def test_a_number_is_saved_in_the_commands_spelling(self):
+        meant = {4402079460958: 442079460958, 3530871234567: 353871234567, 789123456789: 79123456789, 5215541230041: 525541230041,
+                 551187654321: 5511987654321, 390236618300: 390236618300, 47000000001: 47000000001}
+        for kind in [int, str, float, lambda number: f"{number}.0", lambda number: f"sip:{number}@ims.example"]:
+            self.assertEqual(self.saved([kind(number) for number in meant], international=True), list(meant.values()))
+        self.assertEqual(self.saved(["+44 (0)20 7946-0958", "<tel:+442079460958>"]), [442079460958] * 2)
+
+    def test_what_the_command_rejects_is_refused_unless_the_ids_are_not_telephone_numbers(self):
+        causes = {266696687: "placeholder", 47116117: "too short", 22014791234567: "too many", 479123456: "too few",
+                  9994791234567: "country's code", 47091234567: "national prefix"}
+        for number, cause in causes.items():
+            self.assertRaisesRegex(ValueError, f"row 1: .*{cause}.*any_id=True", self.saved, [PAIR[0], number], international=True)
+        ids = [*causes, 4402079460958, 7]
+        self.assertEqual(self.saved(ids, any_id=True), ids)
+
+    def test_a_float_that_has_lost_digits_is_refused(self):
+        for callers in [np.array([4791234567], "float32"), pd.Series([np.float32(4791234567)], dtype=object), [1e16]]:
+            self.assertRaises(ValueError, self.saved, callers, any_id=True)
 
     def test_the_times_of_a_sorted_frame_stay_with_their_pairs(self):
         client = tercet.Client(self.healthy())
-        client.ingest([(1, 2), (3, 4)], called_at=pd.Series([1772636760000, 1772636820000], index=[1, 0]))
-        self.assertEqual({held.body[0]: held.about["called_at"] for held in client._held.values()}, {1: 1772636760000, 3: 1772636820000})
+        client.ingest([PAIR, OTHER_PAIR], called_at=pd.Series([1772636760000, 1772636820000], index=[1, 0]))
+        self.assertEqual({held.body[:8]: held.about["called_at"] for held in client._held.values()}, {PAIR[0].to_bytes(8, "little"): 1772636760000, OTHER_PAIR[0].to_bytes(8, "little"): 1772636820000})
 
     def test_no_erasure_or_question_misses_a_number_that_was_saved_without_its_national_zero(self):
         client = tercet.Client(self.serve(lambda path: (200, {"live": True} if path.startswith("/livez") else {"stamp": 5, "watermark": 5, "contacts": 2})))
@@ -250,7 +264,7 @@ class StandInTest(unittest.TestCase):
         sent = []
         url = self.serve(lambda path: (sent.append(path), SAVED)[1], lambda _: (503, {"code": "not_ready", "detail": "it is starting"}))
         client = tercet.Client(url, patience_s=0)
-        client.ingest([(1, 2)])
+        client.ingest([PAIR])
         clock = time.monotonic
         with unittest.mock.patch("time.monotonic", lambda: clock() + 7200):
             client.confirm()
@@ -265,10 +279,10 @@ class StandInTest(unittest.TestCase):
         clock = time.monotonic
         with unittest.mock.patch("time.monotonic", lambda: clock() + (3 * 3600 if sent else 0)):
             with self.assertRaisesRegex(tercet.TercetError, "in_doubt"):
-                tercet.Client(self.serve(reply), patience_s=86_400).ingest([(1, 2)])
+                tercet.Client(self.serve(reply), patience_s=86_400).ingest([PAIR])
             self.assertEqual(len(sent), 1)
             sent.clear()
-            self.assertEqual(tercet.Client(self.serve(reply, lambda _: DENIED), patience_s=86_400).ingest([(1, 2)]), 700)
+            self.assertEqual(tercet.Client(self.serve(reply, lambda _: DENIED), patience_s=86_400).ingest([PAIR]), 700)
 
     def test_a_new_authority_is_trusted_even_if_its_file_could_not_be_read_at_first(self) -> None:
         def read(cafile: str) -> str:
@@ -310,7 +324,7 @@ class StandInTest(unittest.TestCase):
             is_late = int(path.rpartition("not_after=")[2]) < FAR_AHEAD
             return (409, {"code": "too_late", "detail": "", "outcome": "refused"}) if is_late else (200, {"stamp": FAR_AHEAD})
 
-        self.assertEqual(tercet.Client(self.serve(reply)).ingest([(1, 2)]), FAR_AHEAD)
+        self.assertEqual(tercet.Client(self.serve(reply)).ingest([PAIR]), FAR_AHEAD)
 
     def forgetful(self, loses_before, denial=(404, {"code": "not_found", "detail": "", "through": 1})):
         """Returns a client, and the stamps by sequence of a site that goes down and loses all at the given request."""
@@ -335,26 +349,26 @@ class StandInTest(unittest.TestCase):
         cannot_tell = (503, {"code": "not_ready", "detail": "its receipts are lost"})
         for client, saved in [self.forgetful(3), self.forgetful(3, cannot_tell)]:
             with self.assertWarnsRegex(UserWarning, "had lost 2 rows"):
-                stamp = client.ingest([(1, 2)] * 6, batch=2)
+                stamp = client.ingest([PAIR] * 6, batch=2)
             self.assertEqual((sorted(saved), client.resent_rows, stamp), (["1", "2", "3"], 4, max(saved.values())))
 
     def test_an_answer_includes_them_even_if_the_outage_went_unseen(self):
         client, saved = self.forgetful(0)
-        client.ingest([(1, 2)])
+        client.ingest([PAIR])
         saved.clear()
         with unittest.mock.patch.object(tercet, "_HOLD_S", 0), self.assertWarns(UserWarning):
             self.assertEqual(client.count()["edges"], 1)
 
     def test_a_batch_that_the_site_has_only_forgotten_is_not_sent_again(self):
         client, saved = self.forgetful(0, (410, {"code": "history_gone", "detail": ""}))
-        client.ingest([(1, 2)])
+        client.ingest([PAIR])
         saved.clear()
         self.assertEqual((client.confirm(), saved), (0, {}))
 
     def test_the_held_batches_fit_their_memory(self):
         client, _ = self.forgetful(0)
         with unittest.mock.patch.object(tercet, "_MOST_HELD_BYTES", 32):
-            client.ingest([(1, 2)] * 9, batch=1)
+            client.ingest([PAIR] * 9, batch=1)
         self.assertEqual(list(client._held), [8, 9])
 
     def test_a_lone_number_is_not_taken_for_a_list_of_its_digits(self):
@@ -376,10 +390,10 @@ class StandInTest(unittest.TestCase):
         replies = [narrow, too_large, saved, saved, saved, forbidden]
         client = tercet.Client(self.serve(lambda _: replies.pop(0)))
         with self.assertRaisesRegex(tercet.TercetError, "the first 6 of 8 rows are saved"):
-            client.ingest([(1, 2)] * 8)
+            client.ingest([PAIR] * 8)
 
         replies = [(503, {"code": "in_doubt", "detail": "it is late", "outcome": "unknown"}), narrow, saved]
-        self.assertEqual(client.ingest([(1, 2)] * 8), 700)
+        self.assertEqual(client.ingest([PAIR] * 8), 700)
 
     def test_a_node_that_takes_no_connection_leaves_no_doubt(self):
         narrow = (429, {"code": "buffers_full", "detail": "the link is too narrow for this batch", "outcome": "refused"})
@@ -387,17 +401,17 @@ class StandInTest(unittest.TestCase):
             dead.bind(("127.0.0.1", 0))
             url = f"http://127.0.0.1:{dead.getsockname()[1]}"
             replies = [narrow, (200, {"stamp": 600}), (200, {"stamp": 700})]
-            self.assertEqual(tercet.Client([url, self.serve(lambda _: replies.pop(0))]).ingest([(1, 2)] * 8), 700)
+            self.assertEqual(tercet.Client([url, self.serve(lambda _: replies.pop(0))]).ingest([PAIR] * 8), 700)
 
             with self.assertRaises(tercet.TercetError) as failure:
-                tercet.Client(url, patience_s=0).ingest([(1, 2)])
+                tercet.Client(url, patience_s=0).ingest([PAIR])
             self.assertEqual((failure.exception.code, failure.exception.may_be_saved), ("no_reply", False))
 
     def test_nor_does_a_machine_that_drops_every_packet(self):
         # Linux ignores further callers while one is waiting to be accepted here.
         with socket.create_server(("127.0.0.1", 0), backlog=0) as deaf, socket.create_connection(deaf.getsockname()):
             with self.assertRaises(tercet.TercetError) as failure:
-                tercet.Client(f"http://127.0.0.1:{deaf.getsockname()[1]}", patience_s=0).ingest([(1, 2)])
+                tercet.Client(f"http://127.0.0.1:{deaf.getsockname()[1]}", patience_s=0).ingest([PAIR])
             self.assertEqual((failure.exception.code, failure.exception.may_be_saved), ("no_reply", False))
 
             deaf.settimeout(60)
@@ -422,7 +436,7 @@ class StandInTest(unittest.TestCase):
 
     def test_so_is_a_table_of_any_other_shape(self):
         client = tercet.Client(self.healthy())
-        frame = pd.read_csv(io.StringIO("caller,callee\n07911123456,07911123457\n"))
+        frame = pd.read_csv(io.StringIO("caller,callee\n447911123456,447911123457\n"))
         array = frame.to_numpy()
         for table in [array, list(array), frame.to_records(index=False), frame.to_dict("list"), frame.to_dict("records")]:
             with self.assertRaisesRegex(ValueError, "may be a national one"):
@@ -517,12 +531,12 @@ class ClientTest(unittest.TestCase):
             mute = f"http://127.0.0.1:{node.server_port}"
             for first, code in [([], "unauthenticated"), ([NOBODY], "unauthenticated"), ([mute], "in_doubt")]:
                 with self.assertRaises(tercet.TercetError) as caught:
-                    tercet.Client([*first, self.url], "forged").ingest([(1, 2)])
+                    tercet.Client([*first, self.url], "forged").ingest([PAIR])
                 self.assertEqual(caught.exception.code, code)
             node.shutdown()
 
     def test_what_may_be_somebody_elses_number_is_refused(self):
         missing = pd.array([5, None], dtype="Int64")
-        for callees in [[5, 4791234567.0], [5, None], missing, ["5", "07911123456"], ["5", "47 912"], [5, 0], [5, 10**15]]:
+        for callees in [[5, 4791234567.5], [5, None], missing, ["5", "07911123456"], ["5", "47 912"], [5, 0], [5, 10**15]]:
             with self.assertRaisesRegex(ValueError, "not an international number"):
-                tercet.Client(NOBODY, patience_s=0).ingest(pd.DataFrame({"a": [1, 2], "b": callees}))
+                tercet.Client(NOBODY, patience_s=0).ingest(pd.DataFrame({"a": [1, 2], "b": callees}), any_id=True)

@@ -10,8 +10,8 @@
 
 A tester found two faults in the fix. `erase +4402079460958` succeeded and left the edges that a file had saved without the 0, so the command now fails and names that number. And any points were taken for groups, even in `22.01.2027`. Without a `+`, only the North American and French groups are now.
 
-**Still open.** Python's check needs a `+`, so a table of integers or plain digits saves the false number, as a tester showed on real processes. We made `ingest` check those too, and took it back, because it refused tables of pseudonyms, which the manual allows and which can have any digits. `test_a_national_zero_is_refused_without_a_plus_too` is marked as expected to fail.
+**Python** checked only numbers with a `+`, so a table of integers saved the false number. We had once checked those too, and taken it back, because the same digits may be a pseudonym. The cure was to let the caller say which, with `any_id=True`. Without it, Python now reads numbers as the command does. [The rules of both](../plain-files.md#numbers) have since come to include lengths, and `TrunkPrefixes` has become `NumberingPlan`.
 
-**Test.** `EraseSpellingTest`, `SubscriberReaderTest.spacesDoNotDecideWhoseNumberItIs`, and the two after it.
+**Test.** `EraseSpellingTest`, `SubscriberReaderTest.spacesDoNotDecideWhoseNumberItIs`, and the five after it. In Python, `test_a_number_is_saved_in_the_commands_spelling`.
 
 **Cost.** Each plain number costs a look-up in a table, which was not timed. Validating them all would be many times slower, and would reject ranges that the library does not know yet. Integers in binary files, in Java and in the API are still taken as they are.
