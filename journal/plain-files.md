@@ -14,7 +14,7 @@ Without `--region`, any 7 to 15 digits were a subscriber. `22014792702046`, a ro
 | Allow one digit too many, since plans grow | It lets in Mexico's `1` and a dialled extension |
 | **A number needs one of its country's lengths** | A look-up in a table. It also catches most cut numbers, and national ones without their code |
 
-The rule has one exception, which we do not like. The reference topology has 180 million subscribers under 47 and more than 100 million under 65, so its numbers have nine digits where the real ones have eight. Tests, scripts and the manual's examples use them. Such digits pass if they have no `+`. Binary files are not checked for length, since the generators also write random outsiders.
+The rule has one exception. The reference topology has 180 million subscribers each under 47 and 65, so its numbers have nine digits where the real ones have eight, and tests, scripts and the manual's examples use them. We first let all such digits pass unless they had a `+`. That broke a test of our own that adds one, and still let in a real number with one digit too many, as switches write it. Now they pass if the nine digits begin with 0 or 1, as no real subscriber's do. Binary files are not checked for length, since the generators use the whole range, and write random outsiders too.
 
 Mexico's and Brazil's old mobile numbers are rewritten rather than rejected, because each has exactly one form today. Brazil's old form has a landline's length, so lengths alone would have missed it.
 

@@ -84,8 +84,8 @@ _PLAN_TABLE = """
 976:0:89a 977:0:8ab 979::9 992::9 993:8:8 994:0:9 995:0:9 996:0:9a 998::9
 """
 _PLANS = {code: (trunk, {int(n, 16) for n in lengths}) for code, trunk, lengths in (row.split(":") for row in _PLAN_TABLE.split())}
-# The reference topology has more subscribers in Norway and Singapore than eight digits can number.
-_REFERENCE_RANGES = re.compile(r"(47|65)[0-9]{9}")
+# The reference topology gives Norway and Singapore nine digits. These cannot be a real subscriber's with a digit too many.
+_MADE_UP = re.compile(r"(47|65)[01][0-9]{8}")
 # Only in these countries may a number begin with 0.
 _WITH_LEADING_ZEROS = {"39", "225", "227", "229", "241", "242", "250", "268", "378", "501", "676", "679"}
 # Mexico has dropped a 1 from its mobile numbers, and Brazil has added a 9.
@@ -889,7 +889,7 @@ def _subscriber(text: str, needs_plus: bool) -> int:
         problem = "does not begin with a country's code"
     elif _has_stray_prefix(code, digits[len(code) :]):
         problem = "seems to have a national prefix after its country code"
-    elif len(digits) - len(code) not in _PLANS[code][1] and not _REFERENCE_RANGES.fullmatch(text):
+    elif len(digits) - len(code) not in _PLANS[code][1] and not _MADE_UP.fullmatch(digits):
         problem = "has too many or too few digits for its country"
     else:
         return int(digits)

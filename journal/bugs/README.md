@@ -427,13 +427,13 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Digits were taken for another time than they meant](digits-taken-for-another-time.md)
 - [The clients left things unsaid](clients-left-things-unsaid.md)
 - [The clients called a lost batch saved, and a saved one lost](clients-misstated-a-batch.md)
-- [`count` took more kinds of file for edge lists](count-took-more-files-for-edge-lists.md) (**open**)
-- [A file that was cut short gave a false number and exit code 0](cut-file-gave-a-false-number.md) (**open**)
+- [`count` took more kinds of file for edge lists](count-took-more-files-for-edge-lists.md)
+- [A file that was cut short gave a false number and exit code 0](cut-file-gave-a-false-number.md)
 - [Parquet from fastparquet was refused](fastparquet-was-refused.md)
 - [Unsigned ids in Parquet were read as negative numbers](unsigned-parquet-ids-were-negative.md)
 - [Joined files were read by the first one's columns](joined-files-gave-false-edges.md)
 - [The Kafka source committed past messages that it never sent](kafka-source-trusted-offsets.md)
-- [A number's spelling decided whose it was](one-number-had-two-readings.md) (**open**)
+- [A number's spelling decided whose it was](one-number-had-two-readings.md)
 - [A Kafka replay that was read differently undid an erasure](replay-that-was-read-differently-undid-an-erasure.md)
 - [An ingest that was stopped by a signal did not say what it had saved](stopped-ingest-said-nothing.md)
 - [Text from a file reached a spreadsheet as a formula](text-reached-a-spreadsheet-as-a-formula.md)

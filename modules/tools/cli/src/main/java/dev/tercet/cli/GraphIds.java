@@ -84,7 +84,7 @@ final class GraphIds implements Ids {
             }
         }
         if (text.startsWith("+") && id >= LEAST_WITH_TRUNK && id <= Numbers.MAX) {
-            id = NumberingPlan.subscriber(id, true);
+            id = NumberingPlan.subscriber(id);
         }
         requireOneSpelling(text);
         hasIntegers = true;

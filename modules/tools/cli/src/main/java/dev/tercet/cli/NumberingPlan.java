@@ -36,13 +36,13 @@ record NumberingPlan(String code, String trunk, BitSet lengths) {
     }
 
     /** The one spelling under which an international number is saved. */
-    static long subscriber(long number, boolean hasPlus) throws Rejected {
+    static long subscriber(long number) throws Rejected {
         String digits = Long.toString(number);
         int code = 0;
         for (int at = 0; at < Math.min(MOST_CODE_DIGITS, digits.length() - 1); at++) {
             code = 10 * code + digits.charAt(at) - '0';
             if (CODES.get(code)) {
-                return of(code).subscriber(number, digits, hasPlus);
+                return of(code).subscriber(number, digits);
             }
         }
         throw new Rejected("the number does not begin with a country's code");
@@ -57,10 +57,10 @@ record NumberingPlan(String code, String trunk, BitSet lengths) {
         return plan;
     }
 
-    private long subscriber(long number, String digits, boolean hasPlus) throws Rejected {
+    private long subscriber(long number, String digits) throws Rejected {
         int length = digits.length() - code.length();
         String prefix = prefixWithin(digits);
-        boolean fits = lengths.get(length) || (!hasPlus && isOfReferenceTopology(length));
+        boolean fits = lengths.get(length) || isMadeUp(digits);
         if (fits
                 && prefix.isEmpty()
                 && !(code.charAt(0) == '5' && RESPELT.matcher(digits).lookingAt())) {
@@ -84,9 +84,12 @@ record NumberingPlan(String code, String trunk, BitSet lengths) {
         return number;
     }
 
-    /** It has more subscribers in Norway and Singapore than eight digits can number. */
-    private boolean isOfReferenceTopology(int length) {
-        return length == 9 && (code.equals("47") || code.equals("65"));
+    /**
+     * The reference topology gives Norway and Singapore nine digits. Those that begin with 0 or 1 cannot be a real
+     * subscriber's with a digit too many.
+     */
+    private boolean isMadeUp(String digits) {
+        return digits.length() == 11 && (code.equals("47") || code.equals("65")) && digits.charAt(2) <= '1';
     }
 
     /** The trunk prefix, a 0 or the code again, if one of them follows the code. */

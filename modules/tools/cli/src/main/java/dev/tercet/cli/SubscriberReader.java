@@ -66,7 +66,7 @@ final class SubscriberReader implements Ids {
             countries.requireNotNational(text);
         }
         checked(number);
-        long subscriber = isTelephone ? NumberingPlan.subscriber(number, hasPlus) : number;
+        long subscriber = isTelephone ? NumberingPlan.subscriber(number) : number;
         return subscriber == number ? number : checked(subscriber);
     }
 

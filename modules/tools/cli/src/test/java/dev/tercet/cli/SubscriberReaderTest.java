@@ -79,7 +79,7 @@ class SubscriberReaderTest {
 
     @Test
     void aNumberHasALengthOfItsCountry() throws Rejected {
-        for (String field : List.of("22014791234567", "+47912345678", "479123456789", "346123456789", "1202555012")) {
+        for (String field : List.of("22014791234567", "+47912345678", "47912345678", "346123456789", "1202555012")) {
             assertThatThrownBy(() -> reader("--international").read(field)).hasMessageContaining("for its country");
             assertThat(reader("--any-id").read(field)).isEqualTo(Long.parseLong(field));
         }
@@ -171,7 +171,7 @@ class SubscriberReaderTest {
             }
         }
         for (String prefix : List.of("47", "34", "12", "15", "65")) {
-            List.of("000000000", "222222222", "555555555", "345678901", "999999999")
+            List.of("000000000", "000500001", "199999999")
                     .forEach(rest -> fields.add(prefix + rest));
         }
         SubscriberReader reader = reader();
