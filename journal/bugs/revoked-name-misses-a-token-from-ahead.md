@@ -19,6 +19,6 @@ A token was signed with a date one hour ahead, and was neither listed nor used. 
 **A trap.** `token revoke-older` used to drop the revocations of names, which would have revived this very token. They are now kept until the key is replaced, as unlisted ids are.
 
 **What it costs.** A token for a name that was once revoked cannot be signed while the cluster is out of reach. Use another name then. Revocations that were stored before there were marks still go by dates, so an upgrade shuts nobody out.
-`token revoke-older` and a restore are defined by dates, and still use them.
+`token revoke-older` and a restore went by dates for longer, until tokens named their [issues](../token-issues.md).
 
 **Tests.** In `TokensTest`: `revokingANameEndsAnUnlistedTokenFromAClockAhead`, `aTokenFromAClockAheadCannotListItselfAndOutlivesNoRevocationOfOlderTokens` and `aMarkServesOnlyUntilTheNextRevocationWhateverTheDates`. `CommandLineTest` gives a revoked name a new token on real processes.

@@ -123,7 +123,8 @@ public interface Operations {
 
     /**
      * Revokes every token that was created before this one, and returns those that are listed. One revocation then
-     * stands for all the earlier ones, which makes room in a full list.
+     * stands for all the earlier ones, which makes room in a full list. Fails with BAD_REQUEST unless the token begins
+     * an issue, since only that shows which tokens are younger.
      *
      * @param keyReplaced the operator's word that no node has the old token key. Without it, this fails with CONFLICT if
      *     it would have to drop the ids of unlisted tokens.
@@ -139,6 +140,13 @@ public interface Operations {
      */
     @Nullable
     Long markOf(String name);
+
+    /** What a new token of some name must carry: {@link #markOf} that name, and the {@link #issue}. */
+    record Marks(@Nullable Long mark, @Nullable String issue) {}
+
+    /** An issue that a new token must name, or null if it need name none. Any thread may call this. */
+    @Nullable
+    String issue();
 
     /**
      * Takes records from what is left of the token's quota for today, for this node to spend. Returns how many it got,

@@ -1,5 +1,6 @@
 package dev.tercet.api;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param expires milliseconds since 1970, or null for never
  * @param recordsPerDay how many records it may send to the whole cluster in one UTC day, or null for no limit
  * @param mark what {@link Operations#markOf} said of the name before this token was signed, or null
+ * @param issues the latest that its signer knew of, oldest first. Each operator's token begins an issue, which is named by
+ *     its id, so a token that names one is younger whatever its date. Null for a sign-in, and for a token that a release
+ *     before format 11 has signed or listed.
  */
 public record Token(
         String id,
@@ -20,7 +24,11 @@ public record Token(
         long issued,
         @Nullable Long expires,
         @Nullable Long recordsPerDay,
-        @Nullable Long mark) {
+        @Nullable Long mark,
+        @Nullable List<String> issues) {
+    /** A token names so many issues at most. */
+    public static final int MAX_ISSUES = 16;
+
     /** The id of a sign-in with the company's provider begins so. */
     public static final String SIGN_IN_PREFIX = "sso-";
 
@@ -30,6 +38,31 @@ public record Token(
     /** A token whose issuer knew of no revocation of its name. */
     public Token(String id, String name, Role role, long issued, @Nullable Long expires, @Nullable Long recordsPerDay) {
         this(id, name, role, issued, expires, recordsPerDay, null);
+    }
+
+    /** A token that names no issue. */
+    public Token(
+            String id,
+            String name,
+            Role role,
+            long issued,
+            @Nullable Long expires,
+            @Nullable Long recordsPerDay,
+            @Nullable Long mark) {
+        this(id, name, role, issued, expires, recordsPerDay, mark, null);
+    }
+
+    public Token withIssues(@Nullable List<String> others) {
+        return new Token(id, name, role, issued, expires, recordsPerDay, mark, others);
+    }
+
+    public boolean beginsAnIssue() {
+        return issues != null && issues.contains(id);
+    }
+
+    /** Whether one of its latest issues, of which so many count, is among these. */
+    public boolean namesAnyOf(List<String> valid, int latest) {
+        return issues != null && issues.reversed().stream().limit(latest).anyMatch(valid::contains);
     }
 
     /** Such tokens are not put on the cluster's list, which each day's sign-ins would soon fill. */

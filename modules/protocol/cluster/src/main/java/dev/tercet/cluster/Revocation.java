@@ -6,10 +6,10 @@ import dev.tercet.model.TercetException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param issuedUpTo the moment of the revocation; null if the text is known to be an id
  * @param mark if present, the name's tokens are not judged by their dates: only those that carry this mark, or a later
  *     one, still work
- * @param doubtedBefore only in a revocation of every token; see {@link #doubts}
+ * @param issues only in a revocation of every token, oldest first. If present, only sign-ins are judged by their dates:
+ *     any other token works only if it names one of these {@link Token#issues}.
  */
 public record Revocation(
         String idOrName,
         @Nullable Long issuedUpTo,
         @Nullable Long mark,
-        @Nullable Long doubtedBefore) {
+        @Nullable List<String> issues) {
     /** One takes under 1 kB, and the registry holds a record of 16 MB. Other changes must still fit beside them. */
     static final int MAX_LISTED = 12_000;
 
@@ -46,35 +47,25 @@ public record Revocation(
                 name, nowMillis, Math.max(nowMillis, markOf(name, listed).orElse(0L) + 1), null);
     }
 
-    /** A token that carries it was signed after the revocations of its name, and of every token. */
+    /** A token that carries it was signed after the revocations of its name. */
     public static Optional<Long> markOf(String name, List<Revocation> listed) {
         return listed.stream()
-                .flatMap(one -> Stream.ofNullable(one.idOrName.equals(name) ? one.mark : one.markBeyondDoubt()))
+                .filter(one -> one.idOrName.equals(name))
+                .flatMap(one -> Stream.ofNullable(one.mark))
                 .max(Long::compare);
     }
 
-    public static Revocation ofEveryToken(long issuedUpTo) {
-        return new Revocation(EVERY_NAME, issuedUpTo);
+    /** Ends every sign-in up to that moment, and every other token that names none of the issues. */
+    public static Revocation ofEveryToken(long signedInUpTo, List<String> issues) {
+        return new Revocation(EVERY_NAME, signedInUpTo, null, issues);
     }
 
-    public Revocation doubting(long before) {
-        return new Revocation(idOrName, issuedUpTo, mark, before);
-    }
-
-    /**
-     * Whether nothing but its date shows that the token is younger than this revocation. It must then be refused if that
-     * date turns out to be false.
-     */
-    public boolean doubts(Token token) {
-        Long proof = markBeyondDoubt();
-        return proof != null
-                && token.issued() < Objects.requireNonNull(doubtedBefore)
-                && !token.comesFromSignIn()
-                && (token.mark() == null || token.mark() < proof);
-    }
-
-    private @Nullable Long markBeyondDoubt() {
-        return doubtedBefore == null ? null : issuedUpTo;
+    /** Empty if a token need name none. */
+    public static List<String> validIssues(List<Revocation> listed) {
+        return listed.stream()
+                .flatMap(one -> Stream.ofNullable(one.issues))
+                .findAny()
+                .orElse(List.of());
     }
 
     /** Keeps the widest for each text. Fails with CONFLICT if the list would grow beyond its limit. */
@@ -93,17 +84,18 @@ public record Revocation(
     }
 
     /**
-     * Picks the revocations that {@link #ofEveryToken} makes needless. One that may be all that stops an unlisted token is no
-     * such one, since that token may have come from a clock that is ahead. Those are given up only if they take half the room,
-     * which is safe once the token key has been replaced. Until then, this fails with CONFLICT.
+     * Picks the revocations that this one, of every token, makes needless. One that may be all that stops an unlisted token
+     * is no such one, since that token may be of the new issue. Those are given up only if they take half the room, which
+     * is safe once the token key has been replaced. Until then, this fails with CONFLICT.
      *
-     * @param issuedById of the listed tokens
+     * @param moment later revocations are kept even then, since they may be of tokens under the new key
      */
-    public static Predicate<Revocation> needlessAfter(
-            long moment, List<Revocation> all, Map<String, Long> issuedById, boolean keyReplaced) {
+    public Predicate<Revocation> makesNeedless(
+            long moment, List<Revocation> all, List<Token> listed, boolean keyReplaced) {
+        Map<String, Token> byId = listed.stream().collect(Collectors.toMap(Token::id, token -> token, (one, _) -> one));
         Predicate<Revocation> mayStopUnlisted = one -> one.issuedUpTo != null
                 && (one.mark != null || ID.matcher(one.idOrName).matches())
-                && !issuedById.containsKey(one.idOrName);
+                && !byId.containsKey(one.idOrName);
         boolean hasRoom = all.stream().filter(mayStopUnlisted).count() < MAX_LISTED / 2;
         if (!hasRoom && !keyReplaced) {
             throw new TercetException(
@@ -112,17 +104,25 @@ public record Revocation(
                             + " could bring a token back; replace the token key on every node, as docs/security.md describes,"
                             + " and then run `tercet token revoke-older --key-replaced`");
         }
-        return one -> one.endsBy(moment, issuedById) && !(hasRoom && mayStopUnlisted.test(one));
+        // Only a listed token is revoked by its id alone, and it stays listed until long after it has expired.
+        return one -> !one.idOrName.equals(EVERY_NAME)
+                && (one.issuedUpTo == null || one.issuedUpTo <= moment)
+                && surelyCovers(byId.get(one.idOrName))
+                && !(hasRoom && mayStopUnlisted.test(one));
     }
 
-    /** Only a listed token is revoked by its id alone, and it stays listed until long after it has expired. */
-    private boolean endsBy(long moment, Map<String, Long> issuedById) {
-        return (issuedUpTo == null || issuedUpTo <= moment) && issuedById.getOrDefault(idOrName, moment) <= moment;
+    /** A token that was listed without its issues may name any. */
+    private boolean surelyCovers(@Nullable Token listed) {
+        return listed == null || (listed.issues() != null && covers(listed));
     }
 
+    /** The later issues count, since only a token of an earlier one can have ordered them. */
     private Revocation orWider(Revocation other) {
         return new Revocation(
-                idOrName, later(issuedUpTo, other.issuedUpTo), later(mark, other.mark), other.doubtedBefore);
+                idOrName,
+                later(issuedUpTo, other.issuedUpTo),
+                later(mark, other.mark),
+                other.issues == null ? issues : other.issues);
     }
 
     private static @Nullable Long later(@Nullable Long one, @Nullable Long other) {
@@ -131,9 +131,15 @@ public record Revocation(
 
     public boolean covers(Token token) {
         boolean isNamed = token.hasName(idOrName) || idOrName.equals(EVERY_NAME);
-        boolean isEarlier = mark != null
+        return idOrName.equals(token.id()) || (isNamed && isAfter(token));
+    }
+
+    private boolean isAfter(Token token) {
+        if (issues != null && !token.comesFromSignIn()) {
+            return !token.namesAnyOf(issues, Token.MAX_ISSUES);
+        }
+        return mark != null
                 ? token.mark() == null || token.mark() < mark
                 : issuedUpTo != null && token.issued() <= issuedUpTo;
-        return idOrName.equals(token.id()) || (isNamed && isEarlier);
     }
 }

@@ -7,7 +7,6 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.model.Json;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -46,13 +45,17 @@ class RevocationTest {
         List<Revocation> full = IntStream.range(0, Revocation.MAX_LISTED)
                 .mapToObj(number -> new Revocation("%016x".formatted(number), 5L))
                 .toList();
-        assertThat(full).allMatch(Revocation.needlessAfter(9, full, Map.of(), true));
+        Revocation ofAll = Revocation.ofEveryToken(9, List.of("new"));
+        assertThat(full).allMatch(ofAll.makesNeedless(9, full, List.of(), true));
 
-        List<Revocation> few = full.subList(0, 3);
-        Map<String, Long> listed = Map.of(few.get(0).idOrName(), 9L, few.get(1).idOrName(), 10L);
-        assertThat(few)
-                .filteredOn(Revocation.needlessAfter(9, few, listed, true))
-                .containsExactly(few.get(0));
+        List<Revocation> few = full.subList(0, 4);
+        List<Token> listed = List.of(
+                tokenOf(few.get(0), List.of("old")), tokenOf(few.get(1), List.of("new")), tokenOf(few.get(2), null));
+        assertThat(few).filteredOn(ofAll.makesNeedless(9, few, listed, true)).containsExactly(few.get(0));
+    }
+
+    private static Token tokenOf(Revocation revocation, List<String> issues) {
+        return new Token(revocation.idOrName(), "nils", Role.ANALYST, 0, null, null, null, issues);
     }
 
     @Test

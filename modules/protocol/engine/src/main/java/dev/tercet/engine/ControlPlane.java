@@ -86,7 +86,6 @@ final class ControlPlane implements Operations {
         platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
         platform.scope().spawn("token watch", revocations::follow);
-        platform.scope().spawn("misdated tokens", () -> revocations.revokeMisdated(platform));
         platform.scope().spawn("draft keys", draftKeys::run);
     }
 
@@ -215,6 +214,7 @@ final class ControlPlane implements Operations {
     public void register(Token token) {
         revocations.requireUnrevoked(token);
         tokens.register(token);
+        revocations.admitIssueOf(token);
     }
 
     @Override
@@ -224,7 +224,7 @@ final class ControlPlane implements Operations {
 
     @Override
     public List<Token> revokeOlder(Token own, boolean keyReplaced) {
-        return revocations.revokeOlder(tokens.listed(), own, keyReplaced, seenVersion);
+        return revocations.revokeOlder(tokens.tokens(), own, keyReplaced, seenVersion);
     }
 
     @Override
@@ -235,6 +235,11 @@ final class ControlPlane implements Operations {
     @Override
     public boolean isRevoked(Token token) {
         return revocations.isRevoked(token);
+    }
+
+    @Override
+    public @Nullable String issue() {
+        return revocations.issue();
     }
 
     @Override

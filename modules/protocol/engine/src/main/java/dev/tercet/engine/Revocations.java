@@ -7,25 +7,14 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Revocation;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.Platform;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Revokes tokens in the cluster record, and keeps a copy of the revocations that any thread may check. */
 final class Revocations {
-    /** A clock that signs tokens counts as right within this. */
-    static final long CLOCK_ERROR_MILLIS = 60_000;
-
-    /** Older releases would drop the fields that tell of false dates. */
-    static final int MISDATING_FORMAT = 10;
-
-    /** The ids of tokens that this node has refused for a false date, until they are revoked for good. */
-    private final Set<String> misdatedIds = new ConcurrentSkipListSet<>();
+    /** Older releases would drop the issues from the record and from the list of tokens. */
+    static final int ISSUES_FORMAT = 11;
 
     private final ClusterState state;
     private final AgreedClock clock;
@@ -64,71 +53,74 @@ final class Revocations {
     }
 
     /** See {@link dev.tercet.api.Operations#revokeOlder}. */
-    List<Token> revokeOlder(TokenRegistry.Listed list, Token own, boolean keyReplaced, int seenVersion) {
-        List<Token> listed = list.tokens();
-        // A token from a clock that is ahead must not end those that are yet to be created.
-        long moment = Math.min(own.issued() - 1, clock.nowMillis());
-        List<Token> misdated = listed.stream()
-                .filter(token -> token.issued() > moment && !isRevoked(token))
-                .filter(token -> !token.id().equals(own.id()))
-                .filter(token -> list.signedBy(token) < own.issued() || (isFromAhead(token) && !isFromAhead(own)))
+    List<Token> revokeOlder(List<Token> listed, Token own, boolean keyReplaced, int seenVersion) {
+        if (!own.beginsAnIssue()) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "nothing is revoked: this token does not show which others are younger. Make an operator's token"
+                            + " with this release's `tercet token create`, from a secrets folder that it may write to,"
+                            + " and give the command with that");
+        }
+        long now = clock.nowMillis();
+        Revocation ofAll = Revocation.ofEveryToken(now, List.of(own.id()));
+        List<Token> older = listed.stream()
+                .filter(token -> !token.id().equals(own.id()) && ofAll.covers(token))
                 .toList();
-        Revocation byDate = Revocation.ofEveryToken(moment);
-        Revocation ofAll = state.record().format() < MISDATING_FORMAT
-                ? byDate
-                : byDate.doubting(isFromAhead(own) ? own.issued() : Long.MAX_VALUE);
-        Map<String, Long> issuedById = listed.stream().collect(Collectors.toMap(Token::id, Token::issued, Math::max));
-        editor.order(
-                seenVersion,
-                record -> record.revoking(
-                        Stream.concat(
-                                        Stream.of(ofAll),
-                                        misdated.stream().map(token -> new Revocation(token.id(), null)))
-                                .toList(),
-                        Revocation.needlessAfter(moment, record.revocations(), issuedById, keyReplaced)));
+        // A token that was listed without its issues may be younger, but the list must not call it revoked in vain.
+        List<Revocation> more = Stream.concat(
+                        Stream.of(ofAll),
+                        older.stream()
+                                .filter(token -> token.issues() == null)
+                                .map(token -> new Revocation(token.id(), null)))
+                .toList();
+        editor.order(seenVersion, record -> {
+            if (record.format() < ISSUES_FORMAT) {
+                throw new TercetException(
+                        ErrorCode.CONFLICT,
+                        "nothing is revoked: run `tercet upgrade finalize` first, or revoke tokens by their names");
+            }
+            // An order that has been overtaken must not bring its own issue back.
+            requireUnrevoked(own, record.revocations());
+            long moment = Math.min(own.issued() - 1, now);
+            return record.revoking(more, ofAll.makesNeedless(moment, record.revocations(), listed, keyReplaced));
+        });
         current = state.record().revocations();
-        return listed.stream()
-                .filter(token -> token.issued() <= moment || misdated.contains(token))
-                .toList();
+        return older;
     }
 
-    private boolean isFromAhead(Token token) {
-        return token.issued() > clock.nowMillis() + CLOCK_ERROR_MILLIS;
+    /** Tokens name only their latest issues, so a later one becomes valid too, well before the last is out of sight. */
+    void admitIssueOf(Token token) {
+        if (needsAdmitting(token, current)) {
+            editor.change(record -> needsAdmitting(token, record.revocations())
+                    ? record.revoking(List.of(Revocation.ofEveryToken(
+                            0,
+                            Stream.concat(Revocation.validIssues(record.revocations()).stream(), Stream.of(token.id()))
+                                    .toList())))
+                    : record);
+            current = state.record().revocations();
+        }
+    }
+
+    private static boolean needsAdmitting(Token token, List<Revocation> all) {
+        List<String> valid = Revocation.validIssues(all);
+        return token.beginsAnIssue()
+                && token.namesAnyOf(valid, Token.MAX_ISSUES)
+                && !token.namesAnyOf(valid, Token.MAX_ISSUES / 4);
     }
 
     boolean isRevoked(Token token) {
-        if (current.stream().anyMatch(revocation -> revocation.covers(token))) {
-            return true;
-        }
-        if (clock.isTrusted() && isFromAhead(token) && current.stream().anyMatch(one -> one.doubts(token))) {
-            misdatedIds.add(token.id());
-            return true;
-        }
-        return misdatedIds.contains(token.id());
-    }
-
-    /** Keeps such tokens from coming to life once their dates have passed. It runs for the life of the node. */
-    void revokeMisdated(Platform platform) {
-        while (true) {
-            state.changed().await(() -> !misdatedIds.isEmpty());
-            List<String> ids = List.copyOf(misdatedIds);
-            try {
-                long now = clock.nowMillis();
-                editor.change(record -> record.revoking(
-                        ids.stream().map(id -> new Revocation(id, now)).toList()));
-                current = state.record().revocations();
-                ids.forEach(misdatedIds::remove);
-            } catch (TercetException notNow) {
-                platform.scheduler().sleep(platform.tuning().deadlines().freshMillis);
-            }
-        }
+        return current.stream().anyMatch(revocation -> revocation.covers(token));
     }
 
     /** Asks the quorum, since a token that is being created must not miss a revocation that gossip has yet to bring. */
     void requireUnrevoked(Token token) {
         editor.refresh();
         current = state.record().revocations();
-        if (isRevoked(token)) {
+        requireUnrevoked(token, current);
+    }
+
+    private static void requireUnrevoked(Token token, List<Revocation> all) {
+        if (all.stream().anyMatch(revocation -> revocation.covers(token))) {
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
         }
     }
@@ -136,6 +128,12 @@ final class Revocations {
     @Nullable
     Long markOf(String name) {
         return Revocation.markOf(name, current).orElse(null);
+    }
+
+    @Nullable
+    String issue() {
+        List<String> valid = Revocation.validIssues(current);
+        return valid.isEmpty() ? null : valid.getLast();
     }
 
     /** Runs for the life of the node. */

@@ -7,19 +7,19 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The registry's documents about tokens: which ones exist, and how much of its ingest quota each has reserved.
@@ -36,27 +36,10 @@ final class TokenRegistry {
     private static final int QUOTA_DOCUMENTS = 1_024;
     private static final long DAY_MILLIS = 86_400_000;
     private static final long LISTED_AFTER_EXPIRY_MILLIS = 30 * DAY_MILLIS;
-    /** An entry takes 220 bytes at most, so the list stays under 1 MB. */
+    /** An entry takes 540 bytes at most, so the list stays under 3 MB. */
     private static final int MAX_TOKENS = 4_000;
 
-    /** @param early by id, when each token was listed whose own date had not come by then */
-    record Listed(List<Token> tokens, @Nullable Map<String, Long> early) {
-        /** The latest moment at which the token can have been signed. */
-        long signedBy(Token token) {
-            return early == null ? token.issued() : early.getOrDefault(token.id(), token.issued());
-        }
-
-        Listed with(List<Token> all, long nowMillis) {
-            Map<String, Long> dates = new TreeMap<>();
-            for (Token token : all) {
-                long signedBy = Math.min(signedBy(token), nowMillis);
-                if (signedBy + Revocations.CLOCK_ERROR_MILLIS < token.issued()) {
-                    dates.put(token.id(), signedBy);
-                }
-            }
-            return new Listed(all, dates.isEmpty() ? null : dates);
-        }
-    }
+    record Listed(List<Token> tokens) {}
 
     /** @param day since 1970, in UTC */
     record Reserved(String tokenId, long day, long records) {}
@@ -80,15 +63,12 @@ final class TokenRegistry {
     }
 
     List<Token> tokens() {
-        return listed().tokens;
-    }
-
-    Listed listed() {
-        return listIn(scheduler.await(registry.read(LIST_KEY)));
+        return listIn(scheduler.await(registry.read(LIST_KEY))).tokens;
     }
 
     /** A node lists all its waiting tokens in one write, so that they do not compete with each other. */
-    void register(Token token) {
+    void register(Token signed) {
+        Token token = format.getAsInt() < Revocations.ISSUES_FORMAT ? signed.withIssues(null) : signed;
         unlisted.add(token);
         listingEnded.await(() -> !isListing);
         isListing = true;
@@ -105,22 +85,20 @@ final class TokenRegistry {
     private void tryToList(Token own) {
         Registry.Document document = scheduler.await(registry.read(LIST_KEY));
         long expiredBefore = agreedMillis.getAsLong() - LISTED_AFTER_EXPIRY_MILLIS;
-        Listed before = listIn(document);
-        List<Token> kept = before.tokens.stream()
+        List<Token> kept = listIn(document).tokens.stream()
                 .filter(listed -> listed.expires() == null || listed.expires() > expiredBefore)
                 .toList();
-        List<Token> all = Stream.concat(kept.stream(), Stream.concat(Stream.of(own), unlisted.stream()))
-                .distinct()
-                .limit(MAX_TOKENS)
-                .toList();
-        if (!all.contains(own)) {
+        Map<String, Token> byId = new LinkedHashMap<>();
+        // An entry that lacks its token's issues gets them now.
+        Stream.concat(kept.stream(), Stream.concat(Stream.of(own), unlisted.stream()))
+                .forEach(token -> byId.merge(token.id(), token, (one, other) -> one.issues() == null ? other : one));
+        List<Token> all = byId.values().stream().limit(MAX_TOKENS).toList();
+        Set<String> ids = all.stream().map(Token::id).collect(Collectors.toSet());
+        if (!ids.contains(own.id())) {
             throw new TercetException(ErrorCode.CONFLICT, "a cluster lists at most " + MAX_TOKENS + " tokens");
         }
-        Listed next = format.getAsInt() < Revocations.MISDATING_FORMAT
-                ? new Listed(all, null)
-                : before.with(all, agreedMillis.getAsLong());
-        if (all.size() == kept.size() || replace(LIST_KEY, document, next)) {
-            all.forEach(unlisted::remove);
+        if (all.equals(kept) || replace(LIST_KEY, document, new Listed(all))) {
+            unlisted.removeIf(token -> ids.contains(token.id()));
         }
     }
 
@@ -198,7 +176,7 @@ final class TokenRegistry {
 
     private static Listed listIn(Registry.Document document) {
         return document.version() == Registry.ABSENT
-                ? new Listed(List.of(), null)
+                ? new Listed(List.of())
                 : Json.read(document.bytes(), Listed.class);
     }
 }

@@ -8,7 +8,6 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -19,6 +18,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokensTest {
     private static final long DAY_MILLIS = 86_400_000;
@@ -85,106 +86,119 @@ class TokensTest {
         List.of(old, fromAClockAhead).forEach(token -> cluster.operate(node -> node.register(token)));
         cluster.operate(node -> node.revoke("nils", false));
         cluster.world.runFor(2_000);
-        Token own = token("3", "operator");
-        Token neverUsed = token("4", "kari");
+        Token own = operator("3");
+        Token neverUsed = token("4", "kari").withIssues(own.issues());
         cluster.operate(node -> node.revoke("kari", true));
         fillTheRevocations("name-%d", old.issued());
         assertThatThrownBy(() -> at("b-1", node -> node.revoke("ola", true))).hasMessageContaining("revoke-older");
 
         assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(own, false)))
-                .containsExactly(old);
+                .containsExactly(old, fromAClockAhead);
         cluster.operate(node -> node.revoke("ola", true));
         cluster.world.runFor(2_000);
-        assertThat(List.of(old, fromAClockAhead, neverUsed, own, created("5", "nils")))
+        assertThat(List.of(
+                        old,
+                        fromAClockAhead,
+                        neverUsed,
+                        own,
+                        created("5", "nils").withIssues(own.issues())))
                 .map(token -> at("d-2", node -> node.isRevoked(token)))
                 .containsExactly(true, true, true, false, false);
     }
 
-    @Test
-    void aTokenFromAClockAheadCannotRevokeThoseThatAreYetToBeCreated() {
-        Token ahead = new Token("1", "ops", Role.OPERATOR, cluster.world.nowMillis() + DAY_MILLIS, null, null);
-        cluster.operate(node -> node.revokeOlder(ahead, false));
-        cluster.world.runFor(5_000);
-        Token later = token("2", "nils");
-        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(later))).isFalse();
-    }
-
-    @Test
-    void revokingOlderTokensEndsListedOnesFromAClockAhead() {
-        for (long ownAheadMillis : List.of(0L, 2 * DAY_MILLIS)) {
-            long now = cluster.world.nowMillis();
-            Token ahead = new Token(
-                    "a" + ownAheadMillis,
-                    "nils",
-                    Role.ANALYST,
-                    now + DAY_MILLIS,
-                    null,
-                    null,
-                    at("d-2", node -> node.markOf("nils")));
-            Token own = new Token("1", "ops", Role.OPERATOR, now + ownAheadMillis, null, null);
-            cluster.operate(node -> node.register(ahead));
-            assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(own, false)))
-                    .containsExactly(ahead);
-            cluster.world.runFor(2_000);
-            assertThat(List.of(ahead, own))
-                    .map(token -> at("d-2", node -> node.isRevoked(token)))
-                    .containsExactly(true, false);
-        }
-    }
-
-    @Test
-    void alsoOneThatIsNotListed() {
-        Token ahead = new Token("1", "nils", Role.ANALYST, cluster.world.nowMillis() + DAY_MILLIS, null, null);
-        cluster.world.runFor(2_000);
-        cluster.operate(node -> node.revokeOlder(token("2", "ops"), false));
-        cluster.world.runFor(2_000);
-        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead)))
-                .as("whether the token is revoked")
-                .isTrue();
-    }
-
-    @Test
-    void aFalseDateThatTheClusterHasSeenCountsAgainstATokenAlsoOnceItHasPassed() {
-        Token listed = fromAhead("1", null);
+    /** The tokens are first seen when all their dates have passed, and some never name an issue. */
+    @ParameterizedTest
+    @ValueSource(longs = {-DAY_MILLIS, 0, 75_000, DAY_MILLIS})
+    void revokingOlderTokensGoesByNoDate(long ownAheadMillis) {
+        long now = cluster.world.nowMillis();
+        Token own = new Token("own", "ops", Role.OPERATOR, now + ownAheadMillis, null, null, null, List.of("a", "own"));
+        Token listed = new Token("1", "nils", Role.ANALYST, now + DAY_MILLIS, null, null, null, List.of("a"));
         cluster.operate(node -> node.register(listed));
+
+        assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(own, false)))
+                .containsExactly(listed);
         cluster.world.runFor(80_000);
-        Token refused = fromAhead("2", null);
-        cluster.operate(node ->
-                node.revokeOlder(new Token("3", "ops", Role.OPERATOR, listed.issued() - 30_000, null, null), false));
-        cluster.world.runFor(2_000);
-        Token later = fromAhead("4", at("d-2", node -> node.markOf("nils")));
-        for (String asked : List.of("d-2", "b-1")) {
-            assertThat(List.of(listed, refused, later))
-                    .map(token -> at(asked, node -> node.isRevoked(token)))
-                    .containsExactly(true, true, false);
-            cluster.world.runFor(80_000);
+
+        for (long issued : List.of(now - DAY_MILLIS, now + 75_000, now + 2 * DAY_MILLIS)) {
+            Token ofAnEarlierRelease = new Token("2", "nils", Role.ANALYST, issued, null, null);
+            List<Token> tokens = List.of(
+                    listed,
+                    ofAnEarlierRelease,
+                    ofAnEarlierRelease.withIssues(List.of("a")),
+                    ofAnEarlierRelease.withIssues(List.of("a", "in another copy of the folder")),
+                    ofAnEarlierRelease.withIssues(List.of("a", "own", "later")),
+                    own);
+            assertThat(tokens)
+                    .map(token -> at("d-2", node -> node.isRevoked(token)))
+                    .containsExactly(true, true, true, true, false, false);
         }
     }
 
-    /** It has the same bytes as a token that is signed at that date on a right clock, and must work. */
     @Test
-    @KnownBug(page = "token-from-ahead-outlives-revoke-older", failsWith = "whether the token is revoked")
-    void soDoesOneThatItHasNotSeen() {
-        Token ahead = fromAhead("1", null);
-        cluster.world.runFor(2_000);
-        cluster.operate(node -> node.revokeOlder(token("2", "ops"), false));
-        cluster.world.runFor(80_000);
-        assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead)))
-                .as("whether the token is revoked")
-                .isTrue();
+    void aTokenThatBeginsNoIssueRevokesNothing() {
+        Token old = token("1", "ops");
+
+        assertThatThrownBy(() -> at("b-1", node -> node.revokeOlder(old, false)))
+                .hasMessageContaining("token create");
+        assertThat(this.<Boolean>at("b-1", node -> node.isRevoked(old))).isFalse();
     }
 
-    private Token fromAhead(String id, Long mark) {
-        return new Token(id, "nils", Role.ANALYST, cluster.world.nowMillis() + 75_000, null, null, mark);
+    @Test
+    void anOrderThatHasBeenOvertakenBringsNoIssueBack() {
+        cluster.operate(node -> node.revokeOlder(operator("1", "2"), false));
+
+        assertThatThrownBy(() -> at("d-2", node -> node.revokeOlder(operator("1"), false)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void newTokensGoOnWorkingAfterManyMoreIssuesThanTheyName() {
+        Token first = operator("0");
+        cluster.operate(node -> node.revokeOlder(first, false));
+
+        for (int last = 10; last <= 5 * Token.MAX_ISSUES; last += 10) {
+            Token next = operator(IntStream.rangeClosed(Math.max(0, last - Token.MAX_ISSUES + 1), last)
+                    .mapToObj(Integer::toString)
+                    .toArray(String[]::new));
+            cluster.operate(node -> node.register(next));
+        }
+        cluster.world.runFor(2_000);
+
+        assertThat(List.of(first, operator("80", "81"), operator("-1")))
+                .map(token -> at("d-2", node -> node.isRevoked(token)))
+                .containsExactly(false, false, true);
+    }
+
+    @Test
+    void aTokenThatWasListedWithoutItsIssuesIsRevokedIfTheListSaysSo() {
+        Token younger = token("2", "nils").withIssues(List.of("1"));
+        cluster.operate(node -> node.register(younger.withIssues(null)));
+
+        assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(operator("1"), false)))
+                .hasSize(1);
+
+        assertThat(this.<Boolean>at("b-1", node -> node.isRevoked(younger))).isTrue();
+    }
+
+    /** Its id is the last of its issues. */
+    private Token operator(String... issues) {
+        return token(issues[issues.length - 1], "ops").withIssues(List.of(issues));
     }
 
     @Test
     void anUnlistedTokenFromAClockAheadStaysRevoked() {
-        Token ahead =
-                new Token("0123456789abcdef", "ops", Role.OPERATOR, cluster.world.nowMillis() + DAY_MILLIS, null, null);
+        Token ahead = new Token(
+                "0123456789abcdef",
+                "ops",
+                Role.OPERATOR,
+                cluster.world.nowMillis() + DAY_MILLIS,
+                null,
+                null,
+                null,
+                List.of("2"));
         cluster.operate(node -> node.revoke(ahead.id(), true));
         cluster.world.runFor(5_000);
-        cluster.operate(node -> node.revokeOlder(token("2", "nils"), false));
+        cluster.operate(node -> node.revokeOlder(operator("2"), false));
         cluster.world.runFor(5_000);
         assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead))).isTrue();
     }
@@ -201,7 +215,8 @@ class TokensTest {
 
     @Test
     void aTokenFromAClockAheadCannotListItselfAndOutlivesNoRevocationOfOlderTokens() {
-        Token ahead = new Token("1", "nils", Role.ANALYST, cluster.world.nowMillis() + DAY_MILLIS, null, null);
+        Token ahead = new Token(
+                "1", "nils", Role.ANALYST, cluster.world.nowMillis() + DAY_MILLIS, null, null, null, List.of("2"));
         cluster.operate(node -> node.revoke("nils", true));
         assertThatThrownBy(() -> at("d-2", node -> {
                     node.register(ahead);
@@ -209,7 +224,7 @@ class TokensTest {
                 }))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
         cluster.world.runFor(5_000);
-        cluster.operate(node -> node.revokeOlder(token("2", "ops"), false));
+        cluster.operate(node -> node.revokeOlder(operator("2"), false));
         cluster.world.runFor(5_000);
         assertThat(this.<Boolean>at("d-2", node -> node.isRevoked(ahead))).isTrue();
     }
@@ -231,12 +246,19 @@ class TokensTest {
 
     @Test
     void theIdsOfUnlistedTokensAreDroppedOnlyOnceTheKeyIsReplaced() {
-        Token ahead =
-                new Token("0123456789abcdef", "ops", Role.OPERATOR, cluster.world.nowMillis() + DAY_MILLIS, null, null);
+        Token ahead = new Token(
+                "0123456789abcdef",
+                "ops",
+                Role.OPERATOR,
+                cluster.world.nowMillis() + DAY_MILLIS,
+                null,
+                null,
+                null,
+                List.of("2"));
         cluster.operate(node -> node.revoke(ahead.id(), true));
         fillTheRevocations("%016x", cluster.world.nowMillis());
         cluster.world.runFor(5_000);
-        Token own = token("2", "nils");
+        Token own = operator("2");
         assertThatThrownBy(() -> at("b-1", node -> node.revokeOlder(own, false)))
                 .hasMessageContainingAll("nothing is revoked", "--key-replaced");
         cluster.world.runFor(2_000);

@@ -87,8 +87,8 @@ final class Gate {
                     ErrorCode.UNAUTHENTICATED,
                     token.comesFromSignIn()
                             ? "the sign-in has been revoked, or it is from before the cluster was restored"
-                            : "the token or its name has been revoked, it is from before the cluster was restored, or its"
-                                    + " date had not come when it was first used;"
+                            : "the token or its name has been revoked, or its secrets folder had not heard of this"
+                                    + " cluster's last restore or `revoke-older`;"
                                     + " an operator gets a new one by naming this cluster to `tercet token create`");
         }
         if (!token.comesFromSignIn()) {

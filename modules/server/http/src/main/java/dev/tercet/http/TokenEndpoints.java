@@ -6,7 +6,6 @@ import dev.tercet.api.Token;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,8 +17,6 @@ final class TokenEndpoints {
     private static final int LOST_LETTER = 0xFFFD;
 
     private record Revoked(String id, boolean revoked, List<Token> tokens) {}
-
-    private record Mark(@Nullable Long mark) {}
 
     private final Operations operations;
     private final Gate gate;
@@ -42,10 +39,10 @@ final class TokenEndpoints {
                 Route.post("/v1/tokens/{id}/revoke", this::revoke).taking("unlisted", OperatorEndpoints.SEEN));
     }
 
-    /** A revoked token may ask this too. The mark is no secret, since only the token key can put it into a token. */
+    /** A revoked token may ask this too. They are no secret, since only the token key can put them into a token. */
     private void mark(Exchange exchange) throws IOException {
         exchange.identify(gate.identify(exchange));
-        exchange.reply(new Mark(operations.markOf(exchange.token().name())));
+        exchange.reply(new Operations.Marks(operations.markOf(exchange.token().name()), operations.issue()));
     }
 
     /** A token can list only itself, so nothing gets on the list that the issuer did not sign. */

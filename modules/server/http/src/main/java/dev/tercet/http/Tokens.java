@@ -118,7 +118,8 @@ public final class Tokens {
                             ? null
                             : jwt.getExpiresAtAsInstant().toEpochMilli(),
                     jwt.getClaim("records_per_day").asLong(),
-                    jwt.getClaim("mark").asLong()));
+                    jwt.getClaim("mark").asLong(),
+                    jwt.getClaim("issues").asList(String.class)));
         } catch (RuntimeException e) {
             // Not only the library's own exception: a header that is JSON null makes it throw a NullPointerException.
             return Optional.empty();

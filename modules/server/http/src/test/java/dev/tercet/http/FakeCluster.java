@@ -329,6 +329,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
+    public String issue() {
+        return null;
+    }
+
+    @Override
     public Long markOf(String name) {
         return revoked.contains(name) ? 7L : null;
     }

@@ -113,6 +113,11 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus, int s
     }
 
     @Override
+    public @Nullable String issue() {
+        return bridge.onThisThread().operations().issue();
+    }
+
+    @Override
     public @Nullable Long markOf(String name) {
         return bridge.onThisThread().operations().markOf(name);
     }

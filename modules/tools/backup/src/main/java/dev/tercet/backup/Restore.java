@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.alerts.FirstAlerts;
+import dev.tercet.api.Operations;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
@@ -42,7 +43,7 @@ public record Restore(
                 topology,
                 clusterSeed,
                 watermark,
-                List.of(Revocation.ofEveryToken(nowMillis).doubting(Long.MAX_VALUE)),
+                List.of(Revocation.ofEveryToken(nowMillis, List.of(issue()))),
                 emptyDisks,
                 scheduler);
         List<String> nodes = topology.sites().stream()
@@ -72,6 +73,11 @@ public record Restore(
         if (exchange != null) {
             exchange.leave(own, nodes.size());
         }
+    }
+
+    /** The new cluster accepts only tokens that name this, as none from before the restore can. */
+    public String issue() {
+        return Operations.Identity.nameOf(clusterSeed());
     }
 
     /**

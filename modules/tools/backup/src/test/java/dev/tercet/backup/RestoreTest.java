@@ -1370,11 +1370,12 @@ class RestoreTest {
 
     @Test
     void aRestoredClusterAcceptsNoOlderTokenAndGivesNoAlertAnIdThatMayHaveBeenUsed() {
-        Token older = new Token("1", "nils", Role.OPERATOR, watermark + 1_000, null, null);
+        Token older = new Token("1", "nils", Role.OPERATOR, world.nowMillis() + 1_000, null, null);
         long restoredMillis = world.nowMillis();
         world.machines().forEach(machine -> restore(machine, 7));
         startAll();
-        Token newer = new Token("2", "nils", Role.OPERATOR, world.nowMillis(), null, null);
+        Token newer = new Token("2", "nils", Role.OPERATOR, 0, null, null)
+                .withIssues(List.of(engines.get("b-1").operations().issue()));
         assertThat(List.of(older, newer))
                 .map(engines.get("b-1").operations()::isRevoked)
                 .containsExactly(true, false);

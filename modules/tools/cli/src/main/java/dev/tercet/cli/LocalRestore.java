@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import dev.tercet.backup.Backup;
 import dev.tercet.backup.Location;
 import dev.tercet.backup.Restore;
+import dev.tercet.http.TokenIssuer;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -33,7 +34,7 @@ final class LocalRestore {
         }
     }
 
-    LocalCluster.Filler filler(Output output) {
+    LocalCluster.Filler filler(Path directory, Output output) {
         return (topology, dataFolders) -> {
             if (from != null) {
                 try (Location location = Location.of(from)) {
@@ -41,8 +42,10 @@ final class LocalRestore {
                     output.note("Restoring the backup at "
                             + Words.watermark(backup.manifest().watermark()) + "...");
                     long seed = new SecureRandom().nextLong();
-                    RestoreCommand.fill(
-                            new Restore(backup, topology, seed, scratch.folder(), null), dataFolders, output);
+                    Restore restore = new Restore(backup, topology, seed, scratch.folder(), null);
+                    RestoreCommand.fill(restore, dataFolders, output);
+                    TokenIssuer.loadOrCreate(directory.resolve("secrets")).adopt(restore.issue());
+                    output.note("The new cluster accepts only tokens that are created after this restore.");
                 }
             }
         };

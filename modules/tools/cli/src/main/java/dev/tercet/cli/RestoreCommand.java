@@ -68,6 +68,7 @@ final class RestoreCommand implements Callable<Void> {
                     new Restore(backup, topology, Long.parseUnsignedLong(digits, 16), scratch.folder(), shared),
                     node.folder(),
                     output);
+            output.note("The new cluster accepts only new tokens. Name it to `tercet token create` for the first one.");
             Manifest manifest = backup.manifest();
             output.print(
                     new Result(manifest.watermark(), manifest.triangles(), manifest.edges()),
@@ -84,7 +85,6 @@ final class RestoreCommand implements Callable<Void> {
         if (then != now) {
             output.note("The backup's cluster had retention_s = " + then + ", but the new one will have " + now + ".");
         }
-        output.note("The new cluster accepts only tokens that are created after this restore.");
         if (now > 0) {
             output.note("T is fresh once the edges that have expired since the backup have left.");
         }

@@ -13,8 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -28,6 +30,8 @@ final class TokenCommand {
     private static final int MAX_DAYS = 3_650;
     /** Five sites at 400,000 records a second send 173 billion a day. */
     private static final long DEFAULT_RECORDS_PER_DAY = 200_000_000_000L;
+
+    private static final Operations.Marks NO_MARKS = new Operations.Marks(null, null);
 
     private record Created(@JsonUnwrapped Token claims, String token) {}
 
@@ -67,7 +71,7 @@ final class TokenCommand {
                 description = "Its quota in the whole cluster. Default: 200 billion for ingest, none for an operator.")
         private @Nullable Long recordsPerDay;
 
-        TokenIssuer.Issued sign(@Nullable Path cluster, @Nullable Long mark) throws IOException {
+        TokenIssuer.Issued sign(@Nullable Path cluster, Operations.Marks marks) throws IOException {
             refuseIf(days < 1 || days > MAX_DAYS, "a token lasts from 1 to " + MAX_DAYS + " days");
             refuseIf(
                     recordsPerDay != null && (recordsPerDay < 1 || role == Role.ANALYST || role == Role.SERVICE),
@@ -75,8 +79,11 @@ final class TokenCommand {
             Long quota = recordsPerDay == null && (role == Role.INGEST || role == Role.BACKFILL)
                     ? Long.valueOf(DEFAULT_RECORDS_PER_DAY)
                     : recordsPerDay;
-            return TokenIssuer.load(secretsFolder(cluster))
-                    .issue(name, role, Instant.now().plus(Duration.ofDays(days)), quota, mark);
+            TokenIssuer issuer = TokenIssuer.load(secretsFolder(cluster));
+            if (marks.issue() != null) {
+                issuer.adopt(marks.issue());
+            }
+            return issuer.issue(name, role, Instant.now().plus(Duration.ofDays(days)), quota, marks.mark());
         }
 
         private Path secretsFolder(@Nullable Path cluster) {
@@ -92,7 +99,7 @@ final class TokenCommand {
 
     @Command(name = "create", description = "Sign a token. If a cluster is named, also add the token to its list.")
     void create(@Mixin NewToken wanted, @Mixin Target target, @Mixin Output output) throws IOException {
-        TokenIssuer.Issued issued = target.isGiven() ? signAndList(wanted, target) : wanted.sign(null, null);
+        TokenIssuer.Issued issued = target.isGiven() ? signAndList(wanted, target) : wanted.sign(null, NO_MARKS);
         Token claims = issued.claims();
         output.note(
                 "Token " + claims.id() + " of " + claims.name() + " expires at " + time(claims.expires()) + "."
@@ -101,26 +108,27 @@ final class TokenCommand {
                                 : " It may send " + Words.number(claims.recordsPerDay()) + " records a day.")
                         + (target.isGiven()
                                 ? ""
-                                : " No cluster was named, so it is listed only once it has been used, and it is refused if its name was ever revoked."));
+                                : " No cluster was named, so it is listed only once it has been used, and it is refused if its name was ever revoked, or the cluster was restored and never named since."));
         output.print(new Created(claims, issued.token()), issued::token);
     }
 
-    /** If the name has been revoked, the first token is refused, and serves only to ask for the mark that the next needs. */
+    /** A first token that is refused serves only to ask for the marks that the next one needs. */
     private static TokenIssuer.Issued signAndList(NewToken wanted, Target target) throws IOException {
-        Long mark = null;
+        Operations.Marks marks = NO_MARKS;
+        Set<Operations.Marks> tried = new HashSet<>(Set.of(marks));
         while (true) {
-            TokenIssuer.Issued issued = wanted.sign(target.directory(), mark);
+            TokenIssuer.Issued issued = wanted.sign(target.directory(), marks);
             target.useToken(issued.token());
             TercetClient client = target.client();
             try {
                 client.registerToken();
                 return issued;
             } catch (TercetException refused) {
-                Long newest = refused.code() == ErrorCode.UNAUTHENTICATED ? client.tokenMark() : null;
-                if (newest == null || (mark != null && newest <= mark)) {
+                Operations.Marks newest = refused.code() == ErrorCode.UNAUTHENTICATED ? client.tokenMarks() : marks;
+                if (!tried.add(newest)) {
                     throw refused;
                 }
-                mark = newest;
+                marks = newest;
             }
         }
     }

@@ -313,10 +313,9 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return get("/v1/tokens", Listed.class).tokens;
     }
 
-    /** {@link Operations#markOf} the name in this client's own token, which may be revoked. */
-    public @Nullable Long tokenMark() {
-        record Mark(@Nullable Long mark) {}
-        return get("/v1/tokens/mark", Mark.class).mark;
+    /** For the name in this client's own token, which may be revoked. */
+    public Operations.Marks tokenMarks() {
+        return get("/v1/tokens/mark", Operations.Marks.class);
     }
 
     /** Adds this client's own token to the cluster's list. */

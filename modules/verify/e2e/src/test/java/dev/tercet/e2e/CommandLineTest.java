@@ -60,6 +60,7 @@ class CommandLineTest {
         aRestartKeepsTheCount();
         thePythonClientPassesItsTests();
         aBackupRestoresOntoFewerMachines();
+        onlyYoungerTokensOutliveRevokeOlder();
     }
 
     private void ingestFromAFileAndFromAPipe() throws Exception {
@@ -172,6 +173,30 @@ class CommandLineTest {
         tercet("count", "--token", before).exitsWith(4);
         tercet("count", "--token", unasked).exitsWith(4);
         tercet("count", "--token", after).exitsWith(0);
+    }
+
+    private void onlyYoungerTokensOutliveRevokeOlder() throws Exception {
+        Path secrets = cluster.resolve("secrets");
+        Path copy = Files.createDirectory(folder.resolve("only the key"));
+        Files.copy(secrets.resolve("token.key"), copy.resolve("token.key"));
+        String older = signedAlone(secrets, "analyst");
+        String own = signedAlone(secrets, "operator");
+        String younger = signedAlone(secrets, "analyst");
+
+        tercet("token", "revoke-older", "--token", own).exitsWith(0);
+
+        tercet("token", "create", "--name=kari", "--role=analyst", "--secrets", copy)
+                .exitsWith(0);
+        tercet("count", "--token", older).exitsWith(4);
+        tercet("count", "--token", younger).exitsWith(0);
+        tercet("count", "--token", signedAlone(copy, "analyst")).exitsWith(0);
+    }
+
+    private String signedAlone(Path secrets, String role) throws Exception {
+        return Program.tercet(folder, "token", "create", "--name=ola", "--role=" + role, "--secrets", secrets)
+                .exitsWith(0)
+                .out()
+                .strip();
     }
 
     private void aCutFreezesTheWatermarkAndStatusSaysWhy() throws Exception {
