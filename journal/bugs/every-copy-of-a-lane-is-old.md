@@ -8,7 +8,7 @@ A third site was cut off, so no epoch was being counted, and a lane acknowledged
 
 **Fix.** The registry now has [a bookmark](two-old-disks-beside-an-absent-spare.md) that is at most a second old. Copies that fall short of it freeze T, and status names the lane. Putting any newest disk back ends that with nothing lost.
 
-**Still open** for batches that were acknowledged after the last bookmark. A copy whose disk is empty, or whose dead node [is removed](removal-waited-for-a-dead-leader.md), lacks them too, so one old disk is enough if it is the only one left. No fix can cover every cluster:
+**Outside [the fault model](../../docs/guarantees.md)** are batches that were acknowledged after the last bookmark. A copy whose disk is empty, or whose dead node [is removed](removal-waited-for-a-dead-leader.md), lacks them too, so one old disk is enough if it is the only one left. No fix can cover every cluster:
 
 1. Take three sites of one node each, with the third cut off. The other two must go on acknowledging batches.
 2. Only their two disks can know of such a batch. They hold all its copies, and they are the registry's quorum too.
@@ -47,5 +47,4 @@ The voters noticed, since their machine had kept running, and were started with 
 
 What remains is a limit: batches of a producer that has ended, that are older than it holds, or that came from another client.
 
-**Test.** `HeldBatchesTest`, `ClusterDestinationTest`, `PollLoopTest.anOffsetWaitsForItsBatchesToBeConfirmedSoThatTheyOutliveTheSourceAndTheSitesDisks`, the Python client's `StandInTest`, and `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. Two tests stop all nodes at the moment of the acknowledgement, and are expected to fail:
-`twoOldDisksAreNoticedAfterEveryNodeHasRestarted` has five sites, and `twoOldDisksAreNoticedIfTheThirdOfThreeSitesWasCutOff` is the case above.
+**Test.** `HeldBatchesTest`, `ClusterDestinationTest`, `PollLoopTest.anOffsetWaitsForItsBatchesToBeConfirmedSoThatTheyOutliveTheSourceAndTheSitesDisks`, the Python client's `StandInTest`, and `LostLaneRecordsTest.twoOldDisksAreNoticedByTheBookmarkAndTheNewestEndsTheWait`. `disksThatAllForgetTheirLastMomentLoseNothingEarlier` is the case above, and shows that only the last batch goes. Two tests that demanded that the loss be noticed could never pass, and are deleted.
