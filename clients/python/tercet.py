@@ -109,7 +109,7 @@ class TercetError(Exception):
     From `ingest`, the first `saved_rows` rows are saved, and "in_doubt" means that the batch after them may be too.
     """
 
-    def __init__(self, code, detail, status=503, may_be_saved=False, retry_after_s=0, saved_rows=0, through=None):
+    def __init__(self, code, detail, status=503, may_be_saved=False, retry_after_s=0, saved_rows=0, through=None, unlisted_through=None):
         super().__init__(f"{detail} [{code}]")
         self.code = code
         self.detail = detail
@@ -119,6 +119,8 @@ class TercetError(Exception):
         self.saved_rows = saved_rows
         # If a look-up has denied a batch: it can no longer be saved with this stamp or an earlier one.
         self.through = through
+        # After a restore from a backup without a list of batches, that holds only for one first sent after this stamp.
+        self.unlisted_through = unlisted_through
 
     @property
     def temporary(self):
@@ -148,6 +150,8 @@ class _Outgoing:
     about: dict[str, object]
     # The latest not_after among the attempts that were not refused, or 0.
     doubtful_through: int = 0
+    # The cluster's time at the first attempt that is in doubt, or else at the latest.
+    first_sent: int = 0
 
 
 class Client:
@@ -252,7 +256,7 @@ class Client:
         deadline = time.monotonic() + _ATTEMPT_LIFE_S + self.patience_s
         while time.monotonic() < deadline:
             try:
-                return self._hold(self._doubt, self._stamp_of(sequence, self.patience_s))
+                return self._hold(self._doubt, self._stamp_of(sequence, self._doubt.first_sent, self.patience_s))
             except TercetError as error:
                 if error.through is None:
                     raise
@@ -516,7 +520,7 @@ class Client:
     def _restore(self, sequence: int, batch: _Held) -> int | None:
         """Returns the stamp that the batch has now, or None if its site cannot say yet."""
         try:
-            return self._stamp_of(sequence, 0)
+            return self._stamp_of(sequence, batch.stamp, 0)
         except TercetError as error:
             is_denied = error.through is not None
             # A lane that has lost receipts cannot deny a batch, but it still knows a resend.
@@ -549,13 +553,18 @@ class Client:
         if sequence in self._held:
             self._held_bytes -= len(self._held.pop(sequence).body)
 
-    def _stamp_of(self, sequence: int, patience_s: float) -> int:
+    def _stamp_of(self, sequence: int, first_sent: int, patience_s: float) -> int:
         def look_up(url: str) -> int:
             self._site = self._site or self._request(url + "/v1/status", {}).get("site")
             path = f"/v1/batches/{urllib.parse.quote(str(self._site), safe='')}/{self._producer}/{sequence}"
             return self._request(url + path, {})["stamp"]
 
-        return self._retry(look_up, patience_s)
+        try:
+            return self._retry(look_up, patience_s)
+        except TercetError as error:
+            if error.unlisted_through is not None and first_sent <= error.unlisted_through:
+                error.through = None
+            raise
 
     def _not_after(self) -> int:
         now_ms = time.time() * 1000 if self._offset_ms is None else time.monotonic() * 1000 + self._offset_ms
@@ -585,9 +594,11 @@ class Client:
             not_after = self._not_after()
             if began_by_own_clock and not batch.doubtful_through:
                 first_not_after = not_after
+            if not batch.doubtful_through:
+                batch.first_sent = not_after - int(_ATTEMPT_LIFE_S * 1000)
             # The monotonic clock stands still while the machine sleeps, and the cluster's does not.
             if max(time.monotonic() - began, (not_after - first_not_after) / 1000) > _LOOK_UP_AFTER_S:
-                self._require_remembered(batch.sequence)
+                self._require_remembered(batch)
             earlier_doubt = batch.doubtful_through
             batch.doubtful_through = max(earlier_doubt, not_after)
             try:
@@ -614,10 +625,10 @@ class Client:
             raise
         return self._hold(batch, stamp)
 
-    def _require_remembered(self, sequence: int) -> None:
+    def _require_remembered(self, batch: _Outgoing) -> None:
         """Fails unless the site can tell whether it has the batch. If not, a resend could get a new stamp, and undo an erasure."""
         try:
-            self._reader()._stamp_of(sequence, 0)
+            self._reader()._stamp_of(batch.sequence, batch.first_sent, 0)
         except TercetError as error:
             if error.through is None:
                 raise
@@ -802,7 +813,8 @@ def _problem(reply):
             problem = json.load(reply)
             refused = problem.get("outcome") == "refused"
             retry_after_s = int(reply.headers.get("Retry-After", 0))
-            return TercetError(problem["code"], problem["detail"], reply.code, not refused, retry_after_s, through=problem.get("through"))
+            stamps = {name: problem.get(name) for name in ("through", "unlisted_through")}
+            return TercetError(problem["code"], problem["detail"], reply.code, not refused, retry_after_s, **stamps)
         except (OSError, http.client.HTTPException, ValueError, KeyError, AttributeError):
             # A proxy's reply, or one that was cut short.
             return TercetError("no_reply", f"HTTP status {reply.code}", reply.code, may_be_saved=True)

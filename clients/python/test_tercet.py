@@ -152,6 +152,16 @@ class StandInTest(unittest.TestCase):
             self.assertRaises(tercet.TercetError, client.ingest, [PAIR])
             self.assertEqual((client.settle(), replies), (outcome, []))
 
+    def test_a_cluster_from_a_backup_without_a_list_denies_only_later_batches(self):
+        for unlisted_through, is_settled in [(500, True), (FAR_AHEAD, False)]:
+            doubt = {"code": "history_gone", "detail": "no list", "through": FAR_AHEAD, "unlisted_through": unlisted_through}
+            client = tercet.Client(self.serve(lambda _: (504, "a proxy"), lambda _: (410, doubt)), patience_s=0)
+            self.assertRaises(tercet.TercetError, client.ingest, [(1, 2)])
+            if is_settled:
+                self.assertIsNone(client.settle())
+            else:
+                self.assertRaisesRegex(tercet.TercetError, "no list", client.settle)
+
     def scripted(self, replies, look_up):
         """A client whose batches get these replies in turn, and whose look-ups are answered by their sequence."""
         return tercet.Client(self.serve(lambda _: replies.pop(0), lambda path: look_up(int(path.rstrip("?").rpartition("/")[2]))), patience_s=0)

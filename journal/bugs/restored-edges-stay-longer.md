@@ -1,17 +1,28 @@
-# After a restore, edges stay longer than in the original
+# After a restore, edges stayed longer than in the original
 
-With retention on, a restored edge may outstay a long window by 7.4%. If retention is off for the restore and turned on afterwards, it stays for one more window. No edge leaves early.
+With retention on, a restored edge could outstay a long window by 7.4%. No edge left early.
 
 **Found by** a reviewer, in the manual. It was then shown on the simulated runtime.
 
-**Cause.** A cluster knows an edge's last record only to within one period of its sweep, and the backup must take the end of that period. The new cluster has another seed, so its sweep reaches the edge at another point of the period, which adds up to one more. The backup's own rounding adds a 128th of the window.
+**Cause.** A cluster knows an edge's last record only to within one period of its sweep, and the backup must take the end of that period. The new cluster had another seed, so its sweep reached the edge at another point of the period, which added up to one more. The backup's own rounding added a 128th of the window.
 
-**Still open.** The one cure that works would break another promise.
+**Options.** The last record may have come at either end of its period. So the only moment that is neither early nor more than one slack late is the old sweep's own visit.
 
-- Rounding down would let edges leave early, which is a loss.
-- The last record may have come at either end of its period. So the only moment that is neither early nor more than one slack late is the old sweep's own visit, and no other timetable can keep both bounds.
-- The second slack would vanish if the sweep kept its phases. That takes the old seed, which is a secret that backups do not hold, and the same number of parts. We tried it by handing the old seed to the restore. The test still failed, since the backup rounds an age up into the next period, and passed once the restore also took that rounding off again. It was not kept: the manual promises that no backup holds the seed, and the seed also names the cluster, so the restored one would pass for the original.
-- A sweep that runs over twice as often in every cluster would leave room for both periods within one slack. It would double the sweep's cost and not help the backups that exist, and a second restore would pass the bound again. This was not built.
-- While retention is off, repeats leave no trace, so ages that were kept through that time would be too early. The manual once advised turning it off, because [T crossed the missed time slowly](slow-catch-up-under-retention.md). It no longer does.
+| Option | Verdict |
+|---|---|
+| Round ages down | Edges leave early, which is a loss. |
+| Sweep over twice as often in every cluster | It doubles the sweep's cost, and a second restore passes the bound again. Not built. |
+| Keep the seed, and take the rounding off at the restore | An early trial did this, and its test passed. But an age that is rounded up just past a visit may also be a true one from just after it, as at the watermark or at a change of retention. That edge would leave a whole period early. |
+| Keep the seed, and round within the period when the backup is taken | Chosen. |
 
-**Test.** `RestoreTest.restoredEdgesLeaveWithinOneSlackOfTheirWindow` is expected to fail.
+**Fix.** A backup of format 8 has the seed, the parts and the length of an epoch (`backup.Timetable`). An age is stored as the last grain that lies inside its period, and is read as that period's end. A period has over three grains, so there always is one. That also takes away the slack which a long backup added to edges that might be seen again meanwhile.
+
+We had rejected keeping the seed, since it also named the cluster, and the restored one would have passed for the original. Its record now has a name apart from the seed. Every other cluster is still named by its seed, so no label changes.
+
+An age that is rounded down is too early for a reader that lacks the timetable. So machines that share a backup do it only if the one that writes the manifest says that it will add the timetable, which an earlier release does not.
+
+**What no fix can reach.** An earlier backup has no seed, and other `parts` give another timetable. The restore says so, and a file that leaves `parts` out gets the backup's. While retention is off, repeats leave no trace, so no age can be kept through that time.
+
+**Cost.** With retention on, a backup holds the seed, with which its reader could aim numbers at one shard of the restored cluster. That reader has the whole graph already. The first backup in format 11 is a full one.
+
+**Tests.** `RestoreTest.everyEdgeLeavesJustWhenItWouldHaveAlsoAfterASecondRestore` and `restoredEdgesLeaveWithinOneSlackOfTheirWindow`.

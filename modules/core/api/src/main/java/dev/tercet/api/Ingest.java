@@ -3,6 +3,7 @@ package dev.tercet.api;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +104,14 @@ public interface Ingest {
      */
     default boolean mayHaveSavedAfter(long stamp) {
         return true;
+    }
+
+    /**
+     * If the cluster comes from a backup that did not list all its batches, the watermark at which it was restored. A
+     * batch that a look-up finds {@link Unsaved} may then have been saved up to this stamp all the same.
+     */
+    default OptionalLong unlistedThrough() {
+        return OptionalLong.empty();
     }
 
     /** Lists at least the named batches with this stamp or an earlier one. The pages count from 0. */

@@ -172,6 +172,12 @@ public final class Calendar {
         return at < presentFrom ? Math.min(now, presentFrom - 1) : lastSeen(key, larger, ageOf(key, larger, at), now);
     }
 
+    /** The last epoch whose records would give the edge the same age as one in this epoch. */
+    public long endOfPeriod(long smaller, long larger, long epoch) {
+        long phase = phase(sweep(), sharding().key(smaller), larger);
+        return phase + sweep().lastVisit(phase, epoch) * sweep().period() - sweep().window() - 1;
+    }
+
     private long phase(Sweep sweep, long key, long larger) {
         return sweep.phase(stepOf(sweep, key), lapOf(sweep, larger));
     }

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the sites have agreed about the cluster itself. It changes rarely.
@@ -33,6 +34,7 @@ import java.util.stream.Stream;
  * @param layout where the replicas are now
  * @param rules oldest first, with consecutive numbers
  * @param lastOrder the version in which an operator last changed the sites, the plan, retention or the revocations
+ * @param name null unless the cluster has taken its seed over from a backup; see {@link #identity}
  */
 public record ClusterRecord(
         int format,
@@ -48,7 +50,8 @@ public record ClusterRecord(
         List<Revocation> revocations,
         List<Rules> rules,
         Territory territory,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int lastOrder) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int lastOrder,
+        @Nullable Long name) {
     public static final String KEY = Registry.CLUSTER_RECORD;
     public static final int FORMAT = Build.FORMAT;
 
@@ -120,7 +123,19 @@ public record ClusterRecord(
                         topology.sites().size(),
                         FORMAT)),
                 Territory.founding(topology),
-                0);
+                0,
+                null);
+    }
+
+    /** The same version, for a first record. */
+    public ClusterRecord named(@Nullable Long other) {
+        ObjectNode fields = Json.MAPPER.valueToTree(this);
+        return Json.MAPPER.convertValue(fields.put("name", other), ClusterRecord.class);
+    }
+
+    /** Tells this cluster from all others. The seed does not, since a restore may keep it. */
+    public long identity() {
+        return name == null ? seed : name;
     }
 
     /** The next version, like the other changes below. So one write takes one of these calls. */
@@ -146,7 +161,8 @@ public record ClusterRecord(
                 revocations,
                 rules,
                 territory,
-                lastOrder);
+                lastOrder,
+                name);
     }
 
     public ClusterRecord with(Layout newLayout) {
@@ -173,7 +189,8 @@ public record ClusterRecord(
                 revocations,
                 rules,
                 other,
-                lastOrder);
+                lastOrder,
+                name);
     }
 
     /** The next version, which builds of an older format refuse. */
@@ -233,7 +250,8 @@ public record ClusterRecord(
                 all,
                 rules,
                 territory,
-                lastOrder);
+                lastOrder,
+                name);
     }
 
     /**
@@ -261,7 +279,8 @@ public record ClusterRecord(
                 revocations,
                 all,
                 territory,
-                lastOrder);
+                lastOrder,
+                name);
     }
 
     /** Fails with NOT_READY if they begin something, and have no epoch yet. That lasts for a moment. */

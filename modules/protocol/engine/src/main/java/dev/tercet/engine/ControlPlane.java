@@ -118,7 +118,7 @@ final class ControlPlane implements Operations {
     public Identity identity() {
         ClusterRecord record = state.record();
         return new Identity(
-                Identity.nameOf(record.seed()),
+                Identity.nameOf(record.identity()),
                 record.settings().stampOf(record.firstEpoch()),
                 record.version(),
                 state.formatInForce());

@@ -93,12 +93,13 @@ public final class Founding {
         }
         ClusterRecord record = read(labelled, PROPOSAL, ClusterRecord.class);
         return Optional.of(ClusterRecord.first(
-                record.seed(),
-                record.origin(),
-                record.firstEpoch(),
-                record.topology().withAddressesOf(configured),
-                record.layout(),
-                record.revocations()));
+                        record.seed(),
+                        record.origin(),
+                        record.firstEpoch(),
+                        record.topology().withAddressesOf(configured),
+                        record.layout(),
+                        record.revocations())
+                .named(record.name()));
     }
 
     /** Whether the folder was filled by a restore, and has not been in a cluster since. */
@@ -116,6 +117,6 @@ public final class Founding {
 
     /** The cluster is named by a hash, so that a label does not give its seed away. */
     static Owner owner(ClusterRecord record, String node) {
-        return new Owner(Numbers.hash(1, record.seed()) >>> 16, node);
+        return new Owner(Numbers.hash(1, record.identity()) >>> 16, node);
     }
 }

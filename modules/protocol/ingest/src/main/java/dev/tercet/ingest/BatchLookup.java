@@ -14,6 +14,7 @@ import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out what became of a batch, by asking the leader of its lane at whichever site that is. */
@@ -64,6 +65,14 @@ final class BatchLookup {
         Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis - spentMillis);
         Answer answer = ask(new Question(id, BatchId.of(producer, sequence), sequence), deadline);
         return answer.stamp == null ? new Ingest.Unsaved(answer.through) : new Ingest.Saved(answer.stamp);
+    }
+
+    /** See {@link Ingest#unlistedThrough}. The first epoch ends up to one epoch before the backup's watermark. */
+    OptionalLong unlistedThrough() {
+        ClusterRecord record = state.record();
+        return inherited.areIncomplete()
+                ? OptionalLong.of(record.settings().stampOf(record.firstEpoch() + 1) - 1)
+                : OptionalLong.empty();
     }
 
     private Answer ask(Question question, Deadline deadline) {

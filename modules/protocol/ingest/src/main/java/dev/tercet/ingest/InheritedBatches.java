@@ -30,7 +30,7 @@ public final class InheritedBatches {
     public InheritedBatches(Platform platform, ClusterRecord record) {
         this.platform = platform;
         // Nodes that were restored from different backups may try to found the cluster at the same moment.
-        key = "inherited-batches-" + Long.toHexString(Numbers.hash(1, record.seed()) >>> 16);
+        key = "inherited-batches-" + Long.toHexString(Numbers.hash(1, record.identity()) >>> 16);
         origins = record.firstEpoch() == 0 ? List.of() : null;
     }
 
@@ -59,6 +59,11 @@ public final class InheritedBatches {
             }
         }
         return false;
+    }
+
+    /** Whether the backup may have had batches that these lists lack. */
+    boolean areIncomplete() {
+        return origins().stream().anyMatch(Origin::standsForUnlisted);
     }
 
     int pieces() {

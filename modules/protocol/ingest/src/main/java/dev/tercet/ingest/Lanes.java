@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -176,6 +177,11 @@ public final class Lanes implements Ingest {
     @Override
     public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
         return lookup.lookUp(site, producer, sequence, spentMillis);
+    }
+
+    @Override
+    public OptionalLong unlistedThrough() {
+        return lookup.unlistedThrough();
     }
 
     @Override

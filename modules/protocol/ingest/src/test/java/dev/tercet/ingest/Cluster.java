@@ -181,7 +181,8 @@ final class Cluster implements AutoCloseable {
                 List.of(),
                 record.rules(),
                 record.territory(),
-                record.lastOrder()));
+                record.lastOrder(),
+                record.name()));
         nodes.forEach((name, node) -> {
             if (!retired.contains(world.machine(name).site())) {
                 node.membership.state().learn(record);

@@ -76,7 +76,7 @@ final class Watermarks {
 
     /** Goes into every cursor, since a restored cluster has other rows at the same watermark. It does not give the seed away. */
     long clusterTag() {
-        return Numbers.hash(2, state.record().seed()) >>> Integer.SIZE;
+        return Numbers.hash(2, state.record().identity()) >>> Integer.SIZE;
     }
 
     /** Fails with HISTORY_GONE unless a cursor has this cluster's tag. */
@@ -88,7 +88,7 @@ final class Watermarks {
     }
 
     FeedPosition positionAt(long stamp) {
-        return new FeedPosition(stamp, Operations.Identity.nameOf(state.record().seed()));
+        return new FeedPosition(stamp, Operations.Identity.nameOf(state.record().identity()));
     }
 
     /** Fails with HISTORY_GONE if a reader must have had its rows from another cluster. */

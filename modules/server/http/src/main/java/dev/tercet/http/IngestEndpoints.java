@@ -11,6 +11,7 @@ import dev.tercet.platform.HeapBudget;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /** Saves batches, and looks up whether one was saved. */
@@ -200,8 +201,13 @@ final class IngestEndpoints {
         long sequence = sequence(given);
         switch (fateOf(exchange.token(), site, producer, sequence)) {
             case Ingest.Saved saved -> exchange.reply(saved);
-            case Ingest.Unsaved(long through) ->
-                exchange.fail(Problem.denial(Ingest.denial(site, producer, sequence), through));
+            case Ingest.Unsaved(long through) -> {
+                OptionalLong unlisted = ingest.unlistedThrough();
+                exchange.fail(
+                        unlisted.isPresent()
+                                ? Problem.doubt(through, unlisted.getAsLong())
+                                : Problem.denial(Ingest.denial(site, producer, sequence), through));
+            }
         }
     }
 

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
  * @param outcome for a batch: "refused" or "unknown"
  * @param record the batch's first bad record, counted from 1, as is its {@code line}
  * @param through for a batch that is not saved: it can no longer be saved with this stamp or an earlier one
+ * @param unlistedThrough with that: the batch may have been saved all the same, if it was first sent by this stamp
  */
 record Problem(
         String type,
@@ -24,7 +25,8 @@ record Problem(
         @Nullable String outcome,
         @Nullable Long record,
         @Nullable Long line,
-        @Nullable Long through) {
+        @Nullable Long through,
+        @Nullable Long unlistedThrough) {
     static final String MEDIA_TYPE = "application/problem+json";
     private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
@@ -38,12 +40,22 @@ record Problem(
                 null,
                 null,
                 null,
+                null,
                 null);
     }
 
     static Problem denial(String detail, long through) {
         Problem plain = of(404, ErrorCode.NOT_FOUND, detail);
-        return new Problem(plain.type, plain.title, plain.status, plain.code, detail, null, null, null, through);
+        return new Problem(plain.type, plain.title, plain.status, plain.code, detail, null, null, null, through, null);
+    }
+
+    /** Only the asker knows when it first sent the batch, so it is told from when on this is a denial. */
+    static Problem doubt(long through, long unlistedThrough) {
+        String detail = "the cluster was restored from a backup that does not list its batches. If this batch was first"
+                + " sent after the stamp " + unlistedThrough + ", it is not saved. Otherwise nobody can tell";
+        Problem plain = of(410, ErrorCode.HISTORY_GONE, detail);
+        return new Problem(
+                plain.type, plain.title, plain.status, plain.code, detail, null, null, null, through, unlistedThrough);
     }
 
     static Problem of(RuntimeException failure) {
@@ -60,10 +72,20 @@ record Problem(
 
     Problem withOutcome(boolean mayBeSaved) {
         return new Problem(
-                type, title, status, code, detail, mayBeSaved ? "unknown" : "refused", record, line, through);
+                type,
+                title,
+                status,
+                code,
+                detail,
+                mayBeSaved ? "unknown" : "refused",
+                record,
+                line,
+                through,
+                unlistedThrough);
     }
 
     private Problem naming(BadRecord bad) {
-        return new Problem(type, title, status, code, detail, outcome, bad.record(), bad.line(), through);
+        return new Problem(
+                type, title, status, code, detail, outcome, bad.record(), bad.line(), through, unlistedThrough);
     }
 }

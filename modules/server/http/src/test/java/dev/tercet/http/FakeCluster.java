@@ -15,6 +15,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +40,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     volatile Runnable onRoomCheck = () -> {};
     volatile Consumer<BooleanSupplier> onQuestion = _ -> {};
     volatile boolean hasRoom = true;
+    volatile OptionalLong unlistedThrough = OptionalLong.empty();
     volatile long localLimit = Long.MAX_VALUE;
     volatile boolean quorum = true;
     volatile CompletableFuture<Void> registryAnswers = CompletableFuture.completedFuture(null);
@@ -100,6 +102,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     public Receipt save(Batch batch, LongSupplier spentMillis) {
         spentBeforeSaveMillis = spentMillis.getAsLong();
         return save(batch);
+    }
+
+    @Override
+    public OptionalLong unlistedThrough() {
+        return unlistedThrough;
     }
 
     @Override

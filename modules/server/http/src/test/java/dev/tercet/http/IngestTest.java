@@ -8,6 +8,7 @@ import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,17 @@ class IngestTest extends Served {
         assertThat(post("/v1/edges?not_after=soon", "text/csv", "1,2").field("outcome"))
                 .isEqualTo("refused");
         assertThat(get("/v1/batches/oslo/p/3").field("through")).isEqualTo("999750");
+    }
+
+    @Test
+    void aClusterWhoseBackupListedNoBatchesDeniesNoneFromBeforeIt() throws IOException {
+        cluster.unlistedThrough = OptionalLong.of(500);
+
+        Wiretap.Reply reply = get("/v1/batches/oslo/p/3");
+
+        assertThat(reply.status()).isEqualTo(410);
+        assertThat(List.of(reply.field("unlisted_through"), reply.field("through")))
+                .containsExactly("500", "999750");
     }
 
     @ParameterizedTest

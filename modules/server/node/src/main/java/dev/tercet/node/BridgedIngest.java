@@ -4,6 +4,7 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.platform.tuning.IngestTuning;
 import dev.tercet.platform.tuning.Tuning;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ record BridgedIngest(Bridge bridge) implements Ingest {
             backend.ingest().checkRoom(producer, sequence, likelyRecords);
             return true;
         });
+    }
+
+    @Override
+    public OptionalLong unlistedThrough() {
+        return bridge.call(backend -> backend.ingest().unlistedThrough());
     }
 
     @Override

@@ -108,9 +108,14 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
             try (Spool dealt = Objects.requireNonNull(byShard[shard], "the shard was not asked for")) {
                 dealt.runs().getFirst().forEach(sorter);
             }
-            sorter.sorted()
-                    .forEach((first, second) -> sink.add(
-                            code.smaller(first), code.larger(first, second), code.lastSeen(second), code.date(second)));
+            Timetable.Periods latest = code.latest();
+            sorter.sorted().forEach((first, second) -> {
+                long key = code.smaller(first);
+                long neighbour = code.larger(first, second);
+                // Only the entry at the smaller end keeps its age.
+                long lastSeen = latest.endOf(sharding.number(key), neighbour, code.lastSeen(second));
+                sink.add(key, neighbour, Math.min(lastSeen, manifest.watermark()), code.date(second));
+            });
         }
     }
 

@@ -125,7 +125,8 @@ public final class BackupWorker implements AutoCloseable {
                             draft.closed(),
                             stored,
                             published,
-                            index == 0 ? refusals : List.of()));
+                            index == 0 ? refusals : List.of(),
+                            format >= Manifest.TIMETABLE_CLUSTER_FORMAT));
         }
 
         boolean isClosedAt(long at) {
@@ -405,7 +406,9 @@ public final class BackupWorker implements AutoCloseable {
     private boolean storesAll(List<Part> own, long at) {
         List<Part> unstored = own.stream().filter(part -> part.stored == null).toList();
         if (!unstored.isEmpty()) {
-            board.all(note -> note.isClosedAt(at)).ifPresent(notes -> store(unstored, at, sumOf(notes)));
+            board.all(note -> note.isClosedAt(at))
+                    .ifPresent(notes -> store(
+                            unstored, windows().codeAt(at, notes.getFirst().takesTimetable()), sumOf(notes)));
         }
         Part first = parts.get(0);
         boolean isWhole = first == null
@@ -489,11 +492,10 @@ public final class BackupWorker implements AutoCloseable {
         return false;
     }
 
-    private void store(List<Part> some, long at, Sums ofAll) {
-        Answers.Count whole = source.clients().getFirst().count(Moment.asOf(at));
+    private void store(List<Part> some, EdgeCode code, Sums ofAll) {
+        Answers.Count whole = source.clients().getFirst().count(Moment.asOf(code.watermark()));
         ofAll.requireToMatch(whole.triangles(), whole.edges());
         progress.begin("storing the backup", some.size());
-        EdgeCode code = codeAt(at);
         forEach(some, Runtime.getRuntime().maxMemory() / STORING_BYTES, (part, _) -> {
             part.stored = writer.store(code, part.index, source.parts(), part.draft.rows(code));
             part.post(false);
@@ -504,8 +506,9 @@ public final class BackupWorker implements AutoCloseable {
         return new Windows(source.retention(), firstStamp);
     }
 
+    /** The format is asked anew, since this worker may have taken over from one that began in a later format. */
     private EdgeCode codeAt(long at) {
-        return windows().codeAt(at);
+        return windows().codeAt(at, source.format() >= Manifest.TIMETABLE_CLUSTER_FORMAT);
     }
 
     private static Sums sumOf(List<Board.Note> notes) {

@@ -92,7 +92,7 @@ public final class BackupWriter {
 
     /** The edges matter more, so a lane that cannot list its batches does not fail the backup. */
     void addBatches(IntFunction<SavedBatches> pages) {
-        format = Manifest.FORMAT;
+        format = Manifest.BATCHES_FORMAT;
         batches.clear();
         SavedBatches page;
         int number = 0;
@@ -101,8 +101,9 @@ public final class BackupWriter {
             batches.addAll(page.pieces());
             if (page.unlisted() != null) {
                 listsAllBatches = false;
+                batches.add(SavedBatches.Piece.UNLISTED);
                 warnings.accept("Lane " + page.unlisted() + " cannot list its batches. Their edges are in this backup,"
-                        + " but after a restore a look-up may not find them.");
+                        + " but after a restore a look-up cannot tell them from batches that are not.");
             }
         } while (page.more());
     }
@@ -323,7 +324,7 @@ public final class BackupWriter {
         shares =
                 previous == null ? shares.stream().map(Manifest.Share::unmarked).toList() : shares;
         return new Manifest(
-                format,
+                code.timetable() == null ? format : Manifest.FORMAT,
                 code.watermark(),
                 sums.corners() / 3,
                 sums.ends() / 2,
@@ -336,7 +337,8 @@ public final class BackupWriter {
                 batchFiles,
                 catalogue.cluster().name(),
                 System.currentTimeMillis(),
-                catalogue.cluster().firstStamp());
+                catalogue.cluster().firstStamp(),
+                code.timetable());
     }
 
     private Manifest.Table storeTable(

@@ -23,6 +23,8 @@ final class Board {
      * @param stored at the watermark at which it is closed
      * @param published in the first part's note, once the manifest is written
      * @param refusals in the first part's note, what keeps it from writing the manifest
+     * @param takesTimetable in the first part's note, whether the manifest will have the {@link Timetable}. Without it, ages
+     *     that were stored for one would be read as too early.
      */
     record Note(
             String cluster,
@@ -31,7 +33,8 @@ final class Board {
             Draft.@Nullable Closed closed,
             BackupWriter.@Nullable Stored stored,
             boolean published,
-            List<Refusal> refusals) {
+            List<Refusal> refusals,
+            boolean takesTimetable) {
         Note {
             refusals = Objects.requireNonNullElse(refusals, List.of());
         }

@@ -52,6 +52,7 @@ final class DraftPage {
     /** @param rows of {@link ExportTable#AGES}, with those of one edge in the order of time */
     static byte[] ofEdges(long[][] rows, EdgeCode code, DraftCipher cipher) {
         long latest = Arrays.stream(rows).mapToLong(row -> row[2]).max().orElse(0);
+        Timetable.Periods storable = code.storable();
         return fileOf(cipher, blocks -> {
             blocks.accept(Json.write(new Header(code, latest)));
             PairCodec.Writer pairs = new PairCodec.Writer(BLOCK_BYTES, code.dateBits(), blocks);
@@ -62,7 +63,7 @@ final class DraftPage {
                 code.add(
                         row[0],
                         row[1],
-                        row[2],
+                        storable.endOf(row[0], row[1], row[2]),
                         sign > 0 ? Dates.ofMarked(row[3]) : Dates.NONE,
                         (first, second) -> pairs.add((first << Edits.KIND_BITS | kind) << 1 | isLatest, second));
             });
@@ -87,6 +88,8 @@ final class DraftPage {
         Blocks blocks = new Blocks(file, cipher);
         Header header = Json.read(blocks.next(), Header.class);
         EdgeCode then = header.code;
+        Timetable.Periods latest = then.latest();
+        Timetable.Periods storable = code.storable();
         Pairs kept = PairCodec.read(blocks, then.dateBits());
         return new Pairs() {
             private final PairSink asEdit = (edge, rest) -> {
@@ -100,8 +103,11 @@ final class DraftPage {
                     return false;
                 }
                 long edge = kept.first >>> 1 >>> Edits.KIND_BITS;
-                long lastSeen = (kept.first & 1) == 0 ? then.lastSeen(kept.second) : header.latest;
-                code.add(then.smaller(edge), then.larger(edge, kept.second), lastSeen, then.date(kept.second), asEdit);
+                long smaller = then.smaller(edge);
+                long larger = then.larger(edge, kept.second);
+                long lastSeen = latest.endOf(
+                        smaller, larger, (kept.first & 1) == 0 ? then.lastSeen(kept.second) : header.latest);
+                code.add(smaller, larger, storable.endOf(smaller, larger, lastSeen), then.date(kept.second), asEdit);
                 return true;
             }
         };

@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.model.Dates;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a backup writes an edge as a pair. The pairs ascend as the edges do, and an edge's pair stays the same from one
@@ -18,8 +19,13 @@ import dev.tercet.model.Dates;
  *
  * @param retentionS 0 for a backup without ages
  * @param dateBits {@link #DATE_BITS}, or 0 for a backup without dates
+ * @param timetable if there is one, an age only names a period of it, and the edge may have been seen until that ends
  */
-record EdgeCode(long watermark, long retentionS, int dateBits) {
+record EdgeCode(
+        long watermark,
+        long retentionS,
+        int dateBits,
+        @Nullable Timetable timetable) {
     static final int DATE_BITS = 13;
 
     private static final int GRAINS = 1 << Byte.SIZE;
@@ -31,8 +37,25 @@ record EdgeCode(long watermark, long retentionS, int dateBits) {
     /** No date that still has its minute is this old. */
     private static final int LIVE_MINUTES = 4_000;
 
+    EdgeCode(long watermark, long retentionS, int dateBits) {
+        this(watermark, retentionS, dateBits, null);
+    }
+
     EdgeCode at(long otherWatermark) {
-        return new EdgeCode(otherWatermark, retentionS, dateBits);
+        return new EdgeCode(otherWatermark, retentionS, dateBits, timetable);
+    }
+
+    /** Turns the {@link #lastSeen} of a pair into the latest stamp that it may stand for, if no later one is known. */
+    Timetable.Periods latest() {
+        return timetable == null ? (_, _, stamp) -> stamp : timetable.periods(retentionS);
+    }
+
+    /** Turns a stamp into one for {@link #add}, which rounding up to a grain leaves in the same period. */
+    Timetable.Periods storable() {
+        Timetable.Periods latest = latest();
+        return timetable == null
+                ? latest
+                : (smaller, larger, stamp) -> latest.endOf(smaller, larger, stamp) - grainMs() + 1;
     }
 
     /** @param smaller or any other number of 50 bits by which the pairs are to be sorted */

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the empty disks of some or all nodes, so that the cluster which they found starts with a graph. Given the same
@@ -40,18 +41,20 @@ public final class Founder {
      * @param emptyDisks by the names of their nodes
      */
     public Founder(Topology topology, long seed, long watermark, Map<String, Disk> emptyDisks, Scheduler scheduler) {
-        this(topology, seed, watermark, List.of(), emptyDisks, scheduler);
+        this(topology, seed, null, watermark, List.of(), emptyDisks, scheduler);
     }
 
+    /** @param name see {@link ClusterRecord#name} */
     Founder(
             Topology topology,
             long seed,
+            @Nullable Long name,
             long watermark,
             List<Revocation> revocations,
             Map<String, Disk> emptyDisks,
             Scheduler scheduler) {
         long firstEpoch = Math.max(FirstTally.LEAST_EPOCH, topology.settings().epochAt(watermark));
-        record = Founding.record(topology, seed, firstEpoch, revocations);
+        record = Founding.record(topology, seed, firstEpoch, revocations).named(name);
         homes = new Homes(topology, seed);
         files = new FirstFiles(record, 0);
         emptyDisks.forEach((node, disk) -> {

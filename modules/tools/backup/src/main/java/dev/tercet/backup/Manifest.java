@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the name of the cluster that it was taken of; null before format 3
  * @param taken when it was stored, by the clock of the machine that took it; null before format 3
  * @param firstStamp that cluster's, which is later than that of any cluster it descends from; null before format 4
+ * @param timetable null without retention, and before format 8
  */
 public record Manifest(
         int format,
@@ -46,9 +47,15 @@ public record Manifest(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> batchFiles,
         @Nullable String cluster,
         @Nullable Long taken,
-        @Nullable Long firstStamp) {
-    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, 6 parts, and 7 batches and live dates. All are read. */
-    static final int FORMAT = 7;
+        @Nullable Long firstStamp,
+        @Nullable Timetable timetable) {
+    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, 6 parts, 7 batches and live dates, and 8 the timetable. All are read. */
+    static final int FORMAT = 8;
+
+    /** Only a backup with a timetable has the newest format, which a release reads from this format of clusters on. */
+    static final int TIMETABLE_CLUSTER_FORMAT = 11;
+
+    static final int BATCHES_FORMAT = 7;
 
     /** A cluster of an earlier format may still go back to a release that reads only the {@link #PREVIOUS_FORMAT}. */
     static final int CLUSTER_FORMAT = 10;
@@ -149,7 +156,7 @@ public record Manifest(
     }
 
     EdgeCode edgeCode() {
-        return new EdgeCode(watermark, retentionS, edgeTable.lowBits);
+        return new EdgeCode(watermark, retentionS, edgeTable.lowBits, timetable);
     }
 
     static String name(long watermark) {

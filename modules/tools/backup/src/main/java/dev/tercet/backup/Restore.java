@@ -8,10 +8,13 @@ import dev.tercet.cluster.Revocation;
 import dev.tercet.engine.Founding;
 import dev.tercet.model.Build;
 import dev.tercet.model.Json;
+import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Scheduler;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +42,11 @@ public record Restore(
         long watermark = backup.manifest().watermark();
         long nowMillis = scheduler.wallMillis();
         long clusterSeed = clusterSeed();
+        Timetable kept = keptTimetable();
         Founder founder = new Founder(
                 topology,
-                clusterSeed,
+                kept == null ? clusterSeed : kept.seed(),
+                kept == null ? null : clusterSeed,
                 watermark,
                 List.of(Revocation.ofEveryToken(nowMillis, List.of(issue()))),
                 emptyDisks,
@@ -61,7 +66,7 @@ public record Restore(
                     .forEach(part ->
                             exchange.deal(backup, part, founder.grouping(), founder.homes(), scratch, progress));
         }
-        List<SavedBatches.Piece> batches = backup.readBatches();
+        List<SavedBatches.Piece> batches = batches();
         try (BackedUpGraph graph = new BackedUpGraph(backup, founder, exchange, scratch, progress)) {
             FirstAlerts alerts =
                     founder.alerts(Objects.requireNonNullElse(backup.manifest().taken(), watermark));
@@ -75,13 +80,78 @@ public record Restore(
         }
     }
 
+    /** A file that leaves the parts out gets those of the backup, if that keeps its timetable. */
+    public static Topology shaped(Topology file, Backup backup) {
+        Timetable old = backup.manifest().timetable();
+        Settings settings = file.settings();
+        if (old == null || settings.parts() > 0 || old.parts() > settings.mostParts()) {
+            return file;
+        }
+        Topology same = file.with(settings.withParts(old.parts(), settings.shardsPerPart()));
+        return fits(backup, same) ? same : file;
+    }
+
+    private static boolean fits(Backup backup, Topology topology) {
+        Timetable old = backup.manifest().timetable();
+        return old != null
+                && old.parts() == topology.parts()
+                && old.epochMs() == topology.settings().epochMs()
+                && backup.manifest().retentionS() == topology.settings().retentionS();
+    }
+
+    /** Otherwise the old seed is of no use, and whoever has read the backup should not know the new one. */
+    private @Nullable Timetable keptTimetable() {
+        return fits(backup, topology) ? backup.manifest().timetable() : null;
+    }
+
+    /** What the operator must know of the new cluster, in whole sentences. */
+    public List<String> notes() {
+        Manifest manifest = backup.manifest();
+        long then = manifest.retentionS();
+        long now = topology.settings().retentionS();
+        Timetable old = manifest.timetable();
+        List<String> notes = new ArrayList<>();
+        if (then != now) {
+            notes.add("The backup's cluster had retention_s = " + then + ", but the new one will have " + now + ".");
+        } else if (keptTimetable() != null) {
+            notes.add("The new cluster has the backup's " + topology.parts()
+                    + " parts, so each edge leaves just when it would have.");
+        } else if (now > 0) {
+            notes.add("Restored edges may leave up to 4.2% of the window, or 25 s, later than they would have, since "
+                    + (old == null
+                            ? "the backup is from before format 11."
+                            : "the backup's cluster had " + old.parts() + " parts and epochs of " + old.epochMs()
+                                    + " ms."));
+        }
+        if (now > 0) {
+            notes.add("T is fresh once the edges that have expired since the backup have left.");
+        }
+        if (manifest.format() < Manifest.BATCHES_FORMAT) {
+            notes.add("This backup is from before format 10, and does not say which calls were live. So its edges"
+                    + " count as old ties, and a ring or a watched triangle that needs edges from before "
+                    + Instant.ofEpochMilli(manifest.watermark()) + " to be one may raise no alert. Rings that had an"
+                    + " alert by then, or that form wholly afterwards, are not affected.");
+        }
+        if (batches().stream().anyMatch(piece -> piece.origin().standsForUnlisted())) {
+            notes.add("This backup does not list all its batches. So the look-up of a batch that is not found says 410,"
+                    + " and names the backup's watermark, after which that means \"not saved\".");
+        }
+        return notes;
+    }
+
+    private List<SavedBatches.Piece> batches() {
+        return backup.manifest().format() < Manifest.BATCHES_FORMAT
+                ? List.of(SavedBatches.Piece.UNLISTED)
+                : backup.readBatches();
+    }
+
     /** The new cluster accepts only tokens that name this, as none from before the restore can. */
     public String issue() {
         return Operations.Identity.nameOf(clusterSeed());
     }
 
     /**
-     * The seed names the cluster, so it is made from everything that shapes the first files. Machines that differ in
+     * This names the cluster, so it is made from everything that shapes the first files. Machines that differ in
      * any of it then belong to different clusters, and refuse each other. Only addresses may differ.
      */
     private long clusterSeed() {

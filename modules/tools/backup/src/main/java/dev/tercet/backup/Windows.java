@@ -3,6 +3,7 @@ package dev.tercet.backup;
 import dev.tercet.api.Privacy;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
+import java.util.Optional;
 
 /**
  * The windows of retention that a cluster has had, by stamps.
@@ -12,15 +13,24 @@ import dev.tercet.model.Settings;
 record Windows(Privacy.Retention retention, long firstStamp) {
     /** The seconds that were in force at a watermark, which a frozen T may have kept far behind the present setting. */
     long secondsAt(long watermark) {
-        return retention.eras().stream()
-                .filter(era -> hasBegun(era, watermark))
-                .reduce((_, later) -> later)
-                .map(RetentionPolicy.Era::seconds)
-                .orElse(0L);
+        return eraAt(watermark).map(RetentionPolicy.Era::seconds).orElse(0L);
     }
 
-    EdgeCode codeAt(long watermark) {
-        return new EdgeCode(watermark, secondsAt(watermark), EdgeCode.DATE_BITS);
+    EdgeCode codeAt(long watermark, boolean withTimetable) {
+        long seconds = secondsAt(watermark);
+        Timetable timetable = withTimetable && seconds > 0
+                ? new Timetable(Long.parseLong(retention.seed()), retention.parts(), retention.epochMs())
+                : null;
+        return new EdgeCode(watermark, seconds, EdgeCode.DATE_BITS, timetable);
+    }
+
+    /** Whether the sweep was slowed at the watermark, so that its periods were not those of the {@link Timetable}. */
+    boolean isPacedAt(long watermark) {
+        return eraAt(watermark).map(RetentionPolicy.Era::pace).isPresent();
+    }
+
+    private Optional<RetentionPolicy.Era> eraAt(long watermark) {
+        return retention.eras().stream().filter(era -> hasBegun(era, watermark)).reduce((_, later) -> later);
     }
 
     boolean changeBetween(long from, long to) {

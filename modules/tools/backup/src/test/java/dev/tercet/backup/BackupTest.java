@@ -267,6 +267,7 @@ class BackupTest {
                         List.of(),
                         null,
                         null,
+                        null,
                         null)
                 .encode();
         assertThat(Manifest.sha256(firstFormat))
@@ -592,6 +593,7 @@ class BackupTest {
                 List.of(),
                 backup.cluster(),
                 taken,
+                null,
                 null);
     }
 

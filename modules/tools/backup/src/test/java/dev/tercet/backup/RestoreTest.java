@@ -18,7 +18,6 @@ import dev.tercet.api.SavedBatches;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.engine.Engine;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -51,6 +50,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -584,6 +584,10 @@ class RestoreTest {
         world.runFor(watermark + 190_000 - world.nowMillis());
     }
 
+    private Privacy.Retention retention() {
+        return world.machine("b-2").call(engines.get("b-2").privacy()::retention);
+    }
+
     private void setRetention(long seconds) {
         world.machine("b-2").call(() -> engines.get("b-2").privacy().setRetention(seconds, true));
     }
@@ -596,7 +600,7 @@ class RestoreTest {
 
     /**
      * All edges are there at the backup's watermark, which it returns, and their window has ended by the time that they
-     * are read. Each must have the age that it was restored with, to within a grain.
+     * are read. Each must be due at the visit that it was restored with.
      */
     private long backUpWhileAllEdgesExpire(Runnable beforeTheEdges) {
         boolean[] hasBegun = {false};
@@ -608,12 +612,19 @@ class RestoreTest {
             }
         });
         EdgeCode code = taken.edgeCode();
-        List<Long> lastSeen = new ArrayList<>();
-        Model.readEdges(Backup.toRestore(location, null), (_, packed) -> lastSeen.add(code.lastSeen(packed)));
-        assertThat(lastSeen)
+        Timetable.Periods periods =
+                new Timetable(Long.parseLong(retention().seed()), 2, retention().epochMs()).periods(200);
+        List<Long> periodsLate = new ArrayList<>();
+        Model.readEdges(Backup.toRestore(location, null), (first, second) -> {
+            long smaller = code.smaller(first);
+            long larger = code.larger(first, second);
+            periodsLate.add(
+                    periods.endOf(smaller, larger, code.lastSeen(second)) - periods.endOf(smaller, larger, watermark));
+        });
+        assertThat(periodsLate)
                 .as("when the edges were last seen")
                 .hasSameSizeAs(graph.edges())
-                .allMatch(stamp -> stamp >= watermark && stamp <= watermark + 2_000);
+                .containsOnly(0L);
         return taken.watermark();
     }
 
@@ -657,11 +668,12 @@ class RestoreTest {
         export(ExportTable.AGES).forEach(row -> truth.put(row.subList(0, 2), row));
         assertThat(truth).hasSizeGreaterThan(1_000);
         EdgeCode code = backup.manifest().edgeCode();
+        Timetable.Periods periods = code.latest();
         Model.readEdges(backup, (first, second) -> {
             List<Long> row = truth.remove(List.of(code.smaller(first), code.larger(first, second)));
-            assertThat(code.lastSeen(second) - row.get(2))
-                    .as("never early, and within the slack and a grain")
-                    .isBetween(0L, 22_000L);
+            assertThat(periods.endOf(row.get(0), row.get(1), code.lastSeen(second)))
+                    .as("the end of its period")
+                    .isEqualTo(periods.endOf(row.get(0), row.get(1), row.get(2)));
             assertThat(Dates.stampOf(code.date(second))).isEqualTo(row.get(3));
         });
         assertThat(truth).isEmpty();
@@ -686,7 +698,10 @@ class RestoreTest {
         EdgeCode code = backup.manifest().edgeCode();
         assertThat(code.retentionS()).isEqualTo(200);
         Model.readEdges(
-                backup, (_, packed) -> assertThat(code.lastSeen(packed)).isGreaterThanOrEqualTo(moment.minWatermark()));
+                backup,
+                (first, second) -> assertThat(code.latest()
+                                .endOf(code.smaller(first), code.larger(first, second), code.lastSeen(second)))
+                        .isGreaterThanOrEqualTo(moment.minWatermark()));
     }
 
     @ParameterizedTest
@@ -1086,10 +1101,29 @@ class RestoreTest {
     }
 
     @Test
-    @KnownBug(page = "restored-cluster-denies-a-batch", failsWith = "the look-up of a batch that is counted")
-    void norOneOfABackupFromBeforeFormatTen() {
+    void itKnowsIfItsBackupListedNoBatchesAlsoAfterASecondRestore() {
         clusterFormat = 9;
-        aRestoredClusterDoesNotDenyABatchOfItsBackup();
+        startAll();
+        long stamp = saveNamed(1);
+        moment = Moment.atLeast(stamp);
+        assertThat(unlistedThrough()).isEmpty();
+
+        for (int restores = 1; restores <= 2; restores++) {
+            backUpWithAges(_ -> {});
+            assertThat(notesOfARestore()).anyMatch(note -> note.contains("410"));
+            restoreAnew(10 + restores);
+            clusterFormat = Build.FORMAT;
+
+            assertThat(unlistedThrough().orElseThrow()).isBetween(stamp, saveNamed(1 + restores) - 1);
+        }
+    }
+
+    private OptionalLong unlistedThrough() {
+        return world.machine("b-1").call(engines.get("b-1").ingest()::unlistedThrough);
+    }
+
+    private List<String> notesOfARestore() {
+        return new Restore(Backup.open(location, null), topology, 1, folder, null).notes();
     }
 
     @Test
@@ -1114,6 +1148,7 @@ class RestoreTest {
             backUpWithAges(_ -> {});
         }
         assertThat(saveNamed(4)).isEqualTo(stampOf("a", 4));
+        assertThat(unlistedThrough()).isEmpty();
         assertThat(graph.warnings).isEmpty();
     }
 
@@ -1140,8 +1175,66 @@ class RestoreTest {
         return world.machine("b-1").call(() -> engines.get("b-1").ingest().stampOf(site, "p", sequence));
     }
 
+    /** The edges are last seen at all points of a period, also in the one in which the backup is taken. */
+    @ParameterizedTest
+    @ValueSource(ints = {60, 3_600})
+    void everyEdgeLeavesJustWhenItWouldHaveAlsoAfterASecondRestore(int retentionS) {
+        topology = topology.with(topology.settings().withForgetting(retentionS, 86_400));
+        startAll();
+        for (int batch = 0; batch < 10; batch++) {
+            world.runFor(2_300);
+            ingest(graph.grow(300));
+        }
+        Privacy.Retention original = retention();
+        String name = world.machine("b-2")
+                .call(engines.get("b-2").operations()::identity)
+                .name();
+        Timetable.Periods periods =
+                new Windows(original, 0).codeAt(world.nowMillis(), true).latest();
+        Supplier<List<List<Long>>> departures = () -> export(ExportTable.AGES).stream()
+                .map(row -> List.of(row.get(0), row.get(1), periods.endOf(row.get(0), row.get(1), row.get(2))))
+                .toList();
+        List<List<Long>> due = departures.get();
+
+        for (int restores = 1; restores <= 2; restores++) {
+            backUpWithAges(_ -> {});
+            restoreAnew(10 + restores);
+
+            assertThat(departures.get()).isEqualTo(due);
+            assertThat(retention().seed()).isEqualTo(original.seed());
+            assertThat(world.machine("b-2")
+                            .call(engines.get("b-2").operations()::identity)
+                            .name())
+                    .isNotEqualTo(name);
+        }
+        for (int step = 0; retentionS == 60 && step < 12; step++) {
+            long stamp = due.stream().mapToLong(List::getLast).min().orElseThrow() + 60_000 + 3_700L * step;
+            world.runFor(Math.max(0, stamp + 2_000 - world.nowMillis()));
+            assertThat(ask(answers -> answers.count(Moment.asOf(stamp))).edges())
+                    .isEqualTo(due.stream()
+                            .filter(row -> row.getLast() + 60_000 + original.epochMs() > stamp)
+                            .count());
+        }
+    }
+
     @Test
-    @KnownBug(page = "restored-edges-stay-longer", failsWith = "edges beyond their window")
+    void aFileThatLeavesThePartsOutGetsTheBackupsUnderTheSameRetention() {
+        topology = topology.with(topology.settings().withForgetting(60, 86_400));
+        startAll();
+        backUpWithAges(_ -> {});
+        Backup backup = Backup.open(location, null);
+        Settings unstated = topology.settings().withParts(0, 3);
+
+        assertThat(List.of(unstated, unstated.withParts(3, 3), unstated.withForgetting(0, 86_400)))
+                .map(settings -> Restore.shaped(topology.with(settings), backup)
+                        .settings()
+                        .parts())
+                .containsExactly(2, 3, 0);
+        topology = topology.with(unstated.withParts(3, 3));
+        assertThat(notesOfARestore()).anyMatch(note -> note.contains("later than they would have"));
+    }
+
+    @Test
     void restoredEdgesLeaveWithinOneSlackOfTheirWindow() {
         topology = topology.with(topology.settings().withForgetting(60, 86_400));
         startAll();
@@ -1284,11 +1377,16 @@ class RestoreTest {
         assertThat(export(ExportTable.AGES)).allMatch(row -> row.getLast() % 60_000 == 0);
     }
 
-    @Test
-    @KnownBug(page = "verdict-hid-a-ring-after-a-restore", failsWith = "the alerts after the restore")
-    void soDoesOneThatSpansARestoreFromBeforeFormatTen() {
-        clusterFormat = 9;
-        aRingThatSpansARestoreRaisesAnAlertUnlessItBeganInABackfill(false);
+    @ParameterizedTest
+    @ValueSource(ints = {9, 10})
+    void aRestoreSaysWhichRingsItMayMiss(int format) {
+        clusterFormat = format;
+        startAll();
+        backUpWithAges(_ -> {});
+
+        assertThat(notesOfARestore())
+                .filteredOn(note -> note.contains("may raise no alert"))
+                .hasSize(format < 10 ? 1 : 0);
     }
 
     @Test

@@ -38,8 +38,7 @@ final class ClusterCommand {
                         ? "Starting the cluster in " + place.directory
                                 + " again, with the layout and data that it has..."
                         : "Starting a new cluster in " + place.directory + "...");
-        LocalCluster started = LocalCluster.up(
-                place.directory, shape.topology(), shape.options(false), restore.filler(place.directory, place.output));
+        LocalCluster started = restore.up(place.directory, shape, place.output);
         started.client().status().heldBackBy().stream()
                 .filter(Status.Cause::isLeap)
                 .forEach(cause -> place.output.note("T stands still: " + cause.detail() + "; " + cause.remedy() + "."));

@@ -34,20 +34,26 @@ final class LocalRestore {
         }
     }
 
-    LocalCluster.Filler filler(Path directory, Output output) {
-        return (topology, dataFolders) -> {
-            if (from != null) {
-                try (Location location = Location.of(from)) {
-                    Backup backup = BackupCommand.toRestore(location, watermark, output);
-                    output.note("Restoring the backup at "
-                            + Words.watermark(backup.manifest().watermark()) + "...");
-                    long seed = new SecureRandom().nextLong();
-                    Restore restore = new Restore(backup, topology, seed, scratch.folder(), null);
-                    RestoreCommand.fill(restore, dataFolders, output);
-                    TokenIssuer.loadOrCreate(directory.resolve("secrets")).adopt(restore.issue());
-                    output.note("The new cluster accepts only tokens that are created after this restore.");
-                }
-            }
-        };
+    /** Starts the cluster, from the backup if one is named. */
+    LocalCluster up(Path directory, LocalShape shape, Output output) {
+        if (from == null) {
+            return shape.up(directory, false);
+        }
+        try (Location location = Location.of(from)) {
+            Backup backup = BackupCommand.toRestore(location, watermark, output);
+            output.note("Restoring the backup at "
+                    + Words.watermark(backup.manifest().watermark()) + "...");
+            return LocalCluster.up(
+                    directory,
+                    Restore.shaped(shape.topology(), backup),
+                    shape.options(false),
+                    (topology, dataFolders) -> {
+                        Restore restore =
+                                new Restore(backup, topology, new SecureRandom().nextLong(), scratch.folder(), null);
+                        RestoreCommand.fill(restore, dataFolders, output);
+                        TokenIssuer.loadOrCreate(directory.resolve("secrets")).adopt(restore.issue());
+                        output.note("The new cluster accepts only tokens that are created after this restore.");
+                    });
+        }
     }
 }

@@ -65,7 +65,12 @@ final class RestoreCommand implements Callable<Void> {
                 Location shared = exchange == null ? null : Location.of(exchange)) {
             Backup backup = BackupCommand.toRestore(location, watermark, output);
             fill(
-                    new Restore(backup, topology, Long.parseUnsignedLong(digits, 16), scratch.folder(), shared),
+                    new Restore(
+                            backup,
+                            Restore.shaped(topology, backup),
+                            Long.parseUnsignedLong(digits, 16),
+                            scratch.folder(),
+                            shared),
                     node.folder(),
                     output);
             output.note("The new cluster accepts only new tokens. Name it to `tercet token create` for the first one.");
@@ -80,14 +85,7 @@ final class RestoreCommand implements Callable<Void> {
 
     /** @param dataFolders by the names of their nodes */
     static void fill(Restore restore, Map<String, Path> dataFolders, Output output) throws IOException {
-        long then = restore.backup().manifest().retentionS();
-        long now = restore.topology().settings().retentionS();
-        if (then != now) {
-            output.note("The backup's cluster had retention_s = " + then + ", but the new one will have " + now + ".");
-        }
-        if (now > 0) {
-            output.note("T is fresh once the edges that have expired since the backup have left.");
-        }
+        restore.notes().forEach(output::note);
         NewFolders.fill(dataFolders, output, restore::onto);
     }
 }

@@ -16,6 +16,7 @@ final class AttemptLimits {
     private long offsetMillis = System.currentTimeMillis() - monotonicMillis();
     private boolean hasHeard;
     private long doubtfulThrough;
+    private long firstAttempt;
 
     /** The limits of the attempts that other threads still wait for. */
     private final List<Long> underWay = new ArrayList<>();
@@ -34,6 +35,7 @@ final class AttemptLimits {
     }
 
     private synchronized long begin() {
+        firstAttempt = firstAttempt == 0 ? now() : firstAttempt;
         underWay.add(now() + LIFE.toMillis());
         return underWay.getLast();
     }
@@ -48,6 +50,11 @@ final class AttemptLimits {
     /** The cluster's time. */
     synchronized long now() {
         return monotonicMillis() + offsetMillis;
+    }
+
+    /** When it was made, or 0 if none has been. */
+    synchronized long firstAttempt() {
+        return firstAttempt;
     }
 
     synchronized boolean hasHeard() {

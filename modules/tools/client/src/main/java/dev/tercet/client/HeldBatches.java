@@ -30,7 +30,7 @@ public final class HeldBatches {
     /** Where the batches went. */
     interface Site {
         /** Asks once. */
-        Ingest.Fate lookUp(String producer, long sequence);
+        Ingest.Fate lookUp(String producer, long sequence, long firstSent);
     }
 
     private record Name(String producer, long sequence, long stamp) {}
@@ -208,7 +208,7 @@ public final class HeldBatches {
     /** A batch that the site has only forgotten fails here with HISTORY_GONE. To send it again could undo an erasure. */
     private void confirm(Held batch) {
         try {
-            Ingest.Fate fate = site.lookUp(batch.name.producer, batch.name.sequence);
+            Ingest.Fate fate = site.lookUp(batch.name.producer, batch.name.sequence, batch.receipt.stamp());
             batch.isLost = !fate.equals(new Ingest.Saved(batch.receipt.stamp()));
             if (!batch.isLost) {
                 release(batch);

@@ -21,6 +21,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -142,14 +143,15 @@ public final class NodeClient extends Requests {
     }
 
     @Override
-    public Ingest.Fate lookUp(String site, String producer, long sequence) {
+    public Ingest.Fate lookUp(String site, String producer, long sequence, long firstSent) {
         String target = "/v1/batches/" + encoded(site) + "/" + encoded(producer) + "/" + sequence;
         HttpResponse<byte[]> reply = replyTo(request(target, REPLY_TIMEOUT.plusMillis(Moment.DEFAULT_TIMEOUT_MS)));
-        // Other 404s, such as a proxy's or that for an unknown site, say nothing about the batch.
-        Long through =
-                reply.statusCode() == 404 ? Problem.parse(404, reply.body()).through() : null;
-        if (through != null) {
-            return new Ingest.Unsaved(through);
+        if (reply.statusCode() == 404 || reply.statusCode() == 410) {
+            Problem problem = Problem.parse(reply.statusCode(), reply.body());
+            // A reply without this field, such as a proxy's or that for an unknown site, says nothing about the batch.
+            if (problem.through() != null && firstSent > Objects.requireNonNullElse(problem.unlistedThrough(), -1L)) {
+                return new Ingest.Unsaved(problem.through());
+            }
         }
         Ingest.Saved saved = parse(bodyOf(reply), Ingest.Saved.class);
         if (saved.stamp() == 0) {

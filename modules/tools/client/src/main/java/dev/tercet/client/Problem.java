@@ -14,7 +14,8 @@ record Problem(
         @Nullable String code,
         String detail,
         @Nullable String outcome,
-        @Nullable Long through) {
+        @Nullable Long through,
+        @Nullable Long unlistedThrough) {
     static Problem parse(int status, byte[] body) {
         JsonNode json;
         try {
@@ -26,7 +27,12 @@ record Problem(
                 json.path("code").textValue(),
                 json.path("detail").asText("HTTP " + status),
                 json.path("outcome").textValue(),
-                json.path("through").isIntegralNumber() ? json.get("through").longValue() : null);
+                stampIn(json.path("through")),
+                stampIn(json.path("unlisted_through")));
+    }
+
+    private static @Nullable Long stampIn(JsonNode field) {
+        return field.isIntegralNumber() ? field.longValue() : null;
     }
 
     /** A code that this client does not know is replaced by one of the same status. */

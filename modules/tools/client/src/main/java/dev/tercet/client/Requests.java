@@ -164,7 +164,15 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     }
 
     /** What has become of a batch so far. Fails with HISTORY_GONE if its site may have forgotten it. */
-    public abstract Ingest.Fate lookUp(String site, String producer, long sequence);
+    public Ingest.Fate lookUp(String site, String producer, long sequence) {
+        return lookUp(site, producer, sequence, 0);
+    }
+
+    /**
+     * @param firstSent the batch's stamp, or the time of its first attempt. A cluster that was restored from a backup
+     *     without a list of batches can deny only those that are later than the backup.
+     */
+    public abstract Ingest.Fate lookUp(String site, String producer, long sequence, long firstSent);
 
     /** Like {@link #lookUp}: the stamp of a saved batch, or empty if it is not saved. */
     public OptionalLong stampOf(String site, String producer, long sequence) {

@@ -130,11 +130,11 @@ public final class TercetClient extends Requests {
         TercetClient home = new TercetClient(homeNodes.all(), Duration.ZERO, highest, limits);
         AtomicReference<@Nullable String> name =
                 new AtomicReference<>(homeNodes.all().getFirst().site());
-        return (producer, sequence) -> {
+        return (producer, sequence, firstSent) -> {
             String site = Objects.requireNonNullElseGet(
                     name.get(), () -> home.status().site());
             name.set(site);
-            return home.lookUp(site, producer, sequence);
+            return home.lookUp(site, producer, sequence, firstSent);
         };
     }
 
@@ -216,12 +216,14 @@ public final class TercetClient extends Requests {
         while (true) {
             NodeClient node = homeNodes.fromCurrent().getFirst();
             mayBeSaved.set(true);
+            long firstSent = began;
             long lookUpFrom = began + LOOK_UP_AFTER.toMillis();
             Attempt attempt = limits.attempt(notAfter -> {
                 // This machine's time stands still while it sleeps, and the cluster's does not.
                 boolean isOld = notAfter > lookUpFrom || backoff.elapsed().compareTo(LOOK_UP_AFTER) > 0;
-                Optional<Attempt> refusal =
-                        producer != null && isOld ? unlessRemembered(home, producer, sequence) : Optional.empty();
+                Optional<Attempt> refusal = producer != null && isOld
+                        ? unlessRemembered(home, producer, sequence, firstSent)
+                        : Optional.empty();
                 return refusal.orElseGet(() -> node.send(producer, sequence, packed, notAfter, calledAt));
             });
             inDoubt |= attempt instanceof Attempt.Unknown;
@@ -264,9 +266,9 @@ public final class TercetClient extends Requests {
      * A refusal for as long as the site cannot be asked whether it has the batch. Fails with IN_DOUBT if the site may have
      * forgotten it, since a resend would then get a new stamp, and could undo an erasure.
      */
-    private Optional<Attempt> unlessRemembered(HeldBatches.Site site, String producer, long sequence) {
+    private Optional<Attempt> unlessRemembered(HeldBatches.Site site, String producer, long sequence, long firstSent) {
         try {
-            var _ = site.lookUp(producer, sequence);
+            var _ = site.lookUp(producer, sequence, firstSent);
             return Optional.empty();
         } catch (TercetException e) {
             if (e.code() == ErrorCode.HISTORY_GONE) {
@@ -295,13 +297,13 @@ public final class TercetClient extends Requests {
     }
 
     @Override
-    public Ingest.Fate lookUp(String site, String producer, long sequence) {
-        return failingOver(node -> node.lookUp(site, producer, sequence), null);
+    public Ingest.Fate lookUp(String site, String producer, long sequence, long firstSent) {
+        return failingOver(node -> node.lookUp(site, producer, sequence, firstSent), null);
     }
 
     /** Like {@link #settle(String, String, long, long)}, for a batch whose {@link #save} by this client has failed. */
     public OptionalLong settle(String producer, long sequence) {
-        return settle(homeSite(), producer, sequence, limits.doubtfulThrough());
+        return settle(homeSite(), producer, sequence, limits.firstAttempt(), limits.doubtfulThrough());
     }
 
     /**
@@ -309,9 +311,13 @@ public final class TercetClient extends Requests {
      * whatever a proxy still holds. That takes up to 20 s after an attempt of this client, on top of its patience.
      */
     public OptionalLong settle(String site, String producer, long sequence, long notAfter) {
+        return settle(site, producer, sequence, 0, notAfter);
+    }
+
+    private OptionalLong settle(String site, String producer, long sequence, long firstSent, long notAfter) {
         Backoff backoff = new Backoff(timeout.plus(AttemptLimits.LIFE));
         while (true) {
-            switch (lookUp(site, producer, sequence)) {
+            switch (lookUp(site, producer, sequence, firstSent)) {
                 case Ingest.Saved(long stamp) -> {
                     return OptionalLong.of(stamp);
                 }

@@ -152,7 +152,7 @@ class HeldBatchesTest {
         return producer;
     }
 
-    private Ingest.Fate lookUp(String producer, long sequence) {
+    private Ingest.Fate lookUp(String producer, long sequence, long firstSent) {
         lookUps.incrementAndGet();
         onLookUp.run();
         Ingest.Receipt receipt = saved.get(producer + sequence);

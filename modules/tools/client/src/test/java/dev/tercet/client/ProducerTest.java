@@ -86,7 +86,7 @@ class ProducerTest {
 
     private static HeldBatches nothingLost() {
         return new HeldBatches(
-                (_, _) -> new Ingest.Saved(700), () -> 700, Duration.ofDays(1), Duration.ZERO, 0, _ -> {});
+                (_, _, _) -> new Ingest.Saved(700), () -> 700, Duration.ofDays(1), Duration.ZERO, 0, _ -> {});
     }
 
     private static ErrorCode failureOf(Runnable call) {

@@ -24,7 +24,7 @@ final class ScriptedNode implements AutoCloseable {
             return new Reply(
                     code.httpStatus(),
                     new String(
-                            Json.write(new Problem(code.id(), "because of " + code, outcome, null)),
+                            Json.write(new Problem(code.id(), "because of " + code, outcome, null, null)),
                             StandardCharsets.UTF_8),
                     headers);
         }

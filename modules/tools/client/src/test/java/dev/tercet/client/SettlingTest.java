@@ -49,6 +49,21 @@ class SettlingTest {
         assertThat(limits.doubtfulThrough()).isZero();
     }
 
+    @Test
+    void aClusterFromABackupWithoutAListDeniesOnlyLaterBatches() throws IOException {
+        Reply doubt =
+                new Reply(410, "{\"code\": \"history_gone\", \"through\": 9000000000000, \"unlisted_through\": 500}");
+        try (ScriptedNode node = new ScriptedNode(problem(ErrorCode.IN_DOUBT, "unknown"), OSLO, doubt)) {
+            TercetClient client = new TercetClient(List.of(node.at("oslo"))).withPatience(Duration.ZERO);
+            assertThatThrownBy(() -> client.save("p", 1, BATCH))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.IN_DOUBT);
+
+            assertThat(client.settle("p", 1)).isEmpty();
+            assertThatThrownBy(() -> client.lookUp("oslo", "p", 0, 500))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+        }
+    }
+
     /** The status shows that hours have passed since the first attempt. */
     @Test
     void aBatchIsNotSentAgainOnceItsSiteMayHaveForgottenIt() throws IOException {
