@@ -23,6 +23,7 @@ public interface Ingest {
      * @param notAfter the latest stamp that this attempt may give it
      * @param calledAt when its calls were made. One that is later than its stamp counts as the stamp, and 0 is unknown
      * @param isBackfill whether its edges are to raise no alert, whatever their date
+     * @param head null unless it moves offsets. It then has no producer
      */
     record Batch(
             @Nullable String producer,
@@ -31,9 +32,10 @@ public interface Ingest {
             String token,
             long notAfter,
             long calledAt,
-            boolean isBackfill) {
+            boolean isBackfill,
+            Offsets.@Nullable Head head) {
         public Batch(@Nullable String producer, long sequence, Edges records, String token) {
-            this(producer, sequence, records, token, ANY_TIME, ANY_TIME, false);
+            this(producer, sequence, records, token, ANY_TIME, ANY_TIME, false, null);
         }
 
         public Batch(@Nullable String producer, long sequence, Edges records) {
@@ -41,15 +43,19 @@ public interface Ingest {
         }
 
         public Batch withNotAfter(long stamp) {
-            return new Batch(producer, sequence, records, token, stamp, calledAt, isBackfill);
+            return new Batch(producer, sequence, records, token, stamp, calledAt, isBackfill, head);
         }
 
         public Batch withCalledAt(long stamp) {
-            return new Batch(producer, sequence, records, token, notAfter, stamp, isBackfill);
+            return new Batch(producer, sequence, records, token, notAfter, stamp, isBackfill, head);
         }
 
         public Batch asBackfill() {
-            return new Batch(producer, sequence, records, token, notAfter, calledAt, true);
+            return new Batch(producer, sequence, records, token, notAfter, calledAt, true, head);
+        }
+
+        public Batch moving(Offsets.Head offsets) {
+            return new Batch(producer, sequence, records, token, notAfter, calledAt, isBackfill, offsets);
         }
     }
 
@@ -117,6 +123,11 @@ public interface Ingest {
     /** Lists at least the named batches with this stamp or an earlier one. The pages count from 0. */
     default SavedBatches savedThrough(long stamp, int page) {
         return SavedBatches.NONE;
+    }
+
+    /** Fails with NOT_READY unless every lane of this site answers. */
+    default Offsets offsetsIn(String topic) {
+        throw new TercetException(ErrorCode.NOT_FOUND, "no offsets are kept here");
     }
 
     /** Like {@link #lookUp}, but fails with NOT_FOUND if the batch is not saved. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Offsets;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
@@ -34,6 +35,9 @@ class YearTest {
     void nothingGrowsWithTheMonths() {
         Settings settings = new Settings(500, 1, null, 10, null).withParts(1, 2).withForgetting(20, 86_400);
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 1, settings)).startAll()) {
+            Offsets.Advance advance = new Offsets.Advance("idle", "g", List.of(new Offsets.Move(0, null, "1")));
+            Ingest.Batch moving = new Ingest.Batch(null, 0, new Edges(0)).moving(new Offsets.Head(advance, List.of()));
+            cluster.call("a-1", engine -> engine.ingest().save(moving));
             List<Map<String, Long>> months = new ArrayList<>();
             for (int month = 1; month <= 12; month++) {
                 live(cluster, month);
@@ -61,6 +65,11 @@ class YearTest {
             assertThatThrownBy(
                             () -> cluster.call("a-1", engine -> engine.ingest().stampOf("a", "month-1", 0)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
+            assertThat(cluster.call("a-1", engine -> engine.ingest().offsetsIn("idle"))
+                            .offsets())
+                    .as("an offset, which outlives all receipts")
+                    .extracting(Offsets.Entry::offset)
+                    .containsExactly("1");
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Offsets;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.LaneReport;
@@ -95,7 +96,7 @@ final class BatchRouter {
 
     /**
      * Retries through a failover until the batch's deadline. After an attempt that may have been saved, only a batch
-     * with a producer is retried, since another could be saved twice and told the later stamp; and no later failure is
+     * with a producer or offsets is retried, since another could be saved twice and told the later stamp; and no later failure is
      * reported as a refusal.
      */
     Ingest.Receipt save(Ingest.Batch batch, CostGate costs, LongSupplier spentMillis) {
@@ -106,10 +107,12 @@ final class BatchRouter {
         if (batch.producer() != null && stampBy.remainingMillis() > 2 * tuning.roomCheckMillis) {
             checkRoom(batch.producer(), batch.sequence(), batch.records().size());
         }
+        Offsets.Head head = batch.head();
+        Supplier<LaneId> lane =
+                head == null ? () -> laneFor(batch.producer(), batch.sequence()) : laneOf(head.advance());
         long steps = costs.weigh(batch, stampBy);
         StoredBatch stored = encode(batch, stampBy);
-        Supplier<Ingest.Receipt> save =
-                () -> save(stored, batch.producer(), batch.sequence(), batch.notAfter(), deadline);
+        Supplier<Ingest.Receipt> save = () -> save(stored, lane, batch.notAfter(), deadline);
         int records = batch.records().size();
         return costs.needsTicket(records, steps) && !isKnownResend(batch, stampBy)
                 ? costs.admit(records, steps, stampBy, save)
@@ -122,14 +125,13 @@ final class BatchRouter {
         peers.requireNotAbandoned();
         StoredBatch stored = StoredBatch.of(
                 BatchId.of(producer, sequence), erasures, state.record().seed());
-        return save(stored, producer, sequence, Ingest.ANY_TIME, deadline);
+        return save(stored, () -> laneFor(producer, sequence), Ingest.ANY_TIME, deadline);
     }
 
-    private Ingest.Receipt save(
-            StoredBatch stored, @Nullable String producer, long sequence, long notAfter, Deadline deadline) {
+    private Ingest.Receipt save(StoredBatch stored, Supplier<LaneId> chosenLane, long notAfter, Deadline deadline) {
         TercetException doubt = null;
         while (true) {
-            LaneId lane = laneFor(producer, sequence);
+            LaneId lane = chosenLane.get();
             try {
                 return new Ingest.Receipt(deliver(lane, stored, notAfter, deadline), stored.records());
             } catch (TercetException failure) {
@@ -137,7 +139,7 @@ final class BatchRouter {
                 if (unknown) {
                     doubt = new TercetException(ErrorCode.IN_DOUBT, failure.getMessage());
                 }
-                boolean retriable = unknown ? stored.id() != null : failure.code() == ErrorCode.NOT_READY;
+                boolean retriable = unknown ? stored.isRecognisable() : failure.code() == ErrorCode.NOT_READY;
                 Optional<String> stuck =
                         retriable ? lane.whyStuck(peers, state.record().topology()) : Optional.empty();
                 if (!retriable || stuck.isPresent() || deadline.remainingMillis() < tuning.lastAttemptMillis) {
@@ -193,6 +195,18 @@ final class BatchRouter {
                 - state.record().epochs(tuning.confirmMillis);
         List<LaneId> open = led.stream().filter(id -> sealed(id) >= recent).toList();
         return open.isEmpty() ? lanes.getFirst() : open.get(Math.floorMod(nextLane++, open.size()));
+    }
+
+    /** Only one lane of a site can tell where a partition's offset is. Partitions go to the lanes in turn. */
+    private Supplier<LaneId> laneOf(Offsets.Advance advance) {
+        OffsetLookup.requireFormat(state.record());
+        int lanes = state.record().settings().lanesPerSite();
+        int first = advance.moves().getFirst().partition();
+        if (advance.moves().stream().anyMatch(move -> move.partition() % lanes != first % lanes)) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "the partitions of one batch must be equal modulo " + lanes);
+        }
+        return () -> laneFor(advance.topic(), first);
     }
 
     private long sealed(LaneId id) {

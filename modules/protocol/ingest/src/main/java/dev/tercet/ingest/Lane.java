@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import dev.tercet.api.Offsets;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
@@ -23,6 +24,7 @@ import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.IngestTuning;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -230,8 +232,13 @@ final class Lane {
         Supplier<Deadline> stampBy =
                 () -> deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.slowConfirmMillis));
         BatchId batchId = batch.id();
-        if (batchId != null) {
+        Offsets.Advance advance = batch.advance();
+        if (batch.isRecognisable()) {
             awaitReceipts(stampBy.get());
+        }
+        OptionalLong moved = epochOfMove(advance);
+        if (moved.isPresent()) {
+            return moved;
         }
         long epoch = 0;
         if (!isResend(batchId)) {
@@ -242,6 +249,10 @@ final class Lane {
         // Another attempt at the same batch may have been stamped while this one waited.
         if (batchId != null && isResend(batchId)) {
             return originalEpoch(batchId, batch.contentHash(), deadline);
+        }
+        moved = epochOfMove(advance);
+        if (moved.isPresent()) {
+            return moved;
         }
         // The producer may have given this attempt up, and been told by a look-up that the batch is not saved.
         if (deadline.remainingMillis() == 0) {
@@ -254,7 +265,7 @@ final class Lane {
         requireHome();
         long chosen = stamper.choose(batch, epoch);
         if (settings.stampOf(chosen) <= notAfter) {
-            return awaitSaved(append(batch, chosen), deadline);
+            return awaitSaved(append(batch, advance, chosen), deadline);
         }
         confirmLeader(deadline);
         if (isResend(batchId)) {
@@ -263,6 +274,18 @@ final class Lane {
         throw new TercetException(
                 ErrorCode.TOO_LATE,
                 "the batch would be stamped " + settings.stampOf(chosen) + ", and its not_after is " + notAfter);
+    }
+
+    /** See {@link OffsetTable#check}. */
+    private OptionalLong epochOfMove(Offsets.@Nullable Advance advance) {
+        return advance == null ? OptionalLong.empty() : receipts().offsets.check(advance);
+    }
+
+    /** Has all that was acknowledged before this call. */
+    List<OffsetTable.Kept> offsetsIn(String topic, Deadline deadline) {
+        awaitReceipts(deadline);
+        confirmLeader(deadline);
+        return receipts().offsets.in(topic);
     }
 
     /** A leader that has been deposed unawares must not call a batch too late that its successor has saved. */
@@ -357,7 +380,7 @@ final class Lane {
         }
     }
 
-    private Stamper.Append append(StoredBatch batch, long epoch) {
+    private Stamper.Append append(StoredBatch batch, Offsets.@Nullable Advance advance, long epoch) {
         BatchId batchId = batch.id();
         if (batchId != null) {
             receipts().checkRoomFor(batchId, batch.sender());
@@ -366,6 +389,8 @@ final class Lane {
         gate.stamped(append.epoch(), batch.records());
         if (batchId != null) {
             inFlight.put(batchId, new Unconfirmed(batch.contentHash(), append));
+        } else if (advance != null) {
+            receipts().offsets.stamped(advance);
         }
         return append;
     }
@@ -399,6 +424,8 @@ final class Lane {
         StoredBatch batch = append.batch();
         if (batch != null && append.wasWithdrawn()) {
             inFlight.remove(batch.id());
+            Optional.ofNullable(batch.advance())
+                    .ifPresent(advance -> receipts().offsets.withdrawn(advance));
             uplink.forget();
             withdrawnMillis = scheduler.monotonicMillis();
             batch = null;
@@ -414,7 +441,7 @@ final class Lane {
             records += batch.records();
             lastBatch.confirmed(append.epoch());
             traffic.add(edges);
-            if (batch.id() != null) {
+            if (batch.isRecognisable()) {
                 inFlight.remove(batch.id());
                 receipts().add(batch, append.epoch());
                 erasures.note(batch, append.epoch());

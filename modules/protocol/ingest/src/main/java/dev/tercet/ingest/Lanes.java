@@ -1,6 +1,7 @@
 package dev.tercet.ingest;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Offsets;
 import dev.tercet.api.Operations;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.ClusterRecord;
@@ -54,6 +55,7 @@ public final class Lanes implements Ingest {
     private final BatchRouter router;
     private final BatchLookup lookup;
     private final BatchListing listing;
+    private final OffsetLookup offsets;
     private final CostLimit costLimit;
     private final CostGate costs;
     private Function<List<Long>, Map<Long, Long>> contacts = _ -> Map.of();
@@ -99,6 +101,7 @@ public final class Lanes implements Ingest {
         router = new BatchRouter(platform, state, peers, network, membership.clock(), health, leadership);
         InheritedBatches inherited = new InheritedBatches(platform, state.record());
         lookup = new BatchLookup(platform, state, peers, crossSite, leadership, inherited);
+        offsets = new OffsetLookup(platform, state, peers, crossSite);
         listing = new BatchListing(platform, membership, inherited);
         String site = state.record().topology().sites().get(state.site()).name();
         costLimit = new CostLimit(
@@ -136,6 +139,7 @@ public final class Lanes implements Ingest {
         router.serve();
         costs.serve(network);
         lookup.serve(network);
+        offsets.serve(network, leadership);
         listing.serve(leadership);
         Uplink.serve(network);
         readers.serve(network, feeds, leadership);
@@ -182,6 +186,11 @@ public final class Lanes implements Ingest {
     @Override
     public OptionalLong unlistedThrough() {
         return lookup.unlistedThrough();
+    }
+
+    @Override
+    public Offsets offsetsIn(String topic) {
+        return offsets.lookUp(topic);
     }
 
     @Override

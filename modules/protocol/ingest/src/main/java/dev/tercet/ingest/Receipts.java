@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import dev.tercet.api.Offsets;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.log.LogReader;
 import dev.tercet.log.LogRecord;
@@ -23,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A lane's {@link ReceiptTable}, and the second log that keeps it beyond the trimming of the lane and across failovers.
+ * A lane's {@link ReceiptTable} and {@link OffsetTable}, and the second log that keeps them beyond the trimming of the lane and across failovers.
  *
  * <p>That log only repeats what the lane's own log has confirmed, two seconds later, so no acknowledgement waits for
  * it. A record's mark says that every receipt through that epoch is in it or before it. A new leader therefore reads
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * record = version (1 byte) | (id (16) | content hash (8) | sender (2) | epoch (6) | sequence (8))*
  *        | {@link ForgottenBatches}, and then {@link ForgottenRuns}, both written anew before each trimming
+ *        | {@link OffsetTable}: those that have moved, and all of them before each trimming
  *        | nothing, which says that receipts through the record's mark are lost
  * </pre>
  *
@@ -49,6 +51,7 @@ final class Receipts {
 
     private record Pause(long from, long to) {}
 
+    final OffsetTable offsets;
     private final Scheduler scheduler;
     private final IngestTuning tuning;
     private final long retryMillis;
@@ -71,7 +74,7 @@ final class Receipts {
      * Reads all receipts, waiting for as long as some cannot be read but may still exist.
      *
      * @param waitingFor is told which absent nodes the reading waits for, and when there are none
-     * @param losses the lane's. The receipts of those batches are void, so that resends of them are saved again.
+     * @param losses the lane's. The receipts and offsets of those batches are void, so that resends of them are saved again.
      */
     Receipts(
             Platform platform,
@@ -86,6 +89,7 @@ final class Receipts {
         this.waitingFor = waitingFor;
         this.table = new ReceiptTable(tuning.maxReceipts, scheduler.random().nextLong());
         this.forgotten = new ForgottenRuns(cluster.settings().lanesPerSite());
+        this.offsets = new OffsetTable(tuning.maxOffsets);
         this.log = log;
         this.losses = losses;
         this.settings = cluster.settings();
@@ -101,6 +105,10 @@ final class Receipts {
                 forgotten.inexact.addAll(record.bytes());
             } else if (record.bytes()[0] == ForgottenRuns.KIND) {
                 forgotten.replaceWith(record.bytes());
+            } else if (record.bytes()[0] == OffsetTable.KIND) {
+                OffsetTable.decode(record.bytes()).stream()
+                        .filter(kept -> !isLost(kept.epoch()))
+                        .forEach(offsets::restore);
             } else {
                 decode(record.bytes()).forEach(this::add);
             }
@@ -138,7 +146,10 @@ final class Receipts {
 
     void add(StoredBatch batch, long epoch) {
         BatchId id = batch.id();
-        if (id != null) {
+        Offsets.Advance advance = batch.advance();
+        if (advance != null) {
+            offsets.confirmed(advance, epoch);
+        } else if (id != null) {
             long sequence = batch.erasures().isEmpty() ? batch.sequence() : BatchId.OF_AN_ERASURE;
             add(new ReceiptTable.Receipt(id, batch.contentHash(), epoch, batch.sender(), sequence));
         }
@@ -198,12 +209,14 @@ final class Receipts {
         if (log.isClosed()) {
             throw new TercetException(ErrorCode.FENCED, "another node has taken its receipts over");
         }
-        long periodMillis = firstUnsaved < table.end() ? tuning.saveReceiptsMillis : tuning.idleReceiptsMillis;
-        boolean isWanted = firstUnsaved < table.end() || !isPaused;
+        boolean hasNews = firstUnsaved < table.end() || offsets.hasUnsaved();
+        long periodMillis = hasNews ? tuning.saveReceiptsMillis : tuning.idleReceiptsMillis;
+        boolean isWanted = hasNews || !isPaused;
         if (isWanted && sealed >= log.mark() && scheduler.monotonicMillis() - savedMillis >= periodMillis) {
             byte[] record = encode(table.since(firstUnsaved));
             firstUnsaved = table.end();
             savedMillis = scheduler.monotonicMillis();
+            appendAll(offsets.takeUnsaved());
             advanceTo(scheduler.await(log.append(sealed, record)).mark());
         }
     }
@@ -238,21 +251,26 @@ final class Receipts {
         trimBelow(Math.min(epoch - 1, savedThrough));
     }
 
-    /** The next leader must know what has been forgotten, so that is saved before its receipts leave the log. */
+    /** The next leader must know the offsets and what has been forgotten, so those are saved before older records leave the log. */
     private void trimBelow(long mark) {
-        if (!forgotten.isEmpty()) {
+        if (!forgotten.isEmpty() || !offsets.isEmpty()) {
             if (mark - trimmedBelow < tuning.trimReceiptsMillis / settings.epochMs()) {
                 return;
             }
-            scheduler.await(log.append(log.mark(), forgotten.inexact.encode()));
-            scheduler.await(log.append(log.mark(), forgotten.encode()));
+            appendAll(List.of(forgotten.inexact.encode(), forgotten.encode()));
+            appendAll(offsets.encodeAll());
         }
         trimmedBelow = mark;
         log.trimBelow(mark);
     }
 
+    /** They keep the log's mark, since they do not complete any further epoch. */
+    private void appendAll(List<byte[]> records) {
+        records.forEach(record -> scheduler.await(log.append(log.mark(), record)));
+    }
+
     private void add(ReceiptTable.Receipt receipt) {
-        if (losses.stream().anyMatch(loss -> receipt.epoch() > loss.after() && receipt.epoch() <= loss.through())) {
+        if (isLost(receipt.epoch())) {
             return;
         }
         // The same batch may be found again in the lane's own log, which does not say who sent it.
@@ -260,6 +278,10 @@ final class Receipts {
         if (known == null || known.epoch() != receipt.epoch() || known.contentHash() != receipt.contentHash()) {
             table.add(receipt);
         }
+    }
+
+    private boolean isLost(long epoch) {
+        return losses.stream().anyMatch(loss -> epoch > loss.after() && epoch <= loss.through());
     }
 
     private void readAll(ReplicatedLog source, long fromMark, Consumer<LogRecord> consumer) {

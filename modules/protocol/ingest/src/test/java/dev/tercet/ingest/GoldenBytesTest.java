@@ -3,13 +3,16 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Offsets;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.log.LogRecord;
+import dev.tercet.model.Dates;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Sections;
 import dev.tercet.platform.Wire;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,33 @@ class GoldenBytesTest {
                 .ignoringFields("bytes", "sequence")
                 .isEqualTo(batch);
         assertThat(version1.edges()).isEqualTo(batch.edges());
+    }
+
+    @Test
+    void aBatchThatMovesOffsetsAndThoseOffsets() {
+        Offsets.Advance advance = new Offsets.Advance("t", "g", List.of(new Offsets.Move(1, "a", "b")));
+        Ingest.Batch sent = new Ingest.Batch(null, 0, Edges.wrap(11, 22, 13, 12))
+                .moving(new Offsets.Head(advance, List.of(new Offsets.Run(1, 1_800_000_000_000L))));
+        byte[] bytes = StoredBatch.encode(sent, new EdgeCodec(new Homes(Topologies.of(2, 1), 0)), 5)
+                .bytes();
+        OffsetTable table = new OffsetTable(1);
+        table.confirmed(advance, 4);
+        StoredBatch stored = StoredBatch.decode(golden(
+                bytes,
+                "030000000000000000000000000000000000000000000000000000000002000000477b22746f706963223a22"
+                        + "74222c2267726f7570223a2267222c226d6f766573223a5b7b22706172746974696f6e223a312c2266726f6d"
+                        + "223a2261222c22746f223a2262227d5d7d010000000d12d4020e27271600108b000000000000000912040806"
+                        + "0041040000"));
+        assertThat(stored.advance()).isEqualTo(advance);
+        List<Integer> dates = new ArrayList<>();
+        EdgeCodec.forEachByDate(stored.edges(), Sections.ALL, date -> (_, _) -> dates.add(date));
+        assertThat(dates).containsExactly(Dates.live(Dates.of(1_800_000_000_000L)), EdgeCodec.AT_STAMP);
+
+        var read = OffsetTable.decode(golden(
+                table.encodeAll().getFirst(),
+                "425b7b226b6579223a7b22746f706963223a2274222c2267726f7570223a2267222c22706172746974696f6e"
+                        + "223a317d2c226f6666736574223a2262222c2265706f6368223a347d5d"));
+        assertThat(read).isEqualTo(table.in("t")).hasSize(1);
     }
 
     @Test

@@ -2,13 +2,16 @@ package dev.tercet.http;
 
 import dev.tercet.api.BinaryRecords;
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Offsets;
 import dev.tercet.api.Role;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.HeapBudget;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -58,7 +61,8 @@ final class IngestEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST, Role.BACKFILL)
-                        .taking("producer", "sequence", "not_after", "called_at", "backfill"),
+                        .taking("producer", "sequence", "not_after", "called_at", "backfill", "offsets"),
+                Route.get("/v1/offsets/{topic}", this::offsets, Role.INGEST, Role.BACKFILL),
                 Route.get(
                         "/v1/batches/{site}/{producer}/{sequence}",
                         this::lookUp,
@@ -67,6 +71,13 @@ final class IngestEndpoints {
                         Role.ANALYST),
                 Route.get("/v1/batches-after/{stamp}", this::laterBatches),
                 Route.get("/v1/batches-through/{stamp}/{page}", this::savedBatches));
+    }
+
+    private void offsets(Exchange exchange) throws IOException {
+        String topic = exchange.parameters().name("topic");
+        try (Quota.Share _ = lookUps.take(exchange.token().id(), 1)) {
+            exchange.reply(ingest.offsetsIn(topic));
+        }
     }
 
     private void savedBatches(Exchange exchange) throws IOException {
@@ -91,24 +102,35 @@ final class IngestEndpoints {
                     ErrorCode.FORBIDDEN, "a backfill needs a token with the role backfill or operator");
         }
         long calledAt = given.millis("called_at", isBackfill ? 0 : Ingest.ANY_TIME);
-        if (Long.toString(calledAt).length() == DIGITS_OF_SECONDS) {
-            throw Parameters.bad("called_at is in milliseconds since 1970, and this one is in seconds");
+        requireMillis(calledAt);
+        boolean movesOffsets = given.flag("offsets");
+        if (movesOffsets && producer != null) {
+            throw Parameters.bad("a batch that moves offsets is known by those, and takes no producer");
         }
         Format format = format(exchange);
         long checkNanos = System.nanoTime();
-        if (exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
+        // Its lane is not known before its first line is read.
+        if (!movesOffsets && exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
             ingest.checkRoom(producer, sequence, exchange.body().announcedBytes() / USUAL_RECORD_BYTES);
         }
         long checkedInNanos = System.nanoTime() - checkNanos;
         try (Quota.Share share = memory.take(exchange.token().id(), REQUEST_BYTES)) {
+            InputStream body = movesOffsets ? new BufferedInputStream(exchange.body()) : exchange.body();
+            Offsets.Head head = movesOffsets ? OffsetHeads.read(body, share::take) : null;
             Ingest.Batch batch = new Ingest.Batch(
                     producer,
                     sequence,
-                    format.read(exchange.body(), share::take),
+                    format.read(body, share::take),
                     exchange.token().id(),
                     notAfter,
                     calledAt,
-                    isBackfill);
+                    isBackfill,
+                    head);
+            runsOf(batch).forEach(run -> requireMillis(run.calledAt()));
+            if (runsOf(batch).stream().mapToLong(Offsets.Run::records).sum()
+                    > batch.records().size()) {
+                throw Parameters.bad("the runs have more records than the batch");
+            }
             long readNanos = System.nanoTime();
             LongSupplier spentMillis = () -> (checkedInNanos + System.nanoTime() - readNanos) / 1_000_000;
             // After a pause, this node reads batches that their producers have given up and looked up since.
@@ -124,6 +146,17 @@ final class IngestEndpoints {
             }
             return receipt;
         }
+    }
+
+    private static void requireMillis(long calledAt) {
+        if (Long.toString(calledAt).length() == DIGITS_OF_SECONDS) {
+            throw Parameters.bad("called_at is in milliseconds since 1970, and this one is in seconds");
+        }
+    }
+
+    private static List<Offsets.Run> runsOf(Ingest.Batch batch) {
+        Offsets.Head head = batch.head();
+        return head == null ? List.of() : head.runs();
     }
 
     /** @param spentMillis of the one deadline that everything but the batch's reading shares */
@@ -152,8 +185,9 @@ final class IngestEndpoints {
      * batch that is already saved gets its stamp however late it is sent again.
      */
     private Ingest.Receipt saveAs(Role role, Ingest.Batch batch, LongSupplier spentMillis) {
+        long earliest = runsOf(batch).stream().mapToLong(Offsets.Run::calledAt).reduce(batch.calledAt(), Math::min);
         // Clients that gather calls by their minutes give a minute's start, which stands for all of it.
-        long latestCall = batch.calledAt() + (batch.calledAt() % MINUTE_MILLIS == 0 ? MINUTE_MILLIS - 1 : 0);
+        long latestCall = earliest + (earliest % MINUTE_MILLIS == 0 ? MINUTE_MILLIS - 1 : 0);
         if (role != Role.INGEST || latestCall >= batch.notAfter() - ORDINARY_DELAY_MILLIS) {
             return ingest.save(batch, spentMillis);
         }

@@ -5,6 +5,7 @@ import dev.tercet.api.ExportTable;
 import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Offsets;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Releases;
 import dev.tercet.api.Replan;
@@ -115,6 +116,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
         return saved.stream().anyMatch(batch -> producer.equals(batch.producer()) && batch.sequence() == sequence)
                 ? new Saved(START)
                 : new Unsaved(START - 250);
+    }
+
+    @Override
+    public Offsets offsetsIn(String topic) {
+        return new Offsets("oslo", 2, List.of(new Offsets.Entry("oslo", "g", 0, "1", START)), List.of("lima"));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tercet.api.Role;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -115,6 +116,39 @@ class IngestTest extends Served {
                     .isEqualTo(verdict);
         }
         assertThat(cluster.saved).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+                    offsets=true | {'partition': 0, 'to': 'a'} | {'records': 1, 'called_at': 700000} | 200
+                    offsets=true | {'partition': 0, 'to': 'a'} | {'records': 1, 'called_at': 600000} | 403
+                    offsets=true | {'partition': 0, 'to': 'a'} | {'records': 3, 'called_at': 700000} | 400
+                    offsets=true | {'partition': 0, 'to': 'a'} | {'records': -1, 'called_at': 700000} | 400
+                    offsets=true | {'partition': 0, 'to': 'a'} | {'records': 1, 'called_at': 1799425451} | 400
+                    offsets=true | {'partition': 0, 'to': 'a'} | null | 400
+                    offsets=true | {'partition': 0, 'from': 'a', 'to': 'a'} | `` | 400
+                    offsets=true | {'partition': 0, 'to': 'a'}, {'partition': 0, 'to': 'b'} | `` | 400
+                    offsets=true | {'partition': -1, 'to': 'a'} | `` | 400
+                    offsets=true | {'partition': 0} | `` | 400
+                    offsets=true | `` | `` | 400
+                    offsets=true | { | `` | 400
+                    offsets=true&producer=p&sequence=1 | {'partition': 0, 'to': 'a'} | `` | 400
+                    """)
+    void theFirstLineOfABatchThatMovesOffsetsIsChecked(String query, String moves, String runs, int status)
+            throws IOException {
+        String body = "{'advance': {'topic': 't', 'group': 'g', 'moves': [%s]}, 'runs': [%s]}\n1,2\n3,4\n"
+                .formatted(moves, runs)
+                .replace('\'', '"');
+        try (Wiretap wire = connect()) {
+            byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+            assertThat(wire.post("/v1/edges?" + query, token(Role.INGEST), "text/csv", bytes)
+                            .status())
+                    .isEqualTo(status);
+        }
+        assertThat(cluster.saved)
+                .hasSize(status == 200 ? 1 : 0)
+                .allMatch(batch ->
+                        batch.records().size() == 2 && batch.head().runs().size() == 1);
     }
 
     /** The check for room holds the request up, as a pause of the node would, until its sender has closed its end. */

@@ -1,6 +1,7 @@
 package dev.tercet.node;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.api.Offsets;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.platform.tuning.IngestTuning;
 import dev.tercet.platform.tuning.Tuning;
@@ -46,6 +47,12 @@ record BridgedIngest(Bridge bridge) implements Ingest {
     @Override
     public SavedBatches savedThrough(long stamp, int page) {
         return bridge.call(backend -> backend.ingest().savedThrough(stamp, page));
+    }
+
+    @Override
+    public Offsets offsetsIn(String topic) {
+        return bridge.callWithin(
+                TUNING.lastReplyMillis, backend -> backend.ingest().offsetsIn(topic));
     }
 
     @Override

@@ -10,6 +10,9 @@ import dev.tercet.model.Json;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.util.Utf8;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -28,12 +31,18 @@ final class MappedFields implements MessageFormat {
             .with(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
             .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+    /** Debezium's words for a delete, a truncation and a note in the database's log. */
+    private static final Set<String> WITHOUT_A_ROW = Set.of("d", "t", "m");
+
+    /** The bytes of a telephone number. */
+    private static final Pattern BASE_64 = Pattern.compile("[A-Za-z0-9+/]{6,11}={1,2}|A[A-Za-z0-9+/]{7}");
+
     private final Decoder decoder;
     private final List<String> fields;
     private final SubscriberReader numbers;
-    private final @Nullable TimeColumn time;
+    private final @Nullable MessageTimes time;
 
-    MappedFields(Decoder decoder, List<String> fields, SubscriberReader numbers, @Nullable TimeColumn time) {
+    MappedFields(Decoder decoder, List<String> fields, SubscriberReader numbers, @Nullable MessageTimes time) {
         this.time = time;
         this.decoder = decoder;
         this.fields = fields;
@@ -42,25 +51,42 @@ final class MappedFields implements MessageFormat {
 
     static @Nullable Object json(byte[] value) throws Rejected {
         try {
-            return JSON.readValue(value);
+            return ConnectTypes.inJson(JSON.readValue(value));
         } catch (IOException e) {
             throw new Rejected("the message is not one JSON object with distinct fields");
         }
     }
 
     @Override
-    public void read(ConsumerRecord<byte[], byte[]> message, RecordSink sink) {
+    public boolean read(ConsumerRecord<byte[], byte[]> message, RecordSink sink) {
         try {
             Object object = decoder.decode(message);
+            Object event =
+                    Objects.requireNonNullElse(member(object, "payload"), Objects.requireNonNullElse(object, ""));
+            boolean isEnvelope = has(event, "op") && (has(event, "after") || has(event, "source"));
+            boolean hasNoRow = isEnvelope && WITHOUT_A_ROW.contains(String.valueOf(member(event, "op")));
+            // Debezium's unwrapped deletes keep the row, which is no call either.
+            if (hasNoRow || String.valueOf(member(event, "__deleted")).equals("true")) {
+                return false;
+            }
             RecordSink dated = time == null
                     ? sink
-                    : sink.at(time.read(time.names().stream()
-                            .map(name -> find(object, name))
-                            .toList()));
+                    : sink.at(time.read(
+                            time.column().names().stream()
+                                    .map(name -> find(object, name))
+                                    .toList(),
+                            isEnvelope));
             dated.add(subscriber(object, fields.getFirst()), subscriber(object, fields.getLast()));
+            return true;
         } catch (Rejected e) {
             throw new BadRecord(1, null, e.reason());
         }
+    }
+
+    private static boolean has(Object object, String name) {
+        return object instanceof Map<?, ?> map
+                ? map.containsKey(name)
+                : object instanceof GenericRecord record && record.hasField(name);
     }
 
     private long subscriber(@Nullable Object object, String field) throws Rejected {
@@ -68,7 +94,15 @@ final class MappedFields implements MessageFormat {
         if (found == null) {
             throw new Rejected("the field " + field + " is missing");
         }
-        return numbers.read(found);
+        try {
+            return numbers.read(found);
+        } catch (Rejected e) {
+            throw found instanceof String text && BASE_64.matcher(text).matches()
+                    ? new Rejected(
+                            "the field " + field + " may be a decimal in base64, which cannot be read without"
+                                    + " its schema; give Kafka Connect's converter decimal.format=NUMERIC or schemas.enable=true")
+                    : e;
+        }
     }
 
     /** A name may itself have dots, as in logs that have been flattened. */
@@ -82,11 +116,11 @@ final class MappedFields implements MessageFormat {
         return member(object, path);
     }
 
-    private static @Nullable Object member(@Nullable Object object, String name) {
+    static @Nullable Object member(@Nullable Object object, String name) {
         return switch (object) {
             // The keys of an Avro map are Utf8, unless its schema asks for strings.
             case Map<?, ?> map -> map.containsKey(name) ? map.get(name) : map.get(new Utf8(name));
-            case GenericRecord record when record.hasField(name) -> record.get(name);
+            case GenericRecord record when record.hasField(name) -> ConnectTypes.inAvro(record, name);
             case List<?> list
             when name.matches("[0-9]{1,9}") && Integer.parseInt(name) < list.size() -> list.get(Integer.parseInt(name));
             case null, default -> null;

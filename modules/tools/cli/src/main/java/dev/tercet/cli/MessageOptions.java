@@ -63,6 +63,13 @@ final class MessageOptions {
             description = "For JSON and Avro: the field with the time of the call, or DATE,TIME.")
     private @Nullable String timeField;
 
+    // With it, a topic that Debezium writes without schemas gets the right dates. It is off because most numbers since
+    // 1970 are moments. Turn it on for a database's column that has no zone (journal/bugs/debezium-was-misread.md).
+    @Option(
+            names = "--local-times",
+            description = "Times that are numbers since 1970 show the clocks of --time-zone, as Debezium's do.")
+    private boolean areNumbersLocal;
+
     @Mixin
     private NumberOptions numbers;
 
@@ -87,7 +94,11 @@ final class MessageOptions {
                         : avroSchema != null || (format == Format.TEXT && schemaRegistry != null),
                 "--format avro, and no other, needs either --avro-schema or --schema-registry");
         SubscriberReader reader = numbers.reader(format == Format.TEXT ? () -> SiteCountries.NONE : site);
-        TimeColumn time = TimeColumn.of(timeField, times.reader());
+        TimeColumn column = TimeColumn.of(timeField, times.reader());
+        refuseIf(
+                areNumbersLocal && (column == null || column.times().zone() == null),
+                "--local-times needs --time-field and --time-zone");
+        MessageTimes time = column == null ? null : new MessageTimes(column, areNumbersLocal);
         return switch (format) {
             case TEXT -> (message, sink) -> readLines(message.value(), reader, sink);
             // JSON names its own fields, so it is read without its schema.
@@ -112,7 +123,7 @@ final class MessageOptions {
         }
     }
 
-    private static void readLines(byte[] value, SubscriberReader reader, RecordSink sink) {
+    private static boolean readLines(byte[] value, SubscriberReader reader, RecordSink sink) {
         String text = new String(value, StandardCharsets.UTF_8);
         // A file that is sent as it is may begin with a byte order mark.
         String[] lines = text.substring(text.startsWith("\uFEFF") ? 1 : 0).split("\n");
@@ -123,6 +134,7 @@ final class MessageOptions {
                 throw new BadRecord(i + 1, i + 1L, e.reason());
             }
         }
+        return true;
     }
 
     private static void refuseIf(boolean wrong, String why) {

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -67,6 +68,97 @@ class MessagesTest {
         assertThat(read(format("--format=json", "--fields=a,b"), call)).contains("may be a national number");
         assertThat(read(format("--format=json", "--fields=a,b", "--region=ES"), call))
                 .isEqualTo("34612345678,34612345679");
+    }
+
+    @Test
+    void debeziumsLocalTimesAreReadInTheGivenZone() throws IOException {
+        String typed = "{'schema': {'fields': [{'field': 'at', 'name': 'io.debezium.time.%s'}]},"
+                + " 'payload': {'a': '+6591250001', 'b': '+6591250002', 'at': %s}}";
+        String[] options = {"--format=json", "--fields=payload.a,payload.b", "--time-field=payload.at"};
+        Map.of(
+                        "Timestamp", "1767999360000",
+                        "MicroTimestamp", "1767999360000000",
+                        "NanoTimestamp", "1767999360000000000",
+                        "IsoTimestamp", "'2026-01-09T22:56:00Z'")
+                .forEach((type, written) -> {
+                    String message = typed.formatted(type, written);
+                    assertThat(timeIn(message, options, "--time-zone=Asia/Singapore"))
+                            .isEqualTo("2026-01-09T14:56:00Z");
+                    assertThat(timeIn(message, options)).contains("names no zone");
+                });
+
+        Schema row = new Schema.Parser().parse("""
+                {"type": "record", "name": "Row", "fields": [
+                  {"name": "at", "type": ["null", {"type": "long", "connect.name": "io.debezium.time.Timestamp"}]}]}""");
+        assertThat(MappedFields.member(
+                        new GenericRecordBuilder(row).set("at", 1767999360000L).build(), "at"))
+                .hasToString("2026-01-09T22:56");
+    }
+
+    @Test
+    void withoutASchemaTheOptionsMustSayWhetherANumberIsALocalTime() {
+        String row = "{'a': '+6591250001', 'b': '+6591250002', 'at': 1767999360000}";
+        String change = "{'op': 'c', 'after': " + row + "}";
+        String[] options = {"--format=json", "--fields=after.a,after.b", "--time-field=after.at"};
+        assertThat(timeIn(change, options)).contains("--local-times");
+        assertThat(timeIn(change, options, "--time-zone=Asia/Singapore")).contains("--local-times");
+        assertThat(timeIn(change, options, "--time-zone=Asia/Singapore", "--local-times"))
+                .isEqualTo("2026-01-09T14:56:00Z");
+        assertThat(timeIn(change, options, "--time-zone=UTC")).isEqualTo("2026-01-09T22:56:00Z");
+        assertThat(timeIn("{'after': " + row + "}", options)).isEqualTo("2026-01-09T22:56:00Z");
+        assertThat(timeIn(change.replace("1767999360000", "20260109225600"), options, "--time-zone=Asia/Singapore"))
+                .isEqualTo("2026-01-09T14:56:00Z");
+    }
+
+    @Test
+    void debeziumsDeletesAreNeitherCallsNorMistakes() throws IOException {
+        String row = "{'a': '+4792510001', 'b': '+4792510002'}";
+        MessageFormat changes = format("--format=json", "--fields=after.a,after.b");
+        assertThat(read(changes, "{'before': null, 'after': " + row + ", 'op': 'c'}"))
+                .isEqualTo("4792510001,4792510002");
+        assertThat(read(changes, "{'before': " + row + ", 'after': null, 'op': 'd'}"))
+                .isEmpty();
+        assertThat(read(changes, "{'payload': {'source': {}, 'op': 't'}}")).isEmpty();
+        assertThat(read(changes, "{'after': null, 'op': 'c'}")).contains("is missing");
+
+        MessageFormat rows = format("--format=json", "--fields=a,b");
+        assertThat(read(rows, row.replace("}", ", '__deleted': 'true'}"))).isEmpty();
+        assertThat(read(rows, row.replace("}", ", 'op': 'd'}"))).isEqualTo("4792510001,4792510002");
+    }
+
+    @Test
+    void connectsDecimalsAreReadByTheirSchemaAndNamedWithoutIt() throws IOException {
+        MessageFormat format = format("--format=json", "--fields=payload.a,payload.b", "--international");
+        String payload = "'payload': {'a': 'AR2oDUE=', 'b': {'scale': 0, 'value': 'AR2oDUI='}}}";
+        String schema = "{'schema': {'fields': [{'field': 'a', 'name': 'org.apache.kafka.connect.data.Decimal',"
+                + " 'parameters': {'scale': '0'}}, {'field': 'b', 'name': 'io.debezium.data.VariableScaleDecimal'}]}, ";
+        assertThat(read(format, schema + payload)).isEqualTo("4792520001,4792520002");
+        assertThat(read(format, schema.replace("'0'", "'2'") + payload)).doesNotContain("4792520002");
+        assertThat(read(format, "{" + payload)).contains("decimal.format=NUMERIC");
+    }
+
+    /** The time of the message's call, or why it has none. */
+    private static String timeIn(String message, String[] options, String... more) {
+        List<String> times = new ArrayList<>();
+        byte[] value = message.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        try {
+            format(Stream.concat(Stream.of(options), Stream.of(more)).toArray(String[]::new))
+                    .read(new ConsumerRecord<>("calls", 0, 0, null, value), new RecordSink() {
+                        @Override
+                        public void add(long first, long second) {}
+
+                        @Override
+                        public RecordSink at(long calledAt) {
+                            times.add(Instant.ofEpochMilli(calledAt).toString());
+                            return this;
+                        }
+                    });
+            return times.getFirst();
+        } catch (BadRecord e) {
+            return e.reason();
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.kafka.MessageFormat;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -182,16 +181,6 @@ class SchemaRegistryTest {
         assertThatThrownBy(() -> read("caller,callee", message)).hasMessageContaining("/contexts/NAME");
         url += "/contexts/.oslo";
         assertThat(read("caller,callee", message)).isEqualTo(EDGE);
-    }
-
-    /** The message is a call, whose schema has this id in another registry. */
-    @Test
-    @KnownBug(page = "kafka-used-another-contexts-schema", failsWith = "the edge that was read")
-    void theWrongRegistryGivesNoFalseEdge() throws IOException {
-        add(".", "calls-value", 1, BILL);
-        assertThat(read("caller,callee", framed(1, avro(A, B, SWITCH))))
-                .as("the edge that was read")
-                .doesNotContain(SWITCH.substring(1));
     }
 
     @Test

@@ -102,16 +102,21 @@ public final class NodeClient extends Requests {
     }
 
     Attempt send(@Nullable String producer, long sequence, byte[] packed, long notAfter, long calledAt) {
+        String name = producer == null ? "" : "&producer=" + encoded(producer) + "&sequence=" + sequence;
+        return send(name + (calledAt == Ingest.ANY_TIME ? "" : "&called_at=" + calledAt), packed, notAfter);
+    }
+
+    /** @param described the parameters that say what the batch is, each after an ampersand */
+    Attempt send(String described, byte[] body, long notAfter) {
         if (pauses.isPaused()) {
             return new Attempt.Refused(0, ErrorCode.NO_REPLY, url + " seems to be paused", Duration.ZERO);
         }
-        String parameters = (producer == null ? "" : "&producer=" + encoded(producer) + "&sequence=" + sequence)
+        String parameters = described
                 + (isBackfill ? "&backfill=true" : "")
-                + (calledAt == Ingest.ANY_TIME ? "" : "&called_at=" + calledAt)
                 + (notAfter == Ingest.ANY_TIME ? "" : "&not_after=" + notAfter);
         HttpRequest.Builder request = request("/v1/edges" + parameters.replaceFirst("&", "?"), SEND_TIMEOUT)
                 .header("Content-Type", "application/octet-stream")
-                .POST(BodyPublishers.ofByteArray(packed));
+                .POST(BodyPublishers.ofByteArray(body));
         try {
             return outcome(whileLive(transport.sendAsync(request, BodyHandlers.ofByteArray())));
         } catch (ConnectException | HttpConnectTimeoutException e) {

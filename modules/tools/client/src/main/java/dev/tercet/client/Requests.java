@@ -6,6 +6,7 @@ import dev.tercet.api.ExportTable;
 import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Offsets;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Privacy;
 import dev.tercet.api.Releases;
@@ -271,6 +272,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return get(
                 "/v1/erasures?since=" + since + (cursor == null ? "" : "&cursor=" + encoded(cursor)),
                 Privacy.OrderPage.class);
+    }
+
+    /** See {@link Ingest#offsetsIn}. */
+    public Offsets offsetsIn(String topic) {
+        return get("/v1/offsets/" + encoded(topic), Offsets.class);
     }
 
     /** An operator may give up to {@link Privacy#MAX_NUMBERS} numbers, and a producer none. */

@@ -3,11 +3,14 @@ package dev.tercet.client;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Ingest.Receipt;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Offsets;
 import dev.tercet.api.Status;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,9 +193,44 @@ public final class TercetClient extends Requests {
             long calledAt,
             Consumer<String> onRetry,
             Splitting splitting) {
+        byte[] packed = NodeClient.pack(records);
+        return save(
+                producer,
+                sequence,
+                (node, notAfter) -> node.send(producer, sequence, packed, notAfter, calledAt),
+                onRetry,
+                records.size() > 1 ? splitting : Splitting.NEVER);
+    }
+
+    /**
+     * The same, for a batch that moves {@link Offsets}. It fails with CONFLICT if they are not where it expects them, and
+     * with TOO_LARGE if it should go in pieces. The first piece then finds out whether it was saved whole after all.
+     */
+    public Receipt save(Offsets.Head head, Edges records, Consumer<String> onRetry) {
+        byte[] line = Json.write(head);
+        byte[] packed = NodeClient.pack(records);
+        byte[] body = ByteBuffer.allocate(line.length + 1 + packed.length)
+                .put(line)
+                .put((byte) '\n')
+                .put(packed)
+                .array();
+        return save(
+                null,
+                0,
+                (node, notAfter) -> node.send("&offsets=true", body, notAfter),
+                onRetry,
+                records.size() > 1 ? Splitting.ALWAYS : Splitting.NEVER);
+    }
+
+    private interface Sending {
+        Attempt to(NodeClient node, long notAfter);
+    }
+
+    private Receipt save(
+            @Nullable String producer, long sequence, Sending sending, Consumer<String> onRetry, Splitting splitting) {
         AtomicBoolean mayBeSaved = new AtomicBoolean();
         try {
-            return saveWithRetries(producer, sequence, records, calledAt, onRetry, splitting, mayBeSaved);
+            return saveWithRetries(producer, sequence, sending, onRetry, splitting, mayBeSaved);
         } catch (CancellationException interrupted) {
             throw mayBeSaved.get() ? inDoubt(producer, sequence, "its thread was interrupted") : interrupted;
         }
@@ -202,12 +240,10 @@ public final class TercetClient extends Requests {
     private Receipt saveWithRetries(
             @Nullable String producer,
             long sequence,
-            Edges records,
-            long calledAt,
+            Sending sending,
             Consumer<String> onRetry,
             Splitting splitting,
             AtomicBoolean mayBeSaved) {
-        byte[] packed = NodeClient.pack(records);
         Backoff backoff = new Backoff(timeout);
         boolean inDoubt = false;
         boolean beganByOwnClock = !limits.hasHeard();
@@ -224,7 +260,7 @@ public final class TercetClient extends Requests {
                 Optional<Attempt> refusal = producer != null && isOld
                         ? unlessRemembered(home, producer, sequence, firstSent)
                         : Optional.empty();
-                return refusal.orElseGet(() -> node.send(producer, sequence, packed, notAfter, calledAt));
+                return refusal.orElseGet(() -> sending.to(node, notAfter));
             });
             inDoubt |= attempt instanceof Attempt.Unknown;
             mayBeSaved.set(inDoubt);
@@ -249,7 +285,6 @@ public final class TercetClient extends Requests {
                 }
             } else if (attempt instanceof Attempt.Refused refused
                     && refused.isForItsSize()
-                    && records.size() > 1
                     && (splitting == Splitting.ALWAYS || (splitting == Splitting.IF_UNSAVED && !inDoubt))) {
                 throw new TercetException(ErrorCode.TOO_LARGE, refused.detail());
             } else if (attempt instanceof Attempt.Refused refused
@@ -294,6 +329,11 @@ public final class TercetClient extends Requests {
                 ? ""
                 : " (producer " + producer + ", sequence " + sequence + ", not after " + limits.doubtfulThrough() + ")";
         return new TercetException(ErrorCode.IN_DOUBT, "the batch may have been saved: " + detail + name);
+    }
+
+    /** Asks the site that takes this client's batches. */
+    public Offsets homeOffsetsIn(String topic) {
+        return new TercetClient(homeNodes.all(), timeout, highest, limits).offsetsIn(topic);
     }
 
     @Override

@@ -75,6 +75,7 @@ public final class AlertTopic implements AutoCloseable {
         this.cluster = cluster;
         this.settings = new HashMap<>(kafka);
         this.topic = topic;
+        settings.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
         settings.put(ProducerConfig.ACKS_CONFIG, "all");
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
         try {

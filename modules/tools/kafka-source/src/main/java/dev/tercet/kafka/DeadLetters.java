@@ -42,13 +42,19 @@ final class DeadLetters implements AutoCloseable {
     }
 
     static DeadLetters connect(Map<String, String> kafka, String topic) {
+        return new DeadLetters(
+                new KafkaProducer<>(settings(kafka), new ByteArraySerializer(), new ByteArraySerializer()), topic);
+    }
+
+    static Map<String, Object> settings(Map<String, String> kafka) {
         Map<String, Object> settings = new HashMap<>(kafka);
         // A message that came compressed may be far above the producer's own limit, which applies before compression.
         settings.putIfAbsent(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, LARGEST_LETTER_BYTES);
         settings.putIfAbsent(ProducerConfig.COMPRESSION_TYPE_CONFIG, "gzip");
+        // The feed of changes may share these settings, and its id is no business of this producer.
+        settings.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
         settings.put(ProducerConfig.ACKS_CONFIG, "all");
-        return new DeadLetters(
-                new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()), topic);
+        return settings;
     }
 
     /**

@@ -1,186 +1,93 @@
 package dev.tercet.kafka;
 
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Offsets;
+import dev.tercet.client.CallTimeLimits;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.function.Predicate;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The messages of one slice or one bundle, on their way to Tercet and the dead-letter topic in a thread of their own. */
+/**
+ * The next messages of some partitions, on their way in a thread of their own. The dead letters go first, and then one
+ * batch has all the records and moves the offsets. If that is too costly, or too large for the links, it goes in halves,
+ * each once T has passed the one before.
+ */
 final class Delivery {
-    private static final int BATCH_RECORDS = 100_000;
+    static final int BATCH_RECORDS = 100_000;
+
     private static final String ERASED =
             "a number in it has been erased, and the message may have been saved before that";
 
-    /** @param reasons how many dead letters had each */
-    record Totals(long records, Map<String, Long> reasons, Destination.Saved saved) {}
+    /**
+     * @param reasons how many dead letters had each
+     * @param reached by each partition. It is empty if an offset was elsewhere, and so nothing is known of the rest
+     */
+    record Outcome(long records, Map<String, Long> reasons, Map<Partition, Place> reached) {}
 
+    /**
+     * A range of a good message's records, or none, and the way that they take their partition.
+     *
+     * @param before decides whether they are repeats
+     */
+    private record Step(Partition partition, Place before, Place after, Message.@Nullable Good good, int from, int to) {
+        boolean isRepeat() {
+            return good != null && before.isRepeat(good.original().offset());
+        }
+
+        Stream<Long> numbers() {
+            return good == null
+                    ? Stream.empty()
+                    : IntStream.range(from, to)
+                            .boxed()
+                            .flatMap(i -> Stream.of(
+                                    good.records().first(i), good.records().second(i)));
+        }
+    }
+
+    private final String topicId;
+    private final String group;
+    private final List<Partition.Cut> cuts;
     private final Destination destination;
-    private final FutureTask<Totals> task;
+    private final FutureTask<Outcome> task;
     private volatile @Nullable String retryReason;
 
-    // These do not change once it is started.
-    private List<Partition.Cut> cuts;
-    private boolean isWhole;
-    private boolean isStarted;
+    // Only its own thread uses these.
+    private final Map<Partition, String> stored = new HashMap<>();
+    private final Map<Partition, Place> reached = new HashMap<>();
+    private final Set<Long> erased = new HashSet<>();
+    private long savedRecords;
 
-    /** @param isWhole whether these are all the slices of a new bundle, if they are in one */
-    Delivery(List<Partition.Cut> cuts, boolean isWhole, Destination destination, DeadLetters deadLetters) {
+    /** @param cuts of partitions that share a lane */
+    Delivery(String topicId, String group, List<Partition.Cut> cuts, Destination destination, DeadLetters letters) {
+        this.topicId = topicId;
+        this.group = group;
         this.cuts = List.copyOf(cuts);
-        this.isWhole = isWhole;
         this.destination = destination;
-        task = new FutureTask<>(() -> deliver(deadLetters));
+        task = new FutureTask<>(() -> deliver(letters));
+    }
+
+    void start() {
+        Thread.startVirtualThread(task);
     }
 
     List<Partition.Cut> cuts() {
         return cuts;
-    }
-
-    /** Unless it is started. The next consumer of a partition that is left out must not find the bundle saved. */
-    void keepOnly(Predicate<Partition> isOurs) {
-        if (!isStarted && !cuts.stream().map(Partition.Cut::partition).allMatch(isOurs)) {
-            cuts = cuts.stream().filter(cut -> isOurs.test(cut.partition())).toList();
-            isWhole = false;
-        }
-    }
-
-    /** Only once its slices are committed. */
-    void start() {
-        isStarted = true;
-        Thread.startVirtualThread(task);
-    }
-
-    boolean isStarted() {
-        return isStarted;
-    }
-
-    private Totals deliver(DeadLetters deadLetters) throws InterruptedException {
-        List<DeadLetters.Sent> rejected = new ArrayList<>();
-        Map<String, Long> reasons = new HashMap<>();
-        List<Destination.Share> shares = new ArrayList<>();
-        long records = 0;
-        // One such slice can make its whole bundle go under other names.
-        boolean mayBeRenamed =
-                cuts.stream().anyMatch(cut -> cut.mayBeRenamedAt(destination.now()) || (!isWhole && cut.hasRepeats()));
-        Map<Long, Long> erased = erasedNumbers(mayBeRenamed);
-        for (Partition.Cut cut : cuts) {
-            boolean isNew = !cut.slice().wasAcknowledged();
-            if (!isNew && cut.slice().isReadDifferently()) {
-                // Each message is saved or a dead letter. The site would not recognise these batches, and would stamp
-                // them anew.
-                continue;
-            }
-            SortedMap<Long, Edges> byMinute = new TreeMap<>();
-            for (Message message : cut.messages()) {
-                if (message instanceof Message.Good good) {
-                    Edges parsed = good.recordsLeftBy(erased, cut.mayBeSavedSince(good, mayBeRenamed));
-                    if (parsed.size() < good.records().size()) {
-                        rejected.add(deadLetters.send(good.original(), ERASED));
-                        reasons.merge(ERASED, 1L, Long::sum);
-                    }
-                    byMinute.computeIfAbsent(good.batchTimeIn(cut.slice()), _ -> new Edges(0))
-                            .addAll(parsed);
-                    records += isNew ? parsed.size() : 0;
-                } else if (isNew && message instanceof Message.Bad(var original, var problem)) {
-                    rejected.add(deadLetters.send(original, problem.getMessage()));
-                    reasons.merge(problem.reason(), 1L, Long::sum);
-                }
-            }
-            List<Destination.Batch> batches = batchesOf(byMinute);
-            if (!batches.isEmpty()) {
-                shares.add(new Destination.Share(cut.slice(), batches));
-            }
-        }
-        Destination.Saved saved;
-        if (shares.isEmpty()) {
-            saved = Destination.Saved.nothing();
-        } else if (shares.getFirst().slice().place() == 0) {
-            saved = saveInBatches(shares.getFirst());
-        } else {
-            // Whoever finds the bundle saved will send no more of its messages, even if other options make them good.
-            awaitAll(rejected);
-            saved = destination.saveBundle(shares, isWhole, why -> retryReason = why);
-            retryReason = null;
-        }
-        awaitAll(rejected);
-        return new Totals(records, reasons, saved);
-    }
-
-    private Map<Long, Long> erasedNumbers(boolean mayBeRenamed) {
-        long since = cuts.stream()
-                .flatMapToLong(cut -> cut.messages().stream()
-                        .filter(Message.Good.class::isInstance)
-                        .mapToLong(message -> cut.mayBeSavedSince(message, mayBeRenamed)))
-                .min()
-                .orElse(Long.MAX_VALUE);
-        return since == Long.MAX_VALUE ? Map.of() : destination.erasedAmong(this::numbers, since);
-    }
-
-    private List<Long> numbers() {
-        return cuts.stream()
-                .flatMap(cut -> cut.messages().stream())
-                .flatMapToLong(message -> message instanceof Message.Good good ? good.numbers() : LongStream.empty())
-                .distinct()
-                .boxed()
-                .toList();
-    }
-
-    private static void awaitAll(List<DeadLetters.Sent> letters) throws InterruptedException {
-        for (DeadLetters.Sent sent : letters) {
-            sent.await();
-        }
-        letters.clear();
-    }
-
-    /** They depend only on the messages, so a replay gives each the same name. */
-    private static List<Destination.Batch> batchesOf(SortedMap<Long, Edges> byMinute) {
-        List<Destination.Batch> batches = new ArrayList<>();
-        long before = 0;
-        for (var minute : byMinute.entrySet()) {
-            Edges records = minute.getValue();
-            for (int first = 0; first < records.size(); first += BATCH_RECORDS) {
-                Edges some = ClusterDestination.range(records, first, Math.min(first + BATCH_RECORDS, records.size()));
-                batches.add(new Destination.Batch(before + first, some, minute.getKey()));
-            }
-            before += records.size();
-        }
-        return batches;
-    }
-
-    private Destination.Saved saveInBatches(Destination.Share share) {
-        List<Destination.Saved> saved = new ArrayList<>();
-        for (Destination.Batch batch : share.batches()) {
-            saved.add(destination.save(share.slice(), batch, why -> retryReason = why));
-            retryReason = null;
-        }
-        return Destination.Saved.all(saved);
-    }
-
-    /** Whether every message is safe in Tercet or in the dead-letter topic. Throws if that can no longer happen. */
-    boolean isAcknowledged() {
-        return hasSucceeded(task);
-    }
-
-    /** Throws if it has failed. */
-    static boolean hasSucceeded(Future<?> work) {
-        return switch (work.state()) {
-            case SUCCESS -> true;
-            case RUNNING, CANCELLED -> false;
-            case FAILED ->
-                throw work.exceptionNow() instanceof TercetException refusal
-                        ? refusal
-                        : new TercetException(ErrorCode.NO_REPLY, "cannot deliver messages: " + work.exceptionNow());
-        };
     }
 
     /** Why Tercet has not taken the batch that is being retried, if there is one. */
@@ -188,12 +95,160 @@ final class Delivery {
         return Optional.ofNullable(retryReason);
     }
 
-    /** What an earlier consumer had acknowledged is not counted again. */
-    Totals totals() {
-        return task.resultNow();
+    /** Nothing until it has ended. Throws if it has failed. */
+    Optional<Outcome> outcome() {
+        return resultOf(task);
     }
 
     void cancel() {
         task.cancel(true);
+    }
+
+    /** Nothing until the work has ended. Throws if it has failed. */
+    static <T> Optional<T> resultOf(Future<T> work) {
+        return switch (work.state()) {
+            case SUCCESS -> Optional.of(work.resultNow());
+            case RUNNING, CANCELLED -> Optional.empty();
+            case FAILED ->
+                throw work.exceptionNow() instanceof TercetException refusal
+                        ? refusal
+                        : new TercetException(ErrorCode.NO_REPLY, "cannot deliver messages: " + work.exceptionNow());
+        };
+    }
+
+    private Outcome deliver(DeadLetters letters) throws InterruptedException {
+        List<DeadLetters.Sent> sent = new ArrayList<>();
+        Map<String, Long> reasons = new HashMap<>();
+        List<Step> steps = new ArrayList<>();
+        for (Partition.Cut cut : cuts) {
+            Optional.ofNullable(cut.stored()).ifPresent(offset -> stored.put(cut.partition(), offset));
+            Place place = cut.from();
+            steps.add(new Step(cut.partition(), place, place, null, 0, 0));
+            for (Message message : cut.messages()) {
+                if (message instanceof Message.Bad(var original, var problem) && original.offset() >= place.read()) {
+                    sent.add(letters.send(original, problem.getMessage()));
+                    reasons.merge(problem.reason(), 1L, Long::sum);
+                }
+                steps.add(stepOf(cut.partition(), place, message));
+                place = steps.getLast().after;
+            }
+        }
+        List<Step> repeats = steps.stream().filter(Step::isRepeat).toList();
+        if (!repeats.isEmpty()) {
+            erased.addAll(destination.erasedAmong(
+                    repeats.stream().flatMap(Step::numbers).distinct().toList()));
+        }
+        for (Step step : repeats) {
+            if (step.good != null && step.numbers().anyMatch(erased::contains)) {
+                sent.add(letters.send(step.good.original(), ERASED));
+                reasons.merge(ERASED, 1L, Long::sum);
+            }
+        }
+        for (DeadLetters.Sent letter : sent) {
+            letter.await();
+        }
+        try {
+            save(steps);
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.CONFLICT) {
+                throw e;
+            }
+            reached.clear();
+        }
+        return new Outcome(savedRecords, reasons, reached);
+    }
+
+    private static Step stepOf(Partition partition, Place before, Message message) {
+        Place after = before.after(message);
+        if (message instanceof Message.Good good) {
+            int size = good.records().size();
+            return new Step(
+                    partition,
+                    before,
+                    after,
+                    good,
+                    Math.min(before.takenOf(good.original().offset()), size),
+                    size);
+        }
+        return new Step(partition, before, after, null, 0, 0);
+    }
+
+    /** Returns the last stamp, or 0 if there was nothing to save. */
+    private long save(List<Step> steps) {
+        int records = steps.stream().mapToInt(step -> step.to - step.from).sum();
+        if (records <= 2 * BATCH_RECORDS) {
+            try {
+                return saveWhole(steps);
+            } catch (TercetException e) {
+                if (e.code() != ErrorCode.TOO_LARGE || records <= 1) {
+                    throw e;
+                }
+            }
+        }
+        List<Step> first = new ArrayList<>();
+        List<Step> second = new ArrayList<>();
+        int left = records / 2;
+        for (Step step : steps) {
+            if (left <= 0) {
+                second.add(step);
+            } else if (step.good == null || step.to - step.from <= left) {
+                first.add(step);
+            } else {
+                int middle = step.from + left;
+                Place between = step.before.within(step.good, middle);
+                first.add(new Step(step.partition, step.before, between, step.good, step.from, middle));
+                second.add(new Step(step.partition, step.before, step.after, step.good, middle, step.to));
+            }
+            left -= step.to - step.from;
+        }
+        long stamp = save(first);
+        retryReason = "a batch is being sent in pieces";
+        destination.awaitCounted(stamp);
+        return save(second);
+    }
+
+    private long saveWhole(List<Step> steps) {
+        Dates kept = CallTimeLimits.keptAt(destination.now());
+        SortedMap<Long, Edges> byTime = new TreeMap<>();
+        Map<Partition, Place> ends = new LinkedHashMap<>();
+        for (Step step : steps) {
+            ends.put(step.partition, step.after);
+            if (step.good != null) {
+                long calledAt = step.good.calledAt();
+                long time = calledAt == Ingest.ANY_TIME ? calledAt : CallTimeLimits.ofBatch(calledAt, kept);
+                copy(step, step.good.records(), byTime.computeIfAbsent(time, _ -> new Edges(0)));
+            }
+        }
+        Edges records = new Edges(0);
+        List<Offsets.Run> runs = new ArrayList<>();
+        byTime.forEach((time, same) -> {
+            records.addAll(same);
+            if (time != Ingest.ANY_TIME && same.size() > 0) {
+                runs.add(new Offsets.Run(same.size(), time));
+            }
+        });
+        List<Offsets.Move> moves = ends.entrySet().stream()
+                .map(end -> new Offsets.Move(
+                        end.getKey().name.partition(),
+                        stored.get(end.getKey()),
+                        end.getValue().text()))
+                .filter(move -> !move.to().equals(move.from()))
+                .toList();
+        Offsets.Head head = new Offsets.Head(new Offsets.Advance(topicId, group, moves), runs);
+        long stamp = moves.isEmpty() ? 0 : destination.save(head, records, why -> retryReason = why);
+        retryReason = null;
+        savedRecords += records.size();
+        reached.putAll(ends);
+        ends.forEach((partition, place) -> stored.put(partition, place.text()));
+        return stamp;
+    }
+
+    private void copy(Step step, Edges records, Edges into) {
+        boolean isChecked = step.isRepeat();
+        for (int i = step.from; i < step.to; i++) {
+            if (!isChecked || !(erased.contains(records.first(i)) || erased.contains(records.second(i)))) {
+                into.add(records.first(i), records.second(i));
+            }
+        }
     }
 }

@@ -1,30 +1,30 @@
 package dev.tercet.kafka;
 
+import dev.tercet.api.Offsets;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Feeds a cluster from Kafka topics.
  *
- * <p>An offset is committed only when every message before it is in the dead-letter topic, or has been acknowledged by
- * Tercet and confirmed some seconds later. So none is lost if the source crashes, even while the site's disks lose their
- * last moments. Those that are read again keep their first stamp: see {@link Slice}.
+ * <p>The cluster saves each partition's {@link Place} with the batch that gets there, and refuses a batch that begins
+ * anywhere else. So no message is lost or saved twice, whatever becomes of a source or of the brokers' commits.
  */
 public final class KafkaSource {
-    private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
     private static final Duration FOR_EVER = Duration.ofDays(36_500);
 
     /**
@@ -80,23 +80,21 @@ public final class KafkaSource {
     /** Runs until it is stopped, or meets an error that retrying cannot fix, such as a revoked token. */
     public void run() {
         String cluster = clusterName();
-        Destination destination = new ClusterDestination(client, LOG::warn);
+        // This also learns the cluster's time, in which batches are dated.
+        var _ = client.homeSite();
         try (DeadLetters deadLetters = DeadLetters.connect(options.kafka, options.deadLetterTopic);
                 Admin admin = Admin.create(adminSettings());
                 KafkaConsumer<byte[], byte[]> consumer =
                         new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
                 PollLoop loop = new PollLoop(
                         consumer,
-                        new GroupOffsets(
-                                consumer,
-                                TopicIds.askedOf(admin),
-                                cluster,
-                                client.homeSite(),
-                                mayBeginLate,
-                                System::nanoTime),
+                        groupName(),
+                        new GroupOffsets(consumer, cluster, mayBeginLate, System::nanoTime),
+                        TopicIds.askedOf(admin),
                         new MessageReader(options.format, options.allowsMostlyBad, System::nanoTime),
-                        destination,
-                        deadLetters)) {
+                        new ClusterDestination(client),
+                        deadLetters,
+                        System::nanoTime)) {
             consumer.subscribe(options.topics, loop);
             while (!stopping) {
                 progress = loop.step();
@@ -108,6 +106,14 @@ public final class KafkaSource {
                     "Kafka: " + e.getMessage()
                             + (e.getCause() == null ? "" : ": " + e.getCause().getMessage()));
         }
+    }
+
+    /** Kafka allows longer names than the cluster does. */
+    private String groupName() {
+        String name = Objects.requireNonNull(options.kafka.get(ConsumerConfig.GROUP_ID_CONFIG));
+        return name.length() <= Offsets.MAX_LENGTH
+                ? name
+                : UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).toString();
     }
 
     private String clusterName() {

@@ -3,53 +3,23 @@ package dev.tercet.kafka;
 import dev.tercet.api.BadRecord;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.RecordSink;
-import dev.tercet.client.CallTimeLimits;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
-import java.util.Map;
-import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
-/** One of Kafka's messages, and what its format made of it. */
+/** What comes next in a partition. */
 sealed interface Message {
-    ConsumerRecord<byte[], byte[]> original();
-
     /** @param calledAt the start of the minute of its calls, or {@link Ingest#ANY_TIME} */
-    record Good(ConsumerRecord<byte[], byte[]> original, Edges records, long calledAt) implements Message {
-        /** The time of its batch. It follows from the slice, so a replay gives the same. */
-        long batchTimeIn(Slice slice) {
-            return calledAt == Ingest.ANY_TIME ? calledAt : CallTimeLimits.ofBatch(calledAt, slice.keptDates());
-        }
-
-        LongStream numbers() {
-            return IntStream.range(0, records.size())
-                    .boxed()
-                    .flatMapToLong(i -> LongStream.of(records.first(i), records.second(i)));
-        }
-
-        /**
-         * Its records, but for those of a number that has been erased since the given stamp.
-         *
-         * @param erased when each number was last erased
-         */
-        Edges recordsLeftBy(Map<Long, Long> erased, long since) {
-            if (erased.isEmpty()) {
-                return records;
-            }
-            LongPredicate stays = number -> erased.getOrDefault(number, Long.MIN_VALUE) < since;
-            Edges left = new Edges(records.size());
-            for (int i = 0; i < records.size(); i++) {
-                if (stays.test(records.first(i)) && stays.test(records.second(i))) {
-                    left.add(records.first(i), records.second(i));
-                }
-            }
-            return left;
-        }
-    }
+    record Good(ConsumerRecord<byte[], byte[]> original, Edges records, long calledAt) implements Message {}
 
     record Bad(ConsumerRecord<byte[], byte[]> original, BadRecord problem) implements Message {}
+
+    /** Offsets that rightly hold no call, such as those of tombstones, deletes and the markers of transactions. */
+    record Skip(OffsetAndMetadata to) implements Message {}
+
+    /** The brokers have lost their messages from this offset on, and give those offsets to new ones. */
+    record Rewind(long to) implements Message {}
 
     static Message read(ConsumerRecord<byte[], byte[]> original, MessageFormat format) {
         Edges records = new Edges(1);
@@ -68,8 +38,8 @@ sealed interface Message {
             }
         };
         try {
-            if (original.value() != null) {
-                format.read(original, sink);
+            if (original.value() == null || !format.read(original, sink)) {
+                return new Skip(new OffsetAndMetadata(original.offset() + 1, original.leaderEpoch(), ""));
             }
         } catch (BadRecord e) {
             return new Bad(original, e);

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -20,8 +21,8 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
- * Notices a topic that does not exist, or has been deleted and created again. A consumer would wait for the first for
- * ever, and go on in the second at its old position.
+ * The ids under which the cluster keeps the topics' offsets. A name would not do, since a topic can be deleted and created
+ * again. A consumer would go on in it at its old position, and would wait for ever for one that does not exist.
  */
 final class TopicIds {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -74,16 +75,28 @@ final class TopicIds {
             if (id.isEmpty()) {
                 return false;
             }
-            // Old brokers give no ids.
-            if (!id.get().equals(Uuid.ZERO_UUID)
-                    && !firstSeen.computeIfAbsent(topic, _ -> id.get()).equals(id.get())) {
-                throw GroupOffsets.lost(
-                        "the topic " + topic
-                                + " has been deleted and created again, so any messages after the last commit are gone",
-                        topic);
+            if (id.get().equals(Uuid.ZERO_UUID)) {
+                throw new TercetException(
+                        ErrorCode.BAD_REQUEST,
+                        "these brokers give their topics no ids, as Kafka does from 2.8 on, so the offsets of " + topic
+                                + " could not be told from those of another topic with that name");
+            } else if (!firstSeen.computeIfAbsent(topic, _ -> id.get()).equals(id.get())) {
+                throw deleted(topic + " has been deleted and created again");
             }
         }
         return true;
+    }
+
+    /** Only once the topic has been found {@linkplain #areUnchanged unchanged}. */
+    String of(String topic) {
+        return Objects.requireNonNull(firstSeen.get(topic)).toString();
+    }
+
+    private static TercetException deleted(String what) {
+        return new TercetException(
+                ErrorCode.HISTORY_GONE,
+                "the topic " + what + ", so any messages that had not been saved are gone. Load those records from"
+                        + " elsewhere if you can. The next start reads a new topic from its beginning");
     }
 
     private Optional<Uuid> idOf(String topic) {
@@ -96,9 +109,7 @@ final class TopicIds {
             if (now - missingSinceNanos.computeIfAbsent(topic, _ -> now) < MISSING_FOR.toNanos()) {
                 return Optional.empty();
             } else if (firstSeen.containsKey(topic)) {
-                throw GroupOffsets.lost(
-                        "the topic " + topic + " has been deleted, so any messages after the last commit are gone",
-                        topic);
+                throw deleted(topic + " has been deleted");
             }
             throw new TercetException(ErrorCode.NOT_FOUND, "the brokers have no topic " + topic);
         }

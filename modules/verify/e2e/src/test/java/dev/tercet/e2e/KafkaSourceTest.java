@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -90,10 +91,42 @@ class KafkaSourceTest {
             assertThat(count.triangles()).isEqualTo(CLIQUE.triangles());
             assertThat(deadLetters(broker)).containsExactlyInAnyOrderElementsOf(MALFORMED);
 
+            commitsThatTheBrokersLoseUndoNoErasure(broker, cluster, admin);
             jsonIsMappedAndNormalisedAndItsRejectsAreCounted(broker, cluster);
             aMistypedOrMisreadTopicEndsTheSourceAndChangesNothing(broker, cluster, admin);
             alertsReachATopicOnceAcrossARestartAndAWebhook(broker, cluster);
         }
+    }
+
+    /** The commits are put back, as they are byte for byte, to where they were before any message. */
+    private void commitsThatTheBrokersLoseUndoNoErasure(Broker broker, LocalCluster cluster, Admin admin)
+            throws Exception {
+        TercetClient client = cluster.client().withPatience(TIMEOUT);
+        long all = committed(admin);
+        client.erase(List.of(CLIQUE.member(0)));
+        await(
+                "the group is empty",
+                () -> admin.describeConsumerGroups(List.of("tercet"))
+                        .all()
+                        .get()
+                        .get("tercet")
+                        .members()
+                        .isEmpty());
+        Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>(admin.listConsumerGroupOffsets("tercet")
+                .partitionsToOffsetAndMetadata()
+                .get());
+        first.replaceAll((_, last) -> new OffsetAndMetadata(0, last.metadata()));
+        admin.alterConsumerGroupOffsets("tercet", first).all().get();
+        publish(broker, List.of(CLIQUE.member(0) + "," + CLIQUE.member(1)));
+
+        try (Program source = source(broker, cluster, "--topic=calls")) {
+            await("the later call is committed", () -> committed(admin) == all + 1);
+            source.awaitOutput("1 records acknowledged, 0 dead letters");
+        }
+        assertThat(client.subscriber(CLIQUE.member(0), Moment.atLeast(System.currentTimeMillis() + 2_000))
+                        .subscribers())
+                .extracting(Answers.Subscriber::contacts)
+                .containsExactly(1L);
     }
 
     private void jsonIsMappedAndNormalisedAndItsRejectsAreCounted(Broker broker, LocalCluster cluster)

@@ -131,6 +131,9 @@ public final class IngestTuning extends DerivedSection {
     /** The receipts that one lane keeps: about 120 MB, or 270 batches a second. */
     public final int maxReceipts = 2_000_000;
 
+    /** The offsets that one lane keeps, in about 8 MB. A new one then takes the place of the one that moved longest ago. */
+    public final int maxOffsets = 20_000;
+
     /** The heap that a record takes while it is encoded: itself, two copies for the sort, and the output. */
     public final long encodingBytesPerRecord = 64;
 

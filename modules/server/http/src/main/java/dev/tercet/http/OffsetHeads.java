@@ -1,0 +1,48 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Offsets;
+import dev.tercet.model.Json;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.LongConsumer;
+
+/** Reads the first line of a batch that moves offsets. */
+final class OffsetHeads {
+    private static final int MAX_BYTES = 1 << 20;
+    private static final int STEP_BYTES = 1 << 12;
+
+    /** A line takes about this many times its length on the heap, while it is parsed and saved. */
+    private static final int GROWTH = 8;
+
+    private OffsetHeads() {}
+
+    /** Leaves the stream at the records. Fails with BAD_REQUEST, or with what the stream or the claim throws. */
+    static Offsets.Head read(InputStream body, LongConsumer claimBytes) {
+        try {
+            ByteArrayOutputStream line = new ByteArrayOutputStream();
+            for (int next = body.read(); next >= 0 && next != '\n' && line.size() < MAX_BYTES; next = body.read()) {
+                line.write(next);
+                if (line.size() % STEP_BYTES == 0) {
+                    claimBytes.accept((long) GROWTH * STEP_BYTES);
+                }
+            }
+            Offsets.Head head = Json.MAPPER.readValue(line.toByteArray(), Offsets.Head.class);
+            if (head != null && line.size() < MAX_BYTES && isValid(head)) {
+                return head;
+            }
+        } catch (IOException malformed) {
+            // Reported below.
+        }
+        throw Parameters.bad("with offsets=true, the first line is JSON with an advance: a topic, a group, and up to "
+                + Offsets.MAX_MOVES + " moves, each of another partition and to a new offset; all texts have 1 to "
+                + Offsets.MAX_LENGTH + " characters, and any runs have records and a called_at");
+    }
+
+    private static boolean isValid(Offsets.Head head) {
+        return head.advance() != null
+                && head.advance().isValid()
+                && head.runs().size() <= Offsets.MAX_RUNS
+                && head.runs().stream().allMatch(run -> run != null && run.records() > 0 && run.calledAt() > 0);
+    }
+}

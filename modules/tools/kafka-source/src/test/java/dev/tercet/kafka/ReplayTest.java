@@ -1,0 +1,229 @@
+package dev.tercet.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Offsets;
+import dev.tercet.model.ErrorCode;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A source has saved three messages, and the number 7 of the second has been erased. Its later call is in the topic. */
+class ReplayTest extends Rig {
+    private OffsetAndMetadata firstCommit;
+    private Map<FakeCluster.Key, Offsets.Entry> firstOffsets;
+
+    @BeforeEach
+    void saveAndErase() {
+        publish("1,2");
+        startAndRunTo(1);
+        firstCommit = commit();
+        firstOffsets = Map.copyOf(cluster.offsets);
+        publish("7,3", "4,5");
+        runTo(3);
+        cluster.erase(7);
+        publish("7,9");
+    }
+
+    private void assertNothingIsRepeated() {
+        cluster.isOperator = false;
+        startAndRunTo(4);
+        assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,9");
+        assertThat(letters).isEmpty();
+    }
+
+    private void assertOnlyTheErasedCallIsSetAside() {
+        startAndRunTo(4);
+        assertThat(cluster.saved).contains("1,2", "4,5", "7,9").doesNotContain("7,3");
+        assertThat(letters).containsExactly("7,3");
+    }
+
+    @Test
+    void aRestartRepeatsNothing() {
+        assertNothingIsRepeated();
+    }
+
+    @Test
+    void norDoCommitsThatTheBrokersLoseWhileTheSourceIsDown() {
+        setCommit(firstCommit);
+        assertNothingIsRepeated();
+    }
+
+    @Test
+    void norDoesAGroupThatTheBrokersHaveForgotten() {
+        brokers.commits.clear();
+        brokers.start = 2;
+        assertNothingIsRepeated();
+    }
+
+    @Test
+    void norDoOtherOptions() {
+        setCommit(firstCommit);
+        format = (message, sink) -> TEXT.read(message, (first, second) -> sink.add(first, second + 100));
+        startAndRunTo(4);
+        assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,109");
+    }
+
+    @Test
+    void norDoesAMoveToAnotherSiteOrBack() {
+        setCommit(firstCommit);
+        site = "madrid";
+        assertNothingIsRepeated();
+        site = "oslo";
+        publish("5,6");
+        startAndRunTo(5);
+        assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,9", "5,6");
+    }
+
+    @Test
+    void aSourceWaitsOnlyForASiteThatItsGroupMayHaveFed() {
+        site = "madrid";
+        cluster.unheard = List.of("oslo");
+        start();
+        stepUntil(KafkaSource.Progress::paused);
+        assertThat(committed()).isEqualTo(3);
+
+        cluster.unheard = List.of("lima");
+        runTo(4);
+        assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,9");
+    }
+
+    @Test
+    void theLateBatchOfASourceThatHasLostItsPartitionIsRefused() {
+        CompletableFuture<Void> held = new CompletableFuture<>();
+        cluster.gate = held;
+        stepUntil(KafkaSource.Progress::paused);
+        PollLoop first = loop;
+        cluster.gate = CompletableFuture.completedFuture(null);
+        startAndRunTo(4);
+        cluster.erase(7);
+
+        held.complete(null);
+        loop = first;
+        publish("5,6");
+        runTo(5);
+        assertThat(cluster.saved).containsExactly("1,2", "4,5", "5,6");
+    }
+
+    @Test
+    void anOffsetThatIsSetBackByHandReplaysAllButErasedNumbers() {
+        setCommit(new OffsetAndMetadata(0));
+        assertOnlyTheErasedCallIsSetAside();
+        assertThat(cluster.saved).filteredOn("1,2"::equals).hasSize(2);
+    }
+
+    @Test
+    void soDoesANewGroup() {
+        group = "another";
+        assertOnlyTheErasedCallIsSetAside();
+    }
+
+    @Test
+    void suchAReplayIsStillCheckedAfterACrash() {
+        setCommit(new OffsetAndMetadata(0));
+        brokers.mostInAPoll = 1;
+        cluster.mostRecords = 1;
+        cluster.batchesLeft = 1;
+        start();
+        assertEndsWith(ErrorCode.FORBIDDEN, "revoked");
+        setCommit(firstCommit);
+        cluster.batchesLeft = Integer.MAX_VALUE;
+        letters.clear();
+        assertOnlyTheErasedCallIsSetAside();
+    }
+
+    @Test
+    void andNeedsAnOperator() {
+        setCommit(new OffsetAndMetadata(0));
+        cluster.isOperator = false;
+        start();
+        assertEndsWith(ErrorCode.FORBIDDEN, "operator");
+        assertThat(cluster.saved).containsExactly("1,2", "4,5");
+    }
+
+    @Test
+    void batchesThatTheSiteHasLostAreSavedAgainEvenByAnIdleSource() {
+        runTo(4);
+        cluster.offsets.putAll(firstOffsets);
+        cluster.saved.retainAll(List.of("1,2"));
+        stepUntil(_ -> cluster.saved.size() == 2);
+        assertThat(cluster.saved).containsExactly("1,2", "4,5");
+        assertThat(letters).containsExactly("7,3", "7,9");
+    }
+
+    @Test
+    void aClusterThatHasLostTheOffsetGetsEverythingButErasedNumbers() {
+        cluster.offsets.clear();
+        cluster.saved.clear();
+        assertOnlyTheErasedCallIsSetAside();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sending kafka-1:5:2:1800000000000,#1:a:b,=1800000000250,1:1:2,#1:c:d; to oslo; ",
+                "repeats before 3 since 0; check below 2; "
+            })
+    void whatASourceOfFormat10MayHaveSentIsChecked(String metadata) {
+        cluster.offsets.clear();
+        setCommit(new OffsetAndMetadata(1, metadata + "tercet cluster production"));
+        assertOnlyTheErasedCallIsSetAside();
+    }
+
+    @Test
+    void oneThatHasStoppedCleanlyIsSimplyFollowed() {
+        cluster.offsets.clear();
+        setCommit(new OffsetAndMetadata(3, "tercet cluster production"));
+        assertNothingIsRepeated();
+    }
+
+    @Test
+    void aRestoredClusterRefusesTheGroupUntilItIsResetAndThenChecksTheBacklog() {
+        cluster.offsets.clear();
+        clusterName = "restored";
+        start();
+        assertEndsWith(ErrorCode.CONFLICT, "another cluster (production)");
+        setCommit(new OffsetAndMetadata(0));
+        startAndRunTo(4);
+        assertThat(letters).containsExactly("7,3", "7,9");
+    }
+
+    @Test
+    void soIsAMirrorsBacklog() {
+        setCommit(firstCommit);
+        brokers.topicId = Optional.of(new Uuid(3, 3));
+        startAndRunTo(4);
+        assertThat(letters).containsExactly("7,3", "7,9");
+    }
+
+    @Test
+    void aTopicThatIsCreatedAgainEndsTheSourceAndIsThenReadFromItsStart() {
+        brokers.createTopicAgain();
+        publish("7,10", "7,11", "7,12", "7,13", "7,14");
+        assertEndsWith(ErrorCode.HISTORY_GONE, "created again");
+        assertThat(commit()).isNull();
+        cluster.isOperator = false;
+        startAndRunTo(5);
+        assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,10", "7,11", "7,12", "7,13", "7,14");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newMessagesAtTheOffsetsOfLostOnesAreSaved(boolean isRestarted) {
+        brokers.loseFrom(2);
+        publish("7,10", "7,11", "7,12");
+        cluster.isOperator = false;
+        if (isRestarted) {
+            start();
+        }
+        runTo(5);
+        assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,10", "7,11", "7,12");
+    }
+}
