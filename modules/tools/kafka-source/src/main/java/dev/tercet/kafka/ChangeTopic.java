@@ -3,6 +3,7 @@ package dev.tercet.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Operations;
 import dev.tercet.kafka.TopicAdmin.Extent;
 import dev.tercet.model.ErrorCode;
@@ -14,13 +15,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -36,6 +37,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A compacted Kafka topic of subscribers' counts, each as JSON with its number as the key. After a round, every partition
@@ -43,20 +46,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A watermark vouches for the rows before it, so it is given only if every offset since the last one holds a message
  * of this writer. Its headers name its cluster and the place for which it was written, and whoever resumes checks both.
- * It is withdrawn before the next row, so that a compaction which removes some of its rows removes it too.
+ * It is withdrawn before the next row, so that a compaction which removes some of its rows removes it too. A reader can
+ * still overtake the cleaner, so a watermark also says until when the cleaner must leave its rows alone.
  */
 public final class ChangeTopic implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeTopic.class);
     private static final byte[] WATERMARK_KEY = "watermark".getBytes(UTF_8);
     private static final String CLUSTER = "tercet.cluster";
     private static final String PLACE = "tercet.place";
     private static final Pattern NUMBER = Pattern.compile("[1-9]\\d{0,14}");
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration SILENCE = Duration.ofMinutes(2);
+    private static final Duration LONGEST_LAG = Duration.ofDays(36_500);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private record Row(long subscriber, long triangles, long contacts) {}
 
-    private record Mark(long watermark) {}
+    /** @param validUntil no row before it is compacted away until then, since only a later message could replace one */
+    private record Mark(long watermark, FeedPosition position, long validUntil) {}
 
     /** @param changingAfter the watermark that the rows before it had reached, or 0 if a snapshot follows */
     private record Withdrawal(long changingAfter) {}
@@ -73,6 +80,9 @@ public final class ChangeTopic implements AutoCloseable {
 
     /** The pages that came while others were being written. They go together, since each write has a fixed cost. */
     private final BlockingQueue<long[][]> waiting = new LinkedBlockingQueue<>();
+
+    /** The cleaner goes by the messages' timestamps, so none may be earlier than a watermark's, whatever the clock does. */
+    private final AtomicLong latestMillis = new AtomicLong();
 
     private boolean isDisturbed;
     private long lastWatermark;
@@ -96,7 +106,12 @@ public final class ChangeTopic implements AutoCloseable {
         // With the cluster's name in the id, a drill that is refused the topic has not fenced its live writer.
         String id = "tercet-changes-" + topic + "-" + cluster.name();
         try {
-            writer = inKafka(() -> new SoleWriter(settings, described.hasTransactions() ? id : null));
+            writer = inKafka(() -> {
+                if (!described.mayHaveTransactions()) {
+                    throw TopicAdmin.noTransactions();
+                }
+                return new SoleWriter(settings, id);
+            });
         } catch (TercetException e) {
             described.admin().close(Duration.ZERO);
             throw e;
@@ -120,7 +135,12 @@ public final class ChangeTopic implements AutoCloseable {
                         .min()
                         .orElse(0);
             }
-            brokers.requireOnlyCompaction();
+            if (brokers.compactionLag() == 0) {
+                LOG.warn(
+                        "{} has no min.compaction.lag.ms, so a reader can trust only a watermark that is the last"
+                                + " message of its partition",
+                        topic);
+            }
             return lastWatermark == 0 ? OptionalLong.empty() : OptionalLong.of(lastWatermark);
         });
     }
@@ -137,7 +157,7 @@ public final class ChangeTopic implements AutoCloseable {
         List<long[][]> pages = new ArrayList<>();
         if (waiting.drainTo(pages) > 0) {
             withdraw(lastWatermark);
-            writer.write(pages.stream().flatMap(Arrays::stream).map(this::messageOf));
+            writer.write(pages.stream().flatMap(Arrays::stream).map(this::messageOf), () -> true);
         }
     }
 
@@ -155,7 +175,7 @@ public final class ChangeTopic implements AutoCloseable {
             try (NumberSet leavers = new NumberSet();
                     KafkaConsumer<byte[], byte[]> consumer = consumer()) {
                 for (TopicPartition partition : partitions()) {
-                    read(consumer, partition, Long.MAX_VALUE, message -> {
+                    readEnd(consumer, partition, Long.MAX_VALUE, message -> {
                         if (message.value() != null && !Arrays.equals(message.key(), WATERMARK_KEY)) {
                             leavers.add(numberOf(message));
                         }
@@ -177,36 +197,62 @@ public final class ChangeTopic implements AutoCloseable {
      * @return false if the topic has lost messages or got somebody else's, and so needs a snapshot
      */
     public boolean endRound(long watermark) {
-        List<Extent> actual = inKafka(() -> {
-            brokers.requireOnlyCompaction();
-            return settledExtents();
-        });
-        if (isDisturbed || writer.hasMetOthers() || !isAsWritten(actual)) {
+        long lagMillis = inKafka(brokers::compactionLag);
+        List<Extent> actual = inKafka(this::settledExtents);
+        if (isDisturbed || !hasSameStarts(actual)) {
             isDisturbed = true;
             return false;
         }
-        sendToAll(new Mark(watermark));
+        IntStream.range(0, found.size())
+                .forEach(partition ->
+                        writer.sawEnd(partition, actual.get(partition).end()));
+        long validUntil = now() + Math.min(lagMillis, LONGEST_LAG.toMillis());
+        Mark mark = new Mark(watermark, new FeedPosition(watermark, cluster.name()), validUntil);
+        // A stray message can still come between the first look and the watermark.
+        isDisturbed = !(holdsOnlyOurs() && sendToAll(mark, this::holdsOnlyOurs));
         lastWatermark = watermark;
         isWithdrawn = false;
-        isDisturbed = writer.hasMetOthers();
         return !isDisturbed;
     }
 
     private List<Extent> settledExtents() throws ExecutionException, InterruptedException {
-        Optional<String> id = writer.transactionalId();
-        if (id.isPresent()) {
-            brokers.awaitMarkers(id.get());
-        }
+        brokers.awaitMarkers(writer.transactionalId());
         return brokers.extents();
     }
 
-    private boolean isAsWritten(List<Extent> actual) {
-        return actual.size() == found.size()
-                && IntStream.range(0, found.size())
-                        .allMatch(partition -> actual.get(partition).start()
-                                        == found.get(partition).start()
-                                && writer.explainsEnd(
-                                        partition, actual.get(partition).end()));
+    private boolean hasSameStarts(List<Extent> actual) {
+        return actual.stream()
+                .map(Extent::start)
+                .toList()
+                .equals(found.stream().map(Extent::start).toList());
+    }
+
+    /** Whether all that the topic has got since the last look is this writer's, and none of that is lost. */
+    private boolean holdsOnlyOurs() {
+        List<SoleWriter.Gap> gaps = writer.takeGaps();
+        return !writer.hasLostMessages()
+                && (gaps.isEmpty()
+                        || inKafka(() -> {
+                            try (KafkaConsumer<byte[], byte[]> consumer = consumer()) {
+                                return gaps.stream().allMatch(gap -> isEmpty(consumer, gap));
+                            }
+                        }));
+    }
+
+    /** A consumer is given no markers of transactions. */
+    private boolean isEmpty(KafkaConsumer<byte[], byte[]> consumer, SoleWriter.Gap gap) {
+        List<Long> offsets = new ArrayList<>();
+        read(
+                consumer,
+                new TopicPartition(topic, gap.partition()),
+                gap.from(),
+                gap.to(),
+                one -> offsets.add(one.offset()));
+        return offsets.stream().allMatch(offset -> offset >= gap.to());
+    }
+
+    private long now() {
+        return latestMillis.accumulateAndGet(System.currentTimeMillis(), Math::max);
     }
 
     @Override
@@ -217,20 +263,25 @@ public final class ChangeTopic implements AutoCloseable {
 
     private synchronized void withdraw(long after) {
         if (!isWithdrawn || after != lastWatermark) {
-            sendToAll(new Withdrawal(after));
+            sendToAll(new Withdrawal(after), () -> true);
             lastWatermark = after;
             isWithdrawn = true;
         }
     }
 
-    private void sendToAll(Object mark) {
-        writer.write(IntStream.range(0, found.size()).mapToObj(partition -> {
-            var message = new ProducerRecord<>(topic, partition, WATERMARK_KEY, Json.write(mark));
-            message.headers().add(CLUSTER, cluster.name().getBytes(UTF_8));
-            message.headers()
-                    .add(PLACE, place(partition, writer.nextOffset(partition)).getBytes(UTF_8));
-            return message;
-        }));
+    private boolean sendToAll(Object mark, BooleanSupplier mayCommit) {
+        return writer.write(
+                IntStream.range(0, found.size()).mapToObj(partition -> {
+                    var message = new ProducerRecord<>(topic, partition, now(), WATERMARK_KEY, Json.write(mark));
+                    message.headers().add(CLUSTER, cluster.name().getBytes(UTF_8));
+                    message.headers()
+                            .add(
+                                    PLACE,
+                                    place(partition, writer.nextOffset(partition))
+                                            .getBytes(UTF_8));
+                    return message;
+                }),
+                mayCommit);
     }
 
     private String place(int partition, long offset) {
@@ -240,7 +291,7 @@ public final class ChangeTopic implements AutoCloseable {
     private ProducerRecord<byte[], byte[]> messageOf(long[] row) {
         byte[] key = Long.toString(row[0]).getBytes(UTF_8);
         return new ProducerRecord<>(
-                topic, partitionOf(key), key, row[2] == 0 ? null : Json.write(new Row(row[0], row[1], row[2])));
+                topic, partitionOf(key), now(), key, row[2] == 0 ? null : Json.write(new Row(row[0], row[1], row[2])));
     }
 
     /** As Kafka's producer chooses, but no key moves if the topic is given more partitions during a round. */
@@ -255,7 +306,7 @@ public final class ChangeTopic implements AutoCloseable {
         boolean hasMore = true;
         // A transaction's marker has an offset too.
         for (long messages = 2; hasMore && last.get() == null; messages *= 64) {
-            hasMore = read(consumer, partition, messages, message -> {
+            hasMore = readEnd(consumer, partition, messages, message -> {
                 if (Arrays.equals(message.key(), WATERMARK_KEY)) {
                     last.set(message);
                 } else {
@@ -265,26 +316,38 @@ public final class ChangeTopic implements AutoCloseable {
             });
         }
         ConsumerRecord<byte[], byte[]> mark = last.get();
-        return mark == null ? 0 : ownWatermark(mark, mark.offset() > lastRow.get());
+        return mark == null ? 0 : ownWatermark(consumer, mark, mark.offset() > lastRow.get());
     }
 
     /** Any other cluster is refused. Even a restored one may be only a drill, which must not overwrite a live topic. */
-    private long ownWatermark(ConsumerRecord<byte[], byte[]> mark, boolean isLast) {
+    private long ownWatermark(
+            KafkaConsumer<byte[], byte[]> consumer, ConsumerRecord<byte[], byte[]> mark, boolean isLast) {
         if (!cluster.name().equals(AlertTopic.header(mark, CLUSTER).orElse(""))) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "the topic " + topic + " has another cluster's counts; give this cluster a topic of its own");
         }
+        latestMillis.accumulateAndGet(mark.timestamp(), Math::max);
         String place = AlertTopic.header(mark, PLACE).orElse("");
         if (!place.isEmpty() && !place.startsWith(found.size() + ":")) {
             throw repartitioned();
-        } else if (!place.equals(place(mark.partition(), mark.offset()))) {
+        } else if (!isInPlace(consumer, mark, place)) {
             return 0;
         }
         // No writer puts rows straight after its own watermark.
         JsonNode value = Json.read(mark.value(), JsonNode.class);
         return value.path(isLast && value.has("watermark") ? "watermark" : "changing_after")
                 .asLong();
+    }
+
+    /** Whether no message has come between the place for which it was written and its own. */
+    private boolean isInPlace(
+            KafkaConsumer<byte[], byte[]> consumer, ConsumerRecord<byte[], byte[]> mark, String place) {
+        long meant = place.matches(".*:\\d{1,18}") ? Long.parseLong(place.substring(place.lastIndexOf(':') + 1)) : -1;
+        return place.equals(place(mark.partition(), meant))
+                && (meant == mark.offset()
+                        || (meant < mark.offset()
+                                && isEmpty(consumer, new SoleWriter.Gap(mark.partition(), meant, mark.offset()))));
     }
 
     /** Kafka orders nothing between partitions, so a tombstone in a number's old one could overtake its new row. */
@@ -311,7 +374,7 @@ public final class ChangeTopic implements AutoCloseable {
     }
 
     /** Reads so many of a partition's last offsets, and returns whether it has earlier ones. */
-    private boolean read(
+    private boolean readEnd(
             KafkaConsumer<byte[], byte[]> consumer,
             TopicPartition partition,
             long offsets,
@@ -321,7 +384,19 @@ public final class ChangeTopic implements AutoCloseable {
         long end = consumer.position(partition);
         consumer.seekToBeginning(List.of(partition));
         long first = consumer.position(partition);
-        consumer.seek(partition, Math.max(first, end - offsets));
+        read(consumer, partition, Math.max(first, end - offsets), end, reader);
+        return end - offsets > first;
+    }
+
+    /** It may read beyond the given end. */
+    private void read(
+            KafkaConsumer<byte[], byte[]> consumer,
+            TopicPartition partition,
+            long from,
+            long end,
+            Consumer<ConsumerRecord<byte[], byte[]>> reader) {
+        consumer.assign(List.of(partition));
+        consumer.seek(partition, from);
         for (long emptyPolls = 0; consumer.position(partition) < end; ) {
             ConsumerRecords<byte[], byte[]> messages = consumer.poll(POLL);
             messages.forEach(reader);
@@ -330,7 +405,6 @@ public final class ChangeTopic implements AutoCloseable {
                 throw new TercetException(ErrorCode.NO_REPLY, "Kafka does not send the rest of " + partition);
             }
         }
-        return end - offsets > first;
     }
 
     private List<TopicPartition> partitions() {

@@ -5,11 +5,15 @@ import dev.tercet.model.TercetException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -19,78 +23,103 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Writes to a topic that must have no other writer. Its transactions make the brokers refuse whatever a predecessor
- * still has on its way. Any other stray or lost message shows in the offsets that its own messages get.
+ * still has on its way. Any other stray or lost message shows in the offsets that its own messages get. Kafka takes one
+ * offset for each transaction, and other brokers more, so a wider gap is only a doubt, which a look at it must settle.
  *
  * <p>One thread at a time may use it.
  */
 final class SoleWriter implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(SoleWriter.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LONGEST_WRITE = Duration.ofMinutes(5);
 
-    private final Producer<byte[], byte[]> producer;
-    private final @Nullable Object transactionalId;
-    private final AtomicReference<@Nullable Exception> lost = new AtomicReference<>();
-    private AtomicLongArray nextOffsets = new AtomicLongArray(0);
-    private volatile boolean hasMetOthers;
+    /** Offsets that this writer's messages have not got, and that its transactions may or may not have taken. */
+    record Gap(int partition, long from, long to) {}
 
-    /** @param id shared with its predecessors, unless the settings have one; null if the brokers have no transactions */
-    SoleWriter(Map<String, Object> kafka, @Nullable String id) {
+    private final Producer<byte[], byte[]> producer;
+    private final String transactionalId;
+    private final AtomicReference<@Nullable Exception> lost = new AtomicReference<>();
+    private final Queue<Gap> gaps = new ConcurrentLinkedQueue<>();
+
+    /** In each partition, the offset after its last message, or where it began. */
+    private AtomicLongArray ends = new AtomicLongArray(0);
+
+    /** The same, but after the marker of a transaction that has ended there. */
+    private AtomicLongArray nextOffsets = new AtomicLongArray(0);
+
+    private volatile boolean hasLostMessages;
+
+    /** @param id shared with its predecessors, unless the settings have one */
+    SoleWriter(Map<String, Object> kafka, String id) {
         Map<String, Object> settings = new HashMap<>(kafka);
         settings.put(ProducerConfig.ACKS_CONFIG, "all");
         settings.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "true");
         settings.putIfAbsent(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) LONGEST_WRITE.toMillis());
-        transactionalId = settings.computeIfAbsent(ProducerConfig.TRANSACTIONAL_ID_CONFIG, _ -> id);
+        transactionalId = settings.computeIfAbsent(ProducerConfig.TRANSACTIONAL_ID_CONFIG, _ -> id)
+                .toString();
         producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-        if (transactionalId == null) {
-            LOG.warn("These brokers are too few for their transaction.state.log settings, so they cannot keep out the"
-                    + " late messages of a command that has crashed");
-        }
         try {
-            transact(producer::initTransactions);
+            producer.initTransactions();
         } catch (KafkaException e) {
             producer.close(Duration.ZERO);
-            throw failure(e);
+            throw e instanceof TimeoutException || e.getCause() instanceof UnsupportedVersionException
+                    ? TopicAdmin.noTransactions()
+                    : failure(e);
         }
     }
 
-    /** @param ends of each partition */
-    void goOnFrom(long[] ends) {
-        nextOffsets = new AtomicLongArray(ends);
-        hasMetOthers = false;
+    /** @param found the end of each partition */
+    void goOnFrom(long[] found) {
+        ends = new AtomicLongArray(found);
+        nextOffsets = new AtomicLongArray(found);
+        gaps.clear();
+        hasLostMessages = false;
     }
 
-    Optional<String> transactionalId() {
-        return Optional.ofNullable(transactionalId).map(Object::toString);
+    String transactionalId() {
+        return transactionalId;
     }
 
     long nextOffset(int partition) {
         return nextOffsets.get(partition);
     }
 
-    /** The brokers write a transaction's marker a moment after they have confirmed it. */
-    boolean explainsEnd(int partition, long end) {
-        return end == nextOffset(partition) || (transactionalId != null && end == nextOffset(partition) - 1);
+    /** The brokers write a transaction's marker a moment after they have confirmed it, so that may be missing. */
+    void sawEnd(int partition, long end) {
+        if (end < ends.get(partition)) {
+            hasLostMessages = true;
+        } else if (end > nextOffset(partition)) {
+            gaps.add(new Gap(partition, ends.get(partition), end));
+            nextOffsets.set(partition, end);
+        }
     }
 
-    /** Whether one of its messages has got another offset than the next. */
-    boolean hasMetOthers() {
-        return hasMetOthers;
+    /** Whether it has been given an offset a second time. */
+    boolean hasLostMessages() {
+        return hasLostMessages;
     }
 
-    /** Returns once the brokers have them all. No transaction is left open, since it would time out in a long wait. */
-    void write(Stream<ProducerRecord<byte[], byte[]>> messages) {
+    /** Those since the last call. */
+    List<Gap> takeGaps() {
+        return Stream.generate(gaps::poll).takeWhile(Objects::nonNull).toList();
+    }
+
+    /**
+     * Returns once the brokers have them all. No transaction is left open, since it would time out in a long wait.
+     *
+     * @param mayCommit is asked once they have their offsets. If it says no, the transaction is aborted
+     */
+    boolean write(Stream<ProducerRecord<byte[], byte[]>> messages, BooleanSupplier mayCommit) {
         Set<Integer> partitions = new HashSet<>();
         try {
-            transact(producer::beginTransaction);
+            producer.beginTransaction();
             messages.forEach(message -> {
                 requireNothingLost();
                 partitions.add(message.partition());
@@ -98,10 +127,14 @@ final class SoleWriter implements AutoCloseable {
             });
             producer.flush();
             requireNothingLost();
-            transact(() -> {
+            boolean isCommitted = mayCommit.getAsBoolean();
+            if (isCommitted) {
                 producer.commitTransaction();
-                partitions.forEach(nextOffsets::incrementAndGet);
-            });
+            } else {
+                producer.abortTransaction();
+            }
+            partitions.forEach(nextOffsets::incrementAndGet);
+            return isCommitted;
         } catch (KafkaException e) {
             throw failure(e);
         }
@@ -112,19 +145,20 @@ final class SoleWriter implements AutoCloseable {
         producer.close(CLOSE_TIMEOUT);
     }
 
-    private void transact(Runnable step) {
-        if (transactionalId != null) {
-            step.run();
-        }
-    }
-
     /** The producer calls this in the order of each partition's messages. */
     private void acknowledged(RecordMetadata message, @Nullable Exception failure) {
         if (failure != null) {
             lost.compareAndSet(null, failure);
-        } else if (nextOffsets.getAndIncrement(message.partition()) != message.offset() && message.hasOffset()) {
-            hasMetOthers = true;
+            return;
         }
+        int partition = message.partition();
+        long offset = message.hasOffset() ? message.offset() : nextOffset(partition);
+        sawEnd(partition, offset);
+        if (offset < nextOffset(partition)) {
+            hasLostMessages = true;
+        }
+        ends.set(partition, offset + 1);
+        nextOffsets.set(partition, offset + 1);
     }
 
     private void requireNothingLost() {

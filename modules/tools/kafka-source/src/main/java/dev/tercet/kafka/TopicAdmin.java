@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -49,8 +50,19 @@ record TopicAdmin(Admin admin, String name) {
         }
     }
 
-    /** With Kafka's defaults, fewer than three brokers cannot make the log that transactions need. */
-    boolean hasTransactions() throws ExecutionException, InterruptedException {
+    static TercetException noTransactions() {
+        return new TercetException(
+                ErrorCode.BAD_REQUEST,
+                "these brokers start no transaction, so they could not keep out the late rows of a command that has"
+                        + " crashed. If they are fewer than three, lower their transaction.state.log.replication.factor"
+                        + " and transaction.state.log.min.isr");
+    }
+
+    /**
+     * With Kafka's defaults, fewer than three brokers cannot make the log that transactions need. This only spares the
+     * minute that an attempt would take to fail.
+     */
+    boolean mayHaveTransactions() throws ExecutionException, InterruptedException {
         Collection<Node> brokers = admin.describeCluster().nodes().get();
         if (brokers.size() >= DEFAULT_TRANSACTION_COPIES
                 || admin.listTopics(new ListTopicsOptions().listInternal(true))
@@ -67,7 +79,7 @@ record TopicAdmin(Admin admin, String name) {
                     .allMatch(copies -> copies == null || Integer.parseInt(copies.value()) <= brokers.size());
         } catch (ExecutionException e) {
             if (e.getCause() instanceof AuthorizationException) {
-                return false;
+                return true;
             }
             throw e;
         }
@@ -139,8 +151,11 @@ record TopicAdmin(Admin admin, String name) {
         return partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> which));
     }
 
-    /** Fails with CONFLICT if the topic's messages can expire, or it is never compacted. */
-    void requireOnlyCompaction() throws ExecutionException, InterruptedException {
+    /**
+     * For how many milliseconds the cleaner leaves a message alone. Fails with CONFLICT if the topic's messages can expire,
+     * or it is never compacted.
+     */
+    long compactionLag() throws ExecutionException, InterruptedException {
         Config config = configOf(new ConfigResource(ConfigResource.Type.TOPIC, name));
         String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
         boolean expires = policy.contains(TopicConfig.CLEANUP_POLICY_DELETE)
@@ -152,5 +167,7 @@ record TopicAdmin(Admin admin, String name) {
                     "the topic " + name + " has cleanup.policy=" + policy + ", so it would lose rows or keep erased"
                             + " numbers; give it cleanup.policy=compact with kafka-configs.sh");
         }
+        ConfigEntry lag = config.get(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG);
+        return lag == null || lag.value() == null ? 0 : Long.parseLong(lag.value());
     }
 }

@@ -16,15 +16,15 @@ final class Broker implements AutoCloseable {
     private final Program server;
     private final String address;
 
-    Broker(Path folder) throws IOException, InterruptedException {
+    /** @param more settings, which override the usual ones */
+    Broker(Path folder, String... more) throws IOException, InterruptedException {
         String controller;
         try (ServerSocket first = anyPort();
                 ServerSocket second = anyPort()) {
             address = HOST + ":" + first.getLocalPort();
             controller = HOST + ":" + second.getLocalPort();
         }
-        Path config = Files.writeString(
-                folder.resolve("broker.properties"), """
+        Path config = Files.writeString(folder.resolve("broker.properties"), """
                 process.roles=broker,controller
                 node.id=1
                 listeners=PLAINTEXT://%s,CONTROLLER://%s
@@ -38,7 +38,9 @@ final class Broker implements AutoCloseable {
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1
                 group.initial.rebalance.delay.ms=0
-                """.formatted(address, controller, folder.resolve("broker")));
+                %s
+                """.formatted(
+                        address, controller, folder.resolve("broker"), String.join("\n", more)));
         Program.java(
                         folder,
                         "kafka.tools.StorageTool",

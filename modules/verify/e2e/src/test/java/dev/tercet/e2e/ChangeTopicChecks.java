@@ -12,8 +12,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -29,14 +27,14 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** What a real broker and its operators do to a topic of changed counts. These need no cluster. */
-record ChangeTopicChecks(Broker broker, Admin admin) {
+record ChangeTopicChecks(Broker broker, Admin admin, String isolation) {
     static final Map<String, String> COMPACT = Map.of("cleanup.policy", "compact");
     static final Map<String, String> SMALL_SEGMENTS =
             Map.of("cleanup.policy", "compact", "segment.bytes", "1048576", "min.cleanable.dirty.ratio", "0");
 
     static void runAll(Broker broker) throws Exception {
         try (Admin admin = Admin.create(broker.settings())) {
-            ChangeTopicChecks checks = new ChangeTopicChecks(broker, admin);
+            ChangeTopicChecks checks = new ChangeTopicChecks(broker, admin, "read_uncommitted");
             checks.aWriterWhoseSuccessorHasBegunIsKeptOut();
             checks.aTopicOfAlertsThatIsCreatedAgainIsNoticed();
             checks.aStrayRowIsNeverVouchedFor();
@@ -141,7 +139,7 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
         return topic;
     }
 
-    private ChangeTopic open(String name) {
+    ChangeTopic open(String name) {
         return new ChangeTopic(Map.of("bootstrap.servers", broker.address()), name, new Identity("production", 0));
     }
 
@@ -154,19 +152,15 @@ record ChangeTopicChecks(Broker broker, Admin admin) {
     }
 
     List<String> read(String name) {
-        return List.copyOf(readByOffset(name).values());
+        return messagesOf(name).stream()
+                .map(message -> (message.key() + " " + message.value()).replaceFirst(",\"position\":.*", "}"))
+                .toList();
     }
 
-    NavigableMap<Long, String> readByOffset(String name) {
-        NavigableMap<Long, String> byOffset = new TreeMap<>();
-        messagesOf(name).forEach(message -> byOffset.put(message.offset(), message.key() + " " + message.value()));
-        return byOffset;
-    }
-
-    private List<ConsumerRecord<String, String>> messagesOf(String name) {
+    List<ConsumerRecord<String, String>> messagesOf(String name) {
+        Map<String, Object> settings = Map.of("bootstrap.servers", broker.address(), "isolation.level", isolation);
         List<ConsumerRecord<String, String>> messages = new ArrayList<>();
-        try (var consumer =
-                new KafkaConsumer<>(broker.settings(), new StringDeserializer(), new StringDeserializer())) {
+        try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             TopicPartition only = new TopicPartition(name, 0);
             consumer.assign(List.of(only));
             consumer.seek(only, 0);

@@ -1,16 +1,16 @@
 package dev.tercet.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Operations.Identity;
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.kafka.ChangeTopic;
-import java.nio.file.Files;
+import dev.tercet.model.Json;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -24,10 +24,11 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a reader of a topic of changed counts can get from a real broker, whatever the writer does. */
+/** What a topic of changed counts promises, on a real broker that cleans it, and that others write to. */
 class ChangeTopicLimitsTest {
-    private static final String PAGE = "topic-of-changes-differed-from-the-export";
     private static final int SUBSCRIBERS = 30_000;
 
     @TempDir
@@ -37,8 +38,8 @@ class ChangeTopicLimitsTest {
 
     @BeforeAll
     static void start() throws Exception {
-        Broker broker = new Broker(folder);
-        checks = new ChangeTopicChecks(broker, Admin.create(broker.settings()));
+        Broker broker = new Broker(folder, "log.cleaner.backoff.ms=500");
+        checks = new ChangeTopicChecks(broker, Admin.create(broker.settings()), "read_committed");
     }
 
     @AfterAll
@@ -47,61 +48,76 @@ class ChangeTopicLimitsTest {
         checks.broker().close();
     }
 
-    /** The reader gets the first segment as the cleaner has left it, and the next as it was before. */
-    @Test
-    @KnownBug(page = PAGE, failsWith = "the rows before the watermark")
-    void aReaderThatOvertakesTheCleanerGetsNoWatermarkWithoutItsRows() throws Exception {
-        NavigableMap<Long, String> before;
-        long secondSegment;
-        try (ChangeTopic topic = checks.withSnapshot("race", ChangeTopicChecks.SMALL_SEGMENTS, SUBSCRIBERS)) {
-            before = checks.readByOffset("race");
-            secondSegment = secondSegment();
+    /**
+     * A reader can get the first segment as the cleaner has left it, and the next as it was before. So a watermark holds
+     * only while no row before it has gone.
+     */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 12_000})
+    void noRowIsCleanedAwayBeforeItsWatermarkHasExpired(long lagMillis) throws Exception {
+        String name = "race-" + lagMillis;
+        Map<String, String> settings = new HashMap<>(ChangeTopicChecks.SMALL_SEGMENTS);
+        settings.put("min.compaction.lag.ms", Long.toString(lagMillis));
+        JsonNode mark;
+        long began = System.currentTimeMillis();
+        try (ChangeTopic topic = checks.withSnapshot(name, settings, SUBSCRIBERS)) {
+            ChangeTopicChecks.await(() -> checks.read(name).contains(ChangeTopicChecks.mark(100)));
+            mark = Json.MAPPER.readTree(checks.messagesOf(name).getLast().value());
             topic.send(ChangeTopicChecks.rows(SUBSCRIBERS));
             assertThat(topic.endRound(200)).isTrue();
         }
-        ChangeTopicChecks.await(() -> !checks.readByOffset("race").containsKey(100L));
+        ChangeTopicChecks.await(() -> checks.messagesOf(name).stream().noneMatch(row -> row.offset() == 100));
 
-        List<String> read = Stream.concat(
-                        checks.readByOffset("race").headMap(secondSegment).values().stream(),
-                        before.tailMap(secondSegment).values().stream())
-                .toList();
-        assertThat(read).endsWith(ChangeTopicChecks.mark(100));
-        assertThat(read.stream()
-                        .filter(message -> message.contains("subscriber"))
-                        .count())
-                .as("the rows before the watermark")
-                .isEqualTo(SUBSCRIBERS);
+        assertThat(mark.path("position").asText()).isEqualTo("100@production");
+        assertThat(mark.path("valid_until").asLong()).isBetween(began + lagMillis, System.currentTimeMillis());
+    }
+
+    /** Redpanda takes two offsets for each transaction. Here an operator's marker stands in for the second. */
+    @Test
+    void moreMarkersThanKafkaWritesAreNoStrayMessages() throws Exception {
+        checks.withSnapshot("marked", ChangeTopicChecks.COMPACT, 3).close();
+        try (ChangeTopic topic = open("marked", LateMarker.class)) {
+            assertThat(topic.watermark()).hasValue(100);
+            topic.send(ChangeTopicChecks.rows(2));
+            assertThat(topic.endRound(200)).isTrue();
+        }
+        try (ChangeTopic successor = checks.open("marked")) {
+            assertThat(successor.watermark()).hasValue(200);
+        }
     }
 
     @Test
-    @KnownBug(page = PAGE, failsWith = "the messages before the watermark")
+    void brokersWithoutTransactionsAreRefused(@TempDir Path other) throws Exception {
+        try (Broker lone = new Broker(other, "transaction.state.log.replication.factor=3")) {
+            var settings = Map.of("bootstrap.servers", lone.address());
+            assertThatThrownBy(() -> new ChangeTopic(settings, "counts", new Identity("production", 0)))
+                    .hasMessageContaining("transaction.state.log.replication.factor");
+        }
+    }
+
+    @Test
     void aLateRowThatNoTransactionKeepsOutIsNotVouchedFor() throws Exception {
         checks.withSnapshot("late", ChangeTopicChecks.COMPACT, 3).close();
-        var settings =
-                Map.of("bootstrap.servers", checks.broker().address(), "interceptor.classes", LateRow.class.getName());
-        try (ChangeTopic topic = new ChangeTopic(settings, "late", new Identity("production", 0))) {
+        try (ChangeTopic topic = open("late", LateRow.class)) {
             assertThat(topic.watermark()).hasValue(100);
             assertThat(topic.endRound(200)).isFalse();
         }
         assertThat(checks.read("late"))
                 .as("the messages before the watermark")
-                .doesNotContainSequence("9 " + LateRow.ROW, ChangeTopicChecks.mark(200));
-    }
-
-    private static long secondSegment() throws Exception {
-        try (Stream<Path> files = Files.list(folder.resolve("broker/race-0"))) {
-            return files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.endsWith(".log"))
-                    .mapToLong(name -> Long.parseLong(name.replace(".log", "")))
-                    .filter(offset -> offset > 0)
-                    .min()
-                    .orElseThrow();
+                .contains("9 " + LateRow.ROW)
+                .doesNotContain(ChangeTopicChecks.mark(200));
+        try (ChangeTopic successor = checks.open("late")) {
+            assertThat(successor.watermark()).isEmpty();
         }
     }
 
-    /** Sends a row outside any transaction, just after the writer's last look at the topic. Its consumers load it too. */
-    public static final class LateRow
-            implements ProducerInterceptor<byte[], byte[]>, ConsumerInterceptor<byte[], byte[]> {
+    private static ChangeTopic open(String name, Class<? extends Meddler> meddler) {
+        var settings = Map.of("bootstrap.servers", checks.broker().address(), "interceptor.classes", meddler.getName());
+        return new ChangeTopic(settings, name, new Identity("production", 0));
+    }
+
+    /** Sends a row outside any transaction. */
+    public static final class LateRow extends Meddler {
         static final String ROW = "{\"subscriber\":9,\"triangles\":1,\"contacts\":2}";
 
         @Override
@@ -112,7 +128,25 @@ class ChangeTopicLimitsTest {
             }
             return watermark;
         }
+    }
 
+    public static final class LateMarker extends Meddler {
+        @Override
+        public ProducerRecord<byte[], byte[]> onSend(ProducerRecord<byte[], byte[]> message) {
+            var nobodys = new AbortTransactionSpec(new TopicPartition(message.topic(), 0), 1L << 40, (short) 0, 0);
+            checks.admin()
+                    .abortTransaction(nobodys)
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+            return message;
+        }
+    }
+
+    /** Acts just before each of the writer's messages, and so after its last look at the topic. Its consumers load it too. */
+    public abstract static class Meddler
+            implements ProducerInterceptor<byte[], byte[]>, ConsumerInterceptor<byte[], byte[]> {
         @Override
         public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> messages) {
             return messages;
