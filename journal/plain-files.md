@@ -9,8 +9,8 @@ Without `--region`, any 7 to 15 digits were a subscriber. `22014792702046`, a ro
 
 | Option | Verdict |
 |---|---|
-| Every number must be valid for libphonenumber | It costs about 50 µs a row, and rejects ranges that are newer than the library |
-| Reject a number if its tail is a valid number | Too many true numbers have such a tail |
+| Every number must be valid for libphonenumber | `--region` does that, and [is many times slower](files-as-they-come.md#call-records). It also rejects ranges that are newer than the library |
+| Reject a number if its tail is a valid number | Not tried. A true number may have such a tail by chance |
 | Allow one digit too many, since plans grow | It lets in Mexico's `1` and a dialled extension |
 | **A number needs one of its country's lengths** | A look-up in a table. It also catches most cut numbers, and national ones without their code |
 
@@ -41,6 +41,16 @@ Demanding a header or `--columns` for every file with a third column would have 
 
 **Advice.** A refusal used to suggest `--no-header --columns 1,2`, which switches every check off. `--no-header` may now stand alone. It says only that the first row is an edge, so it is safe to suggest. A test follows each refusal's advice on twelve bad files, and must end in a refusal or in the right count.
 
+We then wrote three graphs in 39 layouts, with integers, names, tuples and names with spaces: 312 files, some of them edge lists and most not. Each was counted, following any advice.
+
+| | Right | Refused | Wrong |
+|---|--:|--:|--:|
+| `3cb1708c` | 49 | 202 | 61 |
+| The three questions | 72 | 207 | 33 |
+| Also, two columns of names must share one, and the second may not hold lists if the first has none | 72 | 237 | 3 |
+
+We had thought that two columns need no check, but `[1, 2]`, a line of JSON, and a name beside a list of names all split into two. What is left is a column of lists under the header `target` among names that have spaces or commas themselves, and a TGF file whose labels are integers.
+
 **`0,1`** is refused unless that edge comes again, since the count of edges depends on it even where the triangles do not. Files with spaces, and those with tabs below a comment, keep the older and weaker rule, because many of SNAP's begin with that edge.
 
 ## Quotes and folders
@@ -48,3 +58,17 @@ Demanding a header or `--columns` for every file with a third column would have 
 Spark writes a quote as `\"`, and RFC 4180 allows a field that ends in a backslash. An option would have been exact, but Spark's default output should need none. A line is read with escapes only if its quotes make sense in no other way.
 
 A folder is read as Spark and Hive read it. A Delta table is refused, because its folder keeps the files of deleted rows, which could bring erased numbers back.
+
+## Cost
+
+Whole processes on four cores of a busy machine, old and new in turn, four runs each, in seconds of processor time. The last two only read, as `ingest` does, and send nothing.
+
+| | `3cb1708c` | Now |
+|---|--:|--:|
+| `count`, 10M pairs | 8.6 to 11.5 | 7.2 to 8.8 |
+| `count`, 5M rows with a time | 5.2 to 6.4 | 5.4 to 5.9 |
+| `count`, 5M rows of names | 8.6 to 10.6 | 8.9 to 10.7 |
+| Reading 10M pairs of telephone numbers | 5.1 to 6.0 | 5.2 to 6.3 |
+| Reading 5M rows of five columns | 3.5 to 4.4 | 3.9 to 4.6 |
+
+Python's `ingest` now takes about 2 µs for each distinct number, where integers used to cost next to nothing.

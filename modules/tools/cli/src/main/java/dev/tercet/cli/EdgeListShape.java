@@ -29,11 +29,14 @@ final class EdgeListShape {
     private final boolean beginsWithEdge;
     private final boolean mayBeFromPandas;
 
-    /** There are none for bare pairs. */
+    /** There are none for bare pairs of numbers. */
     private final List<ValueSketch> columns = new ArrayList<>();
 
     /** For each two columns, the rows in which they are equal. */
     private final long[][] equalRows = new long[MOST_COLUMNS][MOST_COLUMNS];
+
+    /** The hashes of the current row. */
+    private final int[] values = new int[MOST_COLUMNS];
 
     private final Set<String> firstIds = new HashSet<>();
     private List<String> firstRow = List.of();
@@ -60,7 +63,8 @@ final class EdgeListShape {
         if (rows++ == 0) {
             firstRow = row;
             firstLine = line;
-            IntStream.range(0, row.size() > 2 ? row.size() : 0).forEach(_ -> columns.add(new ValueSketch()));
+            IntStream.range(0, row.size() > 2 || hasWords() ? row.size() : 0)
+                    .forEach(_ -> columns.add(new ValueSketch()));
         } else {
             noteLaterIds(number(row.get(0)), number(row.get(1)));
         }
@@ -124,8 +128,7 @@ final class EdgeListShape {
         if (rows <= SAMPLE_ROWS) {
             firstIds.add(row.getFirst());
         }
-        int[] values = new int[Math.min(row.size(), columns.size())];
-        for (int column = 0; column < values.length; column++) {
+        for (int column = 0; column < Math.min(row.size(), columns.size()); column++) {
             String field = row.get(column).strip();
             values[column] = (field.endsWith(".0") ? field.substring(0, field.length() - 2) : field).hashCode();
             if (!field.isEmpty()) {
@@ -152,10 +155,13 @@ final class EdgeListShape {
                 }
             }
         }
-        if (ofEnds == 0 && firstRow.stream().skip(2).anyMatch(field -> !field.isBlank() && !Heading.isNumber(field))) {
-            throw file.badRequest("has no id in both of its first two columns, and has words after them, as names with"
-                    + " spaces in them would" + NOT_PLAIN);
+        if (ofEnds == 0 && hasWords() && (columns.size() > 2 || rows >= ENOUGH_ROWS)) {
+            throw file.badRequest("has words, and no id that is in both of its first two columns" + NOT_PLAIN);
         }
+    }
+
+    private boolean hasWords() {
+        return firstRow.stream().anyMatch(field -> !field.isBlank() && !Heading.isNumber(field.strip()));
     }
 
     /** Very many published lists begin with {@code 0 1}. Those have spaces or comments, and 0, 1 or 2 again. */

@@ -30,6 +30,9 @@ final class GraphIds implements Ids {
     /** A hash in hexadecimal may happen to look like a number. */
     private static final Pattern HASH = Pattern.compile("[0-9a-fA-F]{8,}");
 
+    private static final Pattern LIST = Pattern.compile("[\\s,;|]");
+    private static final int SAMPLE_ROWS = 1_000;
+
     /** Different names could become the same through it. */
     private static final char UNDECODABLE = '\uFFFD';
 
@@ -43,6 +46,9 @@ final class GraphIds implements Ids {
     private boolean hasIntegers;
     private boolean hasNegative;
     private boolean hasUnsigned;
+    private int namedRows;
+    private int firstLists;
+    private int secondLists;
 
     /** @param asWritten every id is a name, whatever it looks like */
     GraphIds(boolean asWritten) {
@@ -58,7 +64,17 @@ final class GraphIds implements Ids {
                 throw new Rejected("the ids are neither integers nor names" + AS_WRITTEN);
             }
         }
+        if (hasNames && namedRows < SAMPLE_ROWS) {
+            namedRows++;
+            firstLists += LIST.matcher(first).find() ? 1 : 0;
+            secondLists += LIST.matcher(second).find() ? 1 : 0;
+        }
         sink.add(read(first), read(second));
+    }
+
+    /** Whether many names of the second column have several parts, and none of the first has. */
+    boolean mayHaveListsOfNeighbours() {
+        return firstLists == 0 && secondLists > Math.max(1, namedRows / 4);
     }
 
     @Override
@@ -69,8 +85,11 @@ final class GraphIds implements Ids {
         } else if (hasNames) {
             return named(text);
         }
-        text = Spelling.plain(Spelling.withoutAddress(text));
         long id = SubscriberReader.digits(text);
+        if (id < 0) {
+            text = Spelling.plain(withoutAddress(text));
+            id = SubscriberReader.digits(text);
+        }
         if (id < 0 || id >= SubscriberReader.TOO_MANY_DIGITS) {
             if (INTEGER.matcher(text).matches()) {
                 id = wide(new BigInteger(text));
@@ -133,8 +152,14 @@ final class GraphIds implements Ids {
         return id.longValue();
     }
 
+    /** Without a plus sign, the digits may mean somebody else at each host, so the whole address is a name. */
+    private static String withoutAddress(String text) {
+        String number = Spelling.withoutAddress(text);
+        return number.startsWith("+") ? number : text;
+    }
+
     private static boolean isName(String text) {
-        return NAME.matcher(Spelling.withoutAddress(text)).matches() && !isGap(text);
+        return NAME.matcher(withoutAddress(text)).matches() && !isGap(text);
     }
 
     /** Such as {@code (0, 1)}, but no number however it is written. */

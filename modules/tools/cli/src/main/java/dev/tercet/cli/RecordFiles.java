@@ -65,9 +65,9 @@ final class RecordFiles {
     private @Nullable Path rejectsPath;
 
     private final AtomicLong bytesRead = new AtomicLong();
+    private final AtomicLong recordsRead = new AtomicLong();
     private final List<String> misread = new ArrayList<>();
     private @Nullable List<InputFile> files;
-    private long taken;
     private @Nullable SiteCountries countries;
 
     /** Checks the options and the files' names first, so that a mistake in them changes nothing. */
@@ -123,6 +123,9 @@ final class RecordFiles {
         GraphIds anyId = new GraphIds(numbers.isAnyId());
         Ids ids = numbers.saysHowNumbersAreWritten() ? numbers.reader(() -> SiteCountries.NONE) : anyId;
         read(layout(true, time), ids, () -> ids, sink, rejects);
+        refuseIf(
+                columns == null && anyId.mayHaveListsOfNeighbours(),
+                "the second column seems to hold lists of neighbours, which are not read. Write one edge on each row");
         return anyId::written;
     }
 
@@ -134,8 +137,9 @@ final class RecordFiles {
                 "--time-column is not for binary files");
         for (InputFile file : files()) {
             long rejectedBefore = rejects.count();
-            taken = 0;
+            long takenBefore = recordsRead.get();
             open(file, layout).read(inPairs, inTable, counting(sink), rejects);
+            long taken = recordsRead.get() - takenBefore;
             long rejected = rejects.count() - rejectedBefore;
             if (rejected > taken && (taken == 0 || rejected >= MANY_LINES)) {
                 misread.add(file.label() + " had " + Words.number(rejected) + " of " + Words.number(taken + rejected)
@@ -148,7 +152,8 @@ final class RecordFiles {
         return new RecordSink() {
             @Override
             public void add(long first, long second) {
-                taken++;
+                // Only this thread writes it.
+                recordsRead.lazySet(recordsRead.get() + 1);
                 sink.add(first, second);
             }
 
@@ -178,6 +183,11 @@ final class RecordFiles {
     /** How much of the files has been read, before decompression. Any thread may ask. */
     long bytesRead() {
         return bytesRead.get();
+    }
+
+    /** The share of those bytes that stands for so many records. Dated ones are read long before they are sent. */
+    long bytesOf(long records) {
+        return (long) (bytesRead() * Math.min(1, (double) records / Math.max(1, recordsRead.get())));
     }
 
     /** 0 if that is unknown, as it is for a pipe. */

@@ -32,9 +32,7 @@ final class Spelling {
      * and as an integer if it was written as a float.
      */
     static String plain(String text) {
-        if (SubscriberReader.digits(text) >= 0) {
-            return text;
-        } else if (FLOAT.matcher(text).matches()) {
+        if (FLOAT.matcher(text).matches()) {
             return text.substring(0, text.indexOf('.'));
         } else if (EXPONENT.matcher(text).matches() || ROUND_ID.matcher(text).matches()) {
             BigDecimal value = new BigDecimal(text);

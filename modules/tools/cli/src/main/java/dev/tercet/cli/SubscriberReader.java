@@ -45,16 +45,20 @@ final class SubscriberReader implements Ids {
     /** @param field text, its UTF-8 bytes, or a whole number; null if it is missing */
     @Override
     public long read(@Nullable Object field) throws Rejected {
-        String text = Spelling.plain(isTelephone ? Spelling.withoutAddress(text(field)) : text(field));
+        String text = text(field);
+        long number = digits(text);
+        if (number < 0) {
+            text = Spelling.plain(isTelephone ? Spelling.withoutAddress(text) : text);
+            number = digits(text);
+        }
         if (text.isEmpty()) {
             throw new Rejected("a number is missing");
         } else if (region != null) {
             // A placeholder can also be a valid national number.
-            requireNoPlaceholder(digits(text));
+            requireNoPlaceholder(number);
             return checked(digits(region.normalise(text)));
         }
         boolean hasPlus = text.charAt(0) == '+';
-        long number = digits(text);
         if (number < 0 && hasPlus && isTelephone) {
             return checked(digits(PhoneNumbers.INTERNATIONAL.normalise(text)));
         } else if (number < 0) {

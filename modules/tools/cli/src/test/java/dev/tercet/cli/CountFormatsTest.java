@@ -175,6 +175,7 @@ class CountFormatsTest {
         assertRight(rows("%d.0,%d"));
         assertRight(rows("%d.000000000000000000e+00 %d.000000000000000000e+00"));
         assertRight(rows("sip:+479123000%d@a.example;user=phone,tel:+47-912-30-00%d"));
+        assertRight(rows("sip:100@pbx%d.example,sip:100@pbx%d.example"));
         for (String rounded : List.of("1E+05", "4.79e+09", "1.23457e+07", "1.000")) {
             assertRefused("rounded", rows("%d,%d") + "1," + rounded);
         }
@@ -183,7 +184,7 @@ class CountFormatsTest {
     @Test
     void aNameIsOneVertexWhereverItsAccentIsStored() throws IOException {
         assertRight("source,target\n" + rows("\u00e5se%d,a\u030ase%d"));
-        assertRight(rows("a\u030ase%d,\u00e5se%d"), "--any-id", "--no-header");
+        assertRight(rows("\u00e5se%d,\u00e5se%d").replaceFirst("\u00e5", "a\u030a"), "--any-id", "--no-header");
     }
 
     @Test
@@ -213,6 +214,9 @@ class CountFormatsTest {
                 rows("(0, %d) (0, %d) {}"),
                 rows("n%d\tcalls\tn%d\t%d"),
                 rows("n%d,calls,n%d"),
+                rows("[%d, %d]"),
+                "n1\tn2,n3,n4\nn2\tn3,n4\nn3\tn4,n5\nn4\tn5\n",
+                "source,target\nn1,n2 n3 n4\nn2,n3 n4\nn3,n4 n5\nn4,n5\n",
                 rows("%d 1 %d"),
                 rows("e %d %d"),
                 rows("Ann N%d Ann N%d"),

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import me.tongfei.progressbar.ProgressBar;
@@ -99,6 +100,13 @@ class IngestFilesTest {
             bar.stepTo(1_000_000).refresh();
         }
         assertThat(screen).contains("25%", "1/4 MB");
+    }
+
+    @Test
+    void progressGoesByWhatIsAcknowledgedHoweverMuchHasBeenRead() throws IOException {
+        RecordFiles files = read("1,2\n".repeat(1_000), "--any-id");
+        assertThat(files.bytesRead()).isEqualTo(files.totalBytes());
+        assertThat(LongStream.of(0, 250, 1_000).map(files::bytesOf)).containsExactly(0L, 1_000L, 4_000L);
     }
 
     @Test
@@ -232,17 +240,18 @@ class IngestFilesTest {
         return member;
     }
 
-    private void read(String text, String... options) throws IOException {
+    private RecordFiles read(String text, String... options) throws IOException {
         Files.writeString(file, text);
-        readFile(options);
+        return readFile(options);
     }
 
-    private void readFile(String... options) throws IOException {
+    private RecordFiles readFile(String... options) throws IOException {
         RecordFiles files = CommandLine.populateCommand(
                 new RecordFiles(),
                 Stream.concat(Stream.of(file.toString()), Stream.of(options)).toArray(String[]::new));
         try (Rejects opened = files.openRejects(false)) {
             files.read((first, second) -> records.add(first + "," + second), opened, () -> SiteCountries.NONE);
         }
+        return files;
     }
 }

@@ -93,7 +93,7 @@ class SavedFilesTest {
             0 1;-50000 7;7 8 | pandas gives
             ;0,1;1,2;0,2 | line 2: this may be an edge, or the header
             ann knows bo 3;bo knows cy 1;ann knows cy 2 | columns 1 and 3
-            Ann Lee Oslo 3;Bo Li Lima 1 | spaces in them
+            Ann Lee Oslo 3;Bo Li Lima 1 | no id that is in both
             """)
     void theRowsBelowSettleWhatTheFirstMeans(String rows, String outcome, @TempDir Path folder) throws IOException {
         Run run = Run.tercet("count", Files.writeString(folder.resolve("edges"), rows.replace(';', '\n') + "\n"));
