@@ -63,7 +63,7 @@ final class IngestProgress implements AutoCloseable {
             output.draw(JobProgress.ERASE_LINE);
             output.note("Trying again: " + now.lastSetback());
         }
-        moving.stepTo(files.bytesRead());
+        moving.stepTo(files.bytesOf(now.records()));
         moving.setExtraMessage(rejects.count() == 0 ? "" : Words.number(rejects.count()) + " rejected");
         shown = now;
     }
@@ -77,7 +77,9 @@ final class IngestProgress implements AutoCloseable {
                     + Words.number((now.records() - shown.records()) * 1000 / LINE_EVERY_MS) + " a second"
                     + (rejected > 0 ? ", " + Words.number(rejected) + " rejected" : "")
                     + (totalBytes > 0
-                            ? ", " + JobProgress.estimate((double) files.bytesRead() / totalBytes, startNanos)
+                            ? ", "
+                                    + JobProgress.estimate(
+                                            (double) files.bytesOf(now.records()) / totalBytes, startNanos)
                             : "")
                     + (now.retries() > shown.retries() ? "; trying again: " + now.lastSetback() : ""));
         }
