@@ -1,0 +1,38 @@
+# What goes into format 11
+
+## The problem
+
+Several redesigns want new bytes at the same time: the fixes of the last wrong answers, a leaner tally, surges over days, a shadow that does not compute, a sweep of one lap, racing twins, and rows of fixed width.
+They are built side by side, and a user must get all of them in one upgrade from format 10, a node at a time. If each chose its own way to switch, an upgrade would have seven moments at which replicas could disagree, and no test would cover their combinations.
+
+So the rules were settled before the designs. **Everything on this page is reasoned**, except where a linked page has measurements.
+
+## Four rules
+
+1. **There is one new number.** Every change is gated on format 11, by [the usual two gates](../docs/dev/formats.md). Until it is released its bytes may change freely, and nothing migrates from one build of it to another.
+2. **Finalizing rewrites nothing.** Old files are read where they lie, and take the new form at their next ordinary rewrite. At the real size there are terabytes of them, and rewriting all at once would stall T.
+3. **What can be made again gets no stored form.** It is a call or a feed, and a node that lacks it falls back on what format 10 sends. So it needs no migration, backup or repair.
+4. **A new record says from when it is complete,** and answers say so too. Nothing is guessed for the time before the upgrade.
+
+| Other choice | Why not |
+|---|---|
+| A format for each change | Users would finalize several times, and every pair of neighbouring formats would need its upgrade test |
+| A switch for each feature, in the cluster's record | Seven switches make 128 clusters to test, and no operator can tell which to want |
+| Ending the live support of format 9, which would delete some fifteen gates | A cluster that runs the last release and has not finalized is still of format 9, and its logs are replayed by those rules. It would need a stop |
+| Converting all files in the background after finalizing | It competes with counting for the disks, and ordinary rewrites do the same work for free |
+
+## What the designs that are still to come may change
+
+| Design | Stored or compared bytes | How it switches |
+|---|---|---|
+| Racing twins | None. A letter already follows from the lanes alone. Credits are compared by their sums, since the order of loose rows is not fixed | No gate is needed for the letters themselves |
+| Letters bundled by machine; gossip of changes only | None | New calls, once the record has the format |
+| One bit a record for the shadow | None. The shadow writes the same change log as today. The bits follow from that log and the lanes, so they fall under rule 3 | A new feed, once the record has the format. An epoch without bits is copied as today |
+| The lean tally | Its log holds the credits as they came, in files with a new magic number | At the first epoch of the new rules. Older entries are read until the history has passed them. The old snapshot is loaded as it is |
+| Surges over days | One immutable file for each tally shard and UTC day, which lists only the numbers that closed a triangle, with their sums | From the first epoch of the new rules, which is the earliest `since` that an answer can give |
+| The sweep in one lap | An era of retention names its laps, and the hubs that keep theirs | Finalizing begins a new era. Stored ages name their era, so those edges keep their window. If all seven slots are taken, it waits for one |
+| Up to 256 parts | A higher limit in the record | Only a founding or a restore chooses the number |
+| Rows of fixed width | Shard files with a new magic number. Shipped rows change only at the first epoch of the new rules | A shard takes the form at its next rewrite. Checksums that replicas compare stay sums over entries, and never cover a file's bytes |
+
+The days' files are keyed by number, and not by the tally's dense ids. Ids would be smaller, but they are freed and given out again, and a restore with other parts changes them all. Sorted numbers survive moves and restores as they are.
+Their gaps should take about 13 bits at the real size, and a sum about a byte, which is within the budget of four bytes for each subscriber and day. An erasure hides a number from them at once, and the files are rewritten without it within `erasure_s`.
