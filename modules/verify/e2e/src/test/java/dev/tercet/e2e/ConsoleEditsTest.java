@@ -6,13 +6,20 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Moment;
 import dev.tercet.client.TercetClient;
+import dev.tercet.client.TercetClient.Splitting;
 import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Edges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +28,7 @@ import org.openqa.selenium.Keys;
 /** The console changes only the alert that is meant, also while saves are slow or their replies are lost. It runs over TLS. */
 @EnabledIf(value = "dev.tercet.e2e.Browser#isInstalled", disabledReason = "chromium or chromedriver is not on the PATH")
 class ConsoleEditsTest {
-    private static final int RINGS = 28;
+    private static final int RINGS = 30;
     private static final long FIRST = 4_790_000_000L;
 
     @TempDir
@@ -65,6 +72,8 @@ class ConsoleEditsTest {
                     this::aReasonIsNotReplacedUnasked,
                     this::timesSayHowExactTheyAre,
                     this::anAlertWhoseMembersAreAllErasedSaysSo,
+                    this::anOpenAlertAndItsFilesFollowEarlierCalls,
+                    this::anAbsorbedAlertSendsItsVerdictAndNotesToTheWhole,
                     this::whatCannotBeReadIsNotCalledEmptyOrWell,
                     this::aShortenedTokenIsNamedAsTheCause,
                     () -> aRetiredSiteIsNotCalledWell(cluster));
@@ -144,6 +153,43 @@ class ConsoleEditsTest {
         browser.awaitText("#toast", "1 alert may or may not have changed");
         assertThat(browser.text("#toast")).doesNotContain("0 alerts");
         assertThat(stateOf(id)).isEqualTo(Alerts.State.BENIGN);
+    }
+
+    private void anOpenAlertAndItsFilesFollowEarlierCalls() throws IOException {
+        String id = openUnused();
+        List<Long> members = client.alert(id).alert().members();
+        Instant earlier = Instant.now().minus(Duration.ofDays(4)).truncatedTo(ChronoUnit.DAYS);
+        client.save(
+                null, 0, Edges.wrap(members.get(0), members.get(1)), earlier.toEpochMilli(), _ -> {}, Splitting.NEVER);
+        browser.awaitCount("#picture .pair.old", 1);
+        browser.awaitText("#alert .reason", "27 of");
+
+        LocalDate day = LocalDate.ofInstant(earlier, ZoneOffset.UTC);
+        browser.click("#save-pairs");
+        assertThat(browser.awaitDownload("alert-" + id + ".csv"))
+                .filteredOn(row -> row.endsWith("," + day))
+                .hasSize(1);
+        browser.click("#save-report");
+        assertThat(String.join("", browser.awaitDownload("alert-" + id + ".html")))
+                .contains(DateTimeFormatter.ofPattern("d MMM uuuu", Locale.US).format(day), "27 of")
+                .doesNotContain("long before the ring formed");
+    }
+
+    private void anAbsorbedAlertSendsItsVerdictAndNotesToTheWhole() {
+        String whole = mark(unused(), Alerts.State.OPEN, "anna");
+        String part = openUnused();
+        Edges between = new Edges(0);
+        List<Long> others = client.alert(whole).alert().members();
+        client.alert(part).alert().members().forEach(member -> others.forEach(other -> between.add(member, other)));
+        client.save(null, 0, between);
+        browser.awaitText("#alert .earlier", "a part of a larger ring, which is alert " + whole);
+        browser.awaitCount("#fraud, #benign", 0);
+
+        browser.type("#note", "Stolen cards" + Keys.chord(Keys.CONTROL, Keys.ENTER));
+        browser.awaitText("#notes ol", "Stolen cards");
+        browser.click("#whole");
+        browser.awaitText("#alert .title", "Alert " + whole + " ", "Ring of 16");
+        browser.awaitText("#notes ol", "On alert #" + part, "Stolen cards");
     }
 
     private void aShortenedTokenIsNamedAsTheCause() {

@@ -22,12 +22,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Single sign-on in Chromium, against the certified provider in the npm package oidc-provider. */
+/** Single sign-on in Chromium over TLS, against the certified provider in the npm package oidc-provider. */
 class SignInTest {
     private static final Path PROVIDER = Path.of("provider");
 
     @TempDir
     Path folder;
+
+    private Path authority;
 
     @Test
     void groupsGiveRolesAndALeaverLosesAccess() throws Exception {
@@ -37,8 +39,11 @@ class SignInTest {
         Path users = Files.writeString(folder.resolve("users.json"), """
                 {"kari": ["staff", "fraud"], "o'nils": ["fraud", "platform"], "ola": ["staff"]}""");
         try (LocalCluster cluster = LocalCluster.up(
-                        folder.resolve("cluster"), Clique.threeSites(), ClusterOptions.OWNED.withNodesPerSite(1));
+                        folder.resolve("cluster"),
+                        Clique.threeSites(),
+                        ClusterOptions.OWNED.withNodesPerSite(1).withTls());
                 Browser browser = new Browser(folder)) {
+            authority = Path.of(cluster.describe().ca());
             String console =
                     cluster.client().nodes().getFirst().url().resolve("/").toString();
             try (Program provider =
@@ -85,7 +90,7 @@ class SignInTest {
                     String newest = TokenIssuer.load(cluster.directory().resolve("secrets"))
                             .issue("root", Role.OPERATOR)
                             .token();
-                    TercetClient.of(List.of(URI.create(console)), newest, null)
+                    TercetClient.of(List.of(URI.create(console)), newest, authority)
                             .withPatience(Duration.ofMinutes(2))
                             .revokeOlder(false);
                     Thread.sleep(1_000);
@@ -137,8 +142,9 @@ class SignInTest {
                 })""");
     }
 
-    private static TercetClient clientOf(Browser browser, String console) {
-        return TercetClient.of(List.of(URI.create(console)), (String) browser.run("return sessionStorage.token"), null)
+    private TercetClient clientOf(Browser browser, String console) {
+        return TercetClient.of(
+                        List.of(URI.create(console)), (String) browser.run("return sessionStorage.token"), authority)
                 .withPatience(Duration.ofMinutes(2));
     }
 }
