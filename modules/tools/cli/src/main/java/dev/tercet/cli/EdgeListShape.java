@@ -66,7 +66,7 @@ final class EdgeListShape {
             IntStream.range(0, row.size() > 2 || hasWords() ? row.size() : 0)
                     .forEach(_ -> columns.add(new ValueSketch()));
         } else {
-            noteLaterIds(number(row.get(0)), number(row.get(1)));
+            noteLater(row);
         }
         if (row.get(1).startsWith("{") && !row.get(0).startsWith("{")) {
             throw file.badLine(line, "it has attributes after only one id" + NOT_PLAIN);
@@ -81,8 +81,10 @@ final class EdgeListShape {
         }
     }
 
-    void atEnd() {
-        if (!beginsWithEdge && mayBeNumberedColumns()) {
+    /** Very many published lists begin with {@code 0 1}. Those have spaces or comments, and 0, 1 or 2 again. */
+    void atEnd(Rejects notes) {
+        boolean mayHaveHeader = !beginsWithEdge && beginsWithColumnNumbers() && !linksZeroAndOne;
+        if (mayHaveHeader && (mayBeFromPandas || leastLaterId > 2)) {
             throw file.badLine(
                     firstLine,
                     "this may be an edge, or the header that pandas gives to unnamed columns, and the counts depend on it."
@@ -94,6 +96,10 @@ final class EdgeListShape {
                             + " down");
         } else if (!columns.isEmpty()) {
             requireEndsFirst();
+        }
+        if (mayHaveHeader && firstLine == 1) {
+            notes.addDoubt(file.label() + ", line 1 was counted as an edge. If it is the header that pandas gives to"
+                    + " unnamed columns, give --columns 0,1.");
         }
     }
 
@@ -115,13 +121,16 @@ final class EdgeListShape {
                         .allMatch(field -> field.isBlank() || (Heading.isNumber(field) && field.contains(".")));
     }
 
-    private void noteLaterIds(long first, long second) {
+    private void noteLater(List<String> row) {
+        long first = number(row.get(0));
+        long second = number(row.get(1));
         long least = Math.min(first, second);
         long greatest = Math.max(first, second);
         leastLaterId = least < 0 ? leastLaterId : Math.min(leastLaterId, least);
         greatestLaterId = Math.max(greatestLaterId, greatest);
         laterImbalance += first - second;
-        linksZeroAndOne |= least == 0 && greatest == 1;
+        // Further down, the same row may be the header of a file that was joined on.
+        linksZeroAndOne |= least == 0 && greatest == 1 && (rows == 2 || !row.equals(firstRow));
     }
 
     private void sketch(List<String> row) {
@@ -164,12 +173,10 @@ final class EdgeListShape {
         return firstRow.stream().anyMatch(field -> !field.isBlank() && !Heading.isNumber(field.strip()));
     }
 
-    /** Very many published lists begin with {@code 0 1}. Those have spaces or comments, and 0, 1 or 2 again. */
-    private boolean mayBeNumberedColumns() {
+    private boolean beginsWithColumnNumbers() {
         return rows > 1
                 && IntStream.range(0, firstRow.size())
-                        .allMatch(at -> firstRow.get(at).equals(Integer.toString(at)))
-                && (mayBeFromPandas ? !linksZeroAndOne : leastLaterId > 2);
+                        .allMatch(at -> firstRow.get(at).equals(Integer.toString(at)));
     }
 
     /** The edges may follow once, or in both directions. A matrix gives the number of vertices twice. */

@@ -98,7 +98,7 @@ final class TextRows {
                 rejects.add(file, lines.rowLine(), e.reason(), String.join("\n", furtherLines));
             }
         }
-        shape.atEnd();
+        shape.atEnd(rejects);
         if (heading.declaredRows().orElse(rows) != rows) {
             throw file.badRequest(
                     "says that it has " + Words.number(heading.declaredRows().getAsLong()) + " entries, but "
@@ -213,10 +213,15 @@ final class TextRows {
 
     /** A header that was only guessed may be a row of names, and so may the same names in another order. */
     private boolean turnsToHeader(String line, Columns columns) throws IOException {
-        if (row.size() >= columns.reach()
-                && Heading.beginsWithNumber(row.get(columns.first()))
-                && (layout.isEdgeList() || !row.equals(heading.names()))) {
-            return false;
+        if (row.size() >= columns.reach() && Heading.beginsWithNumber(row.get(columns.first()))) {
+            if (!row.equals(heading.names()) || (layout.isEdgeList() && rows == 0)) {
+                return false;
+            } else if (layout.isEdgeList()) {
+                throw file.badLine(
+                        lines.rowLine(),
+                        "this may be an edge, or the header of a file that was joined on. Give such files one by one,"
+                                + " or give the columns names that are no ids");
+            }
         }
         Optional<Heading> next = headers.asHeader(line, heading)
                 .filter(found -> !layout.isEdgeList()

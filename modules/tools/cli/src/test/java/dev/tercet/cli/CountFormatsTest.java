@@ -243,7 +243,12 @@ class CountFormatsTest {
         assertRefused("pandas", "0,1\n" + rest);
         assertRefused("pandas", ("0,1\n" + rest).replace(',', '\t'));
         assertRight("0,1\n" + rest, "--no-header");
-        assertRight("0,1\n" + edges);
+        assertRight("0,1\n" + rest + "1,0\n");
+        assertRight("0,1\n0,1\n" + rest);
+        String joined = "0,1\n" + rest + "0,1\n" + rest;
+        assertRefused("pandas", joined);
+        assertThat(count(joined, "--columns=0,1").err()).contains("line 9", "joined on");
+        assertThat(count(("0,1\n" + rest).replace(',', ' ')).err()).contains("line 1 was counted as an edge");
         assertRight("0,1\n0,1\n" + rest, "--columns=0,1");
         assertRight("0,1\n" + rows("%d,%d"), "--columns=0,1");
         assertRight(("0,1\n" + rest).replace(',', ' '));
