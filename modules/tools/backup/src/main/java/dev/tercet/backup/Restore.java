@@ -80,28 +80,26 @@ public record Restore(
         }
     }
 
-    /** A file that leaves the parts out gets those of the backup, if that keeps its timetable. */
+    /** Under the same retention, a file that leaves the parts out gets those of the backup's timetable. */
     public static Topology shaped(Topology file, Backup backup) {
         Timetable old = backup.manifest().timetable();
         Settings settings = file.settings();
-        if (old == null || settings.parts() > 0 || old.parts() > settings.mostParts()) {
-            return file;
-        }
-        Topology same = file.with(settings.withParts(old.parts(), settings.shardsPerPart()));
-        return fits(backup, same) ? same : file;
-    }
-
-    private static boolean fits(Backup backup, Topology topology) {
-        Timetable old = backup.manifest().timetable();
         return old != null
-                && old.parts() == topology.parts()
-                && old.epochMs() == topology.settings().epochMs()
-                && backup.manifest().retentionS() == topology.settings().retentionS();
+                        && settings.parts() == 0
+                        && old.parts() <= settings.mostParts()
+                        && backup.manifest().retentionS() == settings.retentionS()
+                ? file.with(settings.withParts(old.parts(), settings.shardsPerPart()))
+                : file;
     }
 
     /** Otherwise the old seed is of no use, and whoever has read the backup should not know the new one. */
     private @Nullable Timetable keptTimetable() {
-        return fits(backup, topology) ? backup.manifest().timetable() : null;
+        Timetable old = backup.manifest().timetable();
+        boolean fits = old != null
+                && old.parts() == topology.parts()
+                && old.epochMs() == topology.settings().epochMs()
+                && backup.manifest().retentionS() == topology.settings().retentionS();
+        return fits ? old : null;
     }
 
     /** What the operator must know of the new cluster, in whole sentences. */
@@ -121,7 +119,8 @@ public record Restore(
                     + (old == null
                             ? "the backup is from before format 11."
                             : "the backup's cluster had " + old.parts() + " parts and epochs of " + old.epochMs()
-                                    + " ms."));
+                                    + " ms, and the new one has " + topology.parts() + " and "
+                                    + topology.settings().epochMs() + " ms."));
         }
         if (now > 0) {
             notes.add("T is fresh once the edges that have expired since the backup have left.");

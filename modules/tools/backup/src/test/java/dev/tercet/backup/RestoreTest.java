@@ -1225,7 +1225,8 @@ class RestoreTest {
         Backup backup = Backup.open(location, null);
         Settings unstated = topology.settings().withParts(0, 3);
 
-        assertThat(List.of(unstated, unstated.withParts(3, 3), unstated.withForgetting(0, 86_400)))
+        // A local cluster chooses the length of its epochs afterwards.
+        assertThat(List.of(unstated.withEpochs(500, 1), unstated.withParts(3, 3), unstated.withForgetting(0, 86_400)))
                 .map(settings -> Restore.shaped(topology.with(settings), backup)
                         .settings()
                         .parts())
