@@ -18,6 +18,7 @@ Nobody can name a random value before it exists, so naming an issue proves that 
 ## Traps
 
 - **The valid issue would drop out of sight** after 16 more operators' tokens. So the cluster also accepts the issue of a valid operator's token that is four or more further on. We first meant to take the newest issue of any valid token. That can be one which the folder has learned from another cluster, and so be older.
+- **A restore's issue** was first made from its seed, so a drill and the real restore with one seed file accepted each other's tokens. A tester saw that in the code. The moment of the restore now goes into it too, and the machine that founds the cluster decides.
 - **A late order** of a token that has been revoked meanwhile would bring its issue back. The check is therefore inside the write.
 - **Nodes of format 10 list a token without its issues.** The list would call such a token revoked although it is younger and works, and its own revocation would be dropped as needless. So `revoke-older` revokes those by their ids.
 

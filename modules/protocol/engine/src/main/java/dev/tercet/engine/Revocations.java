@@ -7,6 +7,7 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Revocation;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,13 @@ final class Revocations {
                             + " and give the command with that");
         }
         long now = clock.nowMillis();
-        Revocation ofAll = Revocation.ofEveryToken(now, List.of(own.id()));
+        List<String> valid = new ArrayList<>(List.of(own.id()));
+        for (Token token : listed) {
+            if (needsAdmitting(token, valid)) {
+                valid.add(token.id());
+            }
+        }
+        Revocation ofAll = Revocation.ofEveryToken(now, List.copyOf(valid));
         List<Token> older = listed.stream()
                 .filter(token -> !token.id().equals(own.id()) && ofAll.covers(token))
                 .toList();
@@ -90,19 +97,19 @@ final class Revocations {
 
     /** Tokens name only their latest issues, so a later one becomes valid too, well before the last is out of sight. */
     void admitIssueOf(Token token) {
-        if (needsAdmitting(token, current)) {
-            editor.change(record -> needsAdmitting(token, record.revocations())
-                    ? record.revoking(List.of(Revocation.ofEveryToken(
-                            0,
-                            Stream.concat(Revocation.validIssues(record.revocations()).stream(), Stream.of(token.id()))
-                                    .toList())))
-                    : record);
-            current = state.record().revocations();
+        if (!needsAdmitting(token, Revocation.validIssues(current))) {
+            return;
         }
+        editor.change(record -> {
+            List<String> valid = Revocation.validIssues(record.revocations());
+            List<String> more =
+                    Stream.concat(valid.stream(), Stream.of(token.id())).toList();
+            return needsAdmitting(token, valid) ? record.revoking(List.of(Revocation.ofEveryToken(0, more))) : record;
+        });
+        current = state.record().revocations();
     }
 
-    private static boolean needsAdmitting(Token token, List<Revocation> all) {
-        List<String> valid = Revocation.validIssues(all);
+    private static boolean needsAdmitting(Token token, List<String> valid) {
         return token.beginsAnIssue()
                 && token.namesAnyOf(valid, Token.MAX_ISSUES)
                 && !token.namesAnyOf(valid, Token.MAX_ISSUES / 4);

@@ -162,6 +162,9 @@ class TokensTest {
                     .toArray(String[]::new));
             cluster.operate(node -> node.register(next));
         }
+        assertThat(this.<List<Token>>at("b-1", node -> node.revokeOlder(first, false)))
+                .as("what the first token takes for older than itself")
+                .isEmpty();
         cluster.world.runFor(2_000);
 
         assertThat(List.of(first, operator("80", "81"), operator("-1")))

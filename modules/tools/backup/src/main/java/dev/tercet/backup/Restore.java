@@ -8,6 +8,7 @@ import dev.tercet.cluster.Revocation;
 import dev.tercet.engine.Founding;
 import dev.tercet.model.Build;
 import dev.tercet.model.Json;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
@@ -37,18 +38,24 @@ public record Restore(
         long seed,
         Path scratch,
         @Nullable Location shared) {
-    /** @param emptyDisks by the names of their nodes. None is written to unless the whole backup is intact. */
-    public void onto(Map<String, Disk> emptyDisks, Scheduler scheduler, Progress progress) {
+    /**
+     * Returns the issue that tokens must name, if one of these nodes is the one that founds the cluster.
+     *
+     * @param emptyDisks by the names of their nodes. None is written to unless the whole backup is intact.
+     */
+    public String onto(Map<String, Disk> emptyDisks, Scheduler scheduler, Progress progress) {
         long watermark = backup.manifest().watermark();
         long nowMillis = scheduler.wallMillis();
         long clusterSeed = clusterSeed();
+        // The time makes it differ from that of another restore with the same seed.
+        String issue = Operations.Identity.nameOf(Numbers.hash(nowMillis, clusterSeed));
         Timetable kept = keptTimetable();
         Founder founder = new Founder(
                 topology,
                 kept == null ? clusterSeed : kept.seed(),
                 kept == null ? null : clusterSeed,
                 watermark,
-                List.of(Revocation.ofEveryToken(nowMillis, List.of(issue()))),
+                List.of(Revocation.ofEveryToken(nowMillis, List.of(issue))),
                 emptyDisks,
                 scheduler);
         List<String> nodes = topology.sites().stream()
@@ -78,6 +85,7 @@ public record Restore(
         if (exchange != null) {
             exchange.leave(own, nodes.size());
         }
+        return issue;
     }
 
     /** Under the same retention, a file that leaves the parts out gets those of the backup's timetable. */
@@ -142,11 +150,6 @@ public record Restore(
         return backup.manifest().format() < Manifest.BATCHES_FORMAT
                 ? List.of(SavedBatches.Piece.UNLISTED)
                 : backup.readBatches();
-    }
-
-    /** The new cluster accepts only tokens that name this, as none from before the restore can. */
-    public String issue() {
-        return Operations.Identity.nameOf(clusterSeed());
     }
 
     /**

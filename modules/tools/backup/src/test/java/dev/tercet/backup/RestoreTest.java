@@ -1468,6 +1468,19 @@ class RestoreTest {
     }
 
     @Test
+    void aSecondRestoreWithTheSameSeedAcceptsNoTokenOfTheFirst() throws IOException {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        Token ofTheDrill = new Token("1", "nils", Role.OPERATOR, 0, null, null)
+                .withIssues(List.of(engines.get("b-1").operations().issue()));
+        Files.move(folder.resolve("7"), folder.resolve("drill"));
+
+        restoreAnew(7);
+
+        assertThat(engines.get("b-1").operations().isRevoked(ofTheDrill)).isTrue();
+    }
+
+    @Test
     void aRestoredClusterAcceptsNoOlderTokenAndGivesNoAlertAnIdThatMayHaveBeenUsed() {
         Token older = new Token("1", "nils", Role.OPERATOR, world.nowMillis() + 1_000, null, null);
         long restoredMillis = world.nowMillis();

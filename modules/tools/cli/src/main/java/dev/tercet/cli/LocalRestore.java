@@ -50,8 +50,8 @@ final class LocalRestore {
                     (topology, dataFolders) -> {
                         Restore restore =
                                 new Restore(backup, topology, new SecureRandom().nextLong(), scratch.folder(), null);
-                        RestoreCommand.fill(restore, dataFolders, output);
-                        TokenIssuer.loadOrCreate(directory.resolve("secrets")).adopt(restore.issue());
+                        String issue = RestoreCommand.fill(restore, dataFolders, output);
+                        TokenIssuer.loadOrCreate(directory.resolve("secrets")).adopt(issue);
                         output.note("The new cluster accepts only tokens that are created after this restore.");
                     });
         }

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -83,9 +85,18 @@ final class RestoreCommand implements Callable<Void> {
         return null;
     }
 
-    /** @param dataFolders by the names of their nodes */
-    static void fill(Restore restore, Map<String, Path> dataFolders, Output output) throws IOException {
+    /**
+     * Returns what {@link Restore#onto} does.
+     *
+     * @param dataFolders by the names of their nodes
+     */
+    static String fill(Restore restore, Map<String, Path> dataFolders, Output output) throws IOException {
         restore.notes().forEach(output::note);
-        NewFolders.fill(dataFolders, output, restore::onto);
+        AtomicReference<String> issue = new AtomicReference<>();
+        NewFolders.fill(
+                dataFolders,
+                output,
+                (disks, scheduler, progress) -> issue.set(restore.onto(disks, scheduler, progress)));
+        return Objects.requireNonNull(issue.get());
     }
 }
