@@ -195,7 +195,8 @@ class BackupCommandTest {
 
     private Run tryBackUp(String... eras) throws IOException {
         Path place = folder.resolve("place");
-        String retention = "{'retention_s': 0, 'epoch_ms': 250, 'parts': 1, 'eras': [" + String.join(", ", eras) + "]}";
+        String retention = "{'retention_s': 0, 'epoch_ms': 250, 'parts': 1, 'seed': '7', 'eras': ["
+                + String.join(", ", eras) + "]}";
         try (StandIn node = new StandIn(target -> target.startsWith("/v1/retention") ? retention : reply(target))) {
             return Run.tercet("backup", "--url", node.url(), "--to", place, "--streams", 1, "--without-alerts");
         }
