@@ -37,3 +37,18 @@ An edge that has expired and one whose first call is over 90 days old both have 
 The reason is written anew from the alert's own links. It loses the sentences about the rest of the network and about other contacts, which were true only at the time. The score stays, since lists are paged by it. An earlier verdict shares its links with the alert, and now keeps a copy of those that have changed.
 
 Reading the dates whenever an alert is shown was considered. Lists would then need a read of the graph for every row, and a verdict would have to save what its author's node had read.
+
+## On real processes
+
+Five nodes shared four cores, and each trial ran once. The graph had a million old edges among 100,000 numbers. A file of 400,000 first calls held 20 rings of 15 minutes, and ten watched numbers that pass their thresholds. Later calls of the same pairs, spread over eleven hours, were loaded before it.
+
+| Seconds after the first calls were sent | Rings of 20 | Thresholds of 10 |
+|--:|--:|--:|
+| Before | 13, as rings of eleven hours | 0 |
+| 19 | 16 | 4 |
+| 35 | 19 | 6 |
+| 50 | 20 | 10 |
+
+None was raised twice, and T was at most 1.4 s old. Then 10,000 dates a second were lowered for 40 s, among 500 numbers with 3,900 contacts each and a hub with 200,000. T was at most 1.2 s old, and a live ring was raised meanwhile.
+
+Undated records, and those in order, take the same pass as before. Each scan now reads its window of every part's log once more, without decoding it. What that costs at the full rate has not been measured.

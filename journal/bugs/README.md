@@ -293,6 +293,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 ## Alerts and questions
 
 - [First calls that are loaded after later ones can raise no alert](first-calls-that-come-last-raise-nothing.md)
+- [The network's growth hid a ring](../rings-amid-growth.md)
 - [An alert kept first calls that had turned out to be wrong](alert-kept-wrong-first-calls.md)
 - [A verdict on a part of a ring never reached the whole](verdict-on-a-part-was-missed.md)
 - [The inbox showed "+undefined and -1 more"](inbox-showed-undefined.md)

@@ -83,12 +83,13 @@ final class Detector {
         searched = Set.of();
         boolean hasClues = clues.fetch(scanned, stamp, inflow.size(), earlier.clues());
         loweredSincePace += earlier.edges();
-        List<Answers.Subscriber> suspects =
+        Suspects.Found surged =
                 new Suspects(graph, tuning, windowS, offload).at(stamp, inflow, leftOut, watched, earlier.watched());
+        List<Answers.Subscriber> suspects = surged.suspects();
         if (!hasClues && suspects.isEmpty()) {
             return List.of();
         }
-        Pace pace = paceAt(stamp);
+        Pace pace = paceAt(stamp).among(surged.lookAlikes());
         int rows = tuning.rowsPerScan(inflow.size());
         // The other half is for the rest of their groups.
         List<Lead> leads = clues.best(stamp, pace, rows / 2);
@@ -118,6 +119,9 @@ final class Detector {
         List<Group> groups = List.of();
         for (int reads = 1; !unread.isEmpty(); reads++) {
             reading.read(unread, rows);
+            if (surged.lookAlikes() != null) {
+                surged.lookAlikes().meet(unread);
+            }
             GroupSearch search = new GroupSearch(neighbourhood, pace);
             List<Group> found = offload.run(() -> search.groups(windowStart, starts).stream()
                     .filter(group -> group.promise() >= 1

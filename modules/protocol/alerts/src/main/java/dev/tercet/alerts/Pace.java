@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What share of the network's edges began in any span, which is what "sudden" is measured against. It goes by the dates
@@ -17,19 +18,21 @@ import java.util.stream.Stream;
  * @param sampled how many of the sample's live links had begun by each minute
  * @param leftOut the same for links that do not count
  * @param added the same for links that count besides the sample, which hardly sees their busy ends
+ * @param lookAlikes null unless the network is growing fast
  */
 record Pace(
         Inflow inflow,
         NavigableMap<Long, Long> sampled,
         int sampleSize,
         NavigableMap<Long, Long> leftOut,
-        NavigableMap<Long, Long> added) {
+        NavigableMap<Long, Long> added,
+        @Nullable LookAlikes lookAlikes) {
     /** One busy number must not stand for the whole network. */
     private static final int SAMPLED_PER_NUMBER = 32;
 
     /** That of a network in which nothing else happens. */
     static Pace still() {
-        return new Pace(new Inflow(), new TreeMap<>(), 0, new TreeMap<>(), new TreeMap<>());
+        return new Pace(new Inflow(), new TreeMap<>(), 0, new TreeMap<>(), new TreeMap<>(), null);
     }
 
     static Pace of(Graph graph, Inflow inflow, long stamp) {
@@ -44,16 +47,32 @@ record Pace(
                 count(sample.stream().filter(link -> Dates.isLive(link.date())), Link::minute),
                 sample.size(),
                 new TreeMap<>(),
-                new TreeMap<>());
+                new TreeMap<>(),
+                null);
     }
 
     /** A view of the network without these links. */
     Pace without(Collection<Link> links) {
-        return new Pace(inflow, sampled, sampleSize, count(links.stream(), Link::calledAt), added);
+        return new Pace(inflow, sampled, sampleSize, count(links.stream(), Link::calledAt), added, lookAlikes);
     }
 
     Pace with(Collection<Link> links) {
-        return new Pace(inflow, sampled, sampleSize, leftOut, count(links.stream(), Link::calledAt));
+        return new Pace(inflow, sampled, sampleSize, leftOut, count(links.stream(), Link::calledAt), lookAlikes);
+    }
+
+    Pace among(@Nullable LookAlikes others) {
+        return new Pace(inflow, sampled, sampleSize, leftOut, added, others);
+    }
+
+    /** The {@link #share} of the network's growth, as far as that can explain such a burst. */
+    double explaining(List<Link> burst) {
+        double share = share(burst);
+        long millis = Dates.stampOf(burst.getLast().date() + Dates.MINUTE)
+                - burst.getFirst().minute();
+        double usual = millis / LookAlikes.USUAL_GROWTH_MILLIS;
+        return lookAlikes == null || share <= usual
+                ? share
+                : Math.clamp(lookAlikes.abundance(burst, inflow.size()), usual, share);
     }
 
     /**

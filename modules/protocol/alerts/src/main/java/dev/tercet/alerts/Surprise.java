@@ -58,7 +58,7 @@ record Surprise(double digits, List<List<Link>> bursts) {
         for (List<Link> burst : bursts) {
             int size = burst.size();
             long millis = burst.getLast().minute() - burst.getFirst().minute();
-            double share = Math.max(pace.share(burst), Math.max(MIN_SHARE, MIN_SHARE_PER_MILLI * millis));
+            double share = Math.max(pace.explaining(burst), Math.max(MIN_SHARE, MIN_SHARE_PER_MILLI * millis));
             double gain = -(size - 1) * StrictMath.log10(share) - StrictMath.log10(size) - logChoose(left, size);
             if (gain > 0) {
                 digits += gain;

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ranks those who surged against their own past. A hub closes many triangles in every window, and so is no suspect. Nor
@@ -17,18 +18,23 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
     /** The least growth that is expected of anybody in a window, so that a quiet network does not divide by zero. */
     private static final double MIN_GROWTH = 1e-3;
 
+    /** @param lookAlikes null unless the network is growing fast */
+    record Found(
+            List<Answers.Subscriber> suspects, @Nullable LookAlikes lookAlikes) {}
+
     private record Suspect(Answers.Subscriber counts, double lead) {}
 
     /**
-     * All watched numbers that have closed a triangle, and then those others who are furthest ahead.
+     * All watched numbers that have closed a triangle, and then those others who are furthest ahead. While the network grows
+     * fast everybody is, so those with the fewest {@link LookAlikes} follow.
      *
      * @param redated the watched numbers that count as such, because a side of a triangle has got an earlier date
      */
-    List<Answers.Subscriber> at(long stamp, Inflow inflow, Set<Long> leftOut, Set<Long> watched, Set<Long> redated) {
+    Found at(long stamp, Inflow inflow, Set<Long> leftOut, Set<Long> watched, Set<Long> redated) {
         long windowStart = stamp - windowS * 1000L;
+        List<Answers.Surge> top = graph.surges(stamp, windowS, tuning.surgers);
         // Most who surge close one triangle, which says too little to be worth a look-up.
-        List<Answers.Surge> surges = withRedated(
-                        withWatched(graph.surges(stamp, windowS, tuning.surgers), watched, stamp), redated)
+        List<Answers.Surge> surges = withRedated(withWatched(top, watched, stamp), redated)
                 .filter(surge -> surge.closed() > 1 || watched.contains(surge.subscriber()))
                 .filter(surge -> !leftOut.contains(surge.subscriber()))
                 .toList();
@@ -38,7 +44,7 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
         List<Answers.Subscriber> before = isLate ? guessedBefore(surges, now) : graph.counts(windowStart, numbers);
         double growth = Math.max(MIN_GROWTH, inflow.share(windowStart + 1, stamp));
         long room = tuning.suspects + numbers.stream().filter(watched::contains).count();
-        return offload.run(() -> IntStream.range(0, numbers.size())
+        List<Answers.Subscriber> ahead = offload.run(() -> IntStream.range(0, numbers.size())
                 .filter(i -> now.get(i).contacts() <= tuning.hubContacts)
                 .mapToObj(i -> new Suspect(
                         now.get(i),
@@ -49,6 +55,21 @@ record Suspects(Graph graph, AlertTuning tuning, int windowS, Detector.Offload o
                 .limit(room)
                 .map(Suspect::counts)
                 .toList());
+        if (ahead.isEmpty() || !LookAlikes.areNeeded(inflow, stamp)) {
+            return new Found(ahead, null);
+        }
+        long leastListed = top.size() < tuning.surgers ? 2 : top.getLast().closed();
+        return offload.run(() -> {
+            List<Answers.Subscriber> surged = now.stream()
+                    .filter(one -> one.contacts() <= tuning.hubContacts)
+                    .toList();
+            LookAlikes lookAlikes = new LookAlikes(surged, leastListed);
+            return new Found(
+                    Stream.concat(ahead.stream(), lookAlikes.rarest(surged, tuning.suspects / 2).stream())
+                            .distinct()
+                            .toList(),
+                    lookAlikes);
+        });
     }
 
     /** On a busy network, a watched number that closes a few triangles is not among those who closed the most. */

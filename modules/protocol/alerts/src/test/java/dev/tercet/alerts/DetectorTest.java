@@ -258,6 +258,16 @@ class DetectorTest {
         assertThat(found(traffic)).isEmpty();
     }
 
+    /** Its 1,500 circles raised six alerts when the growth still excused every group. */
+    @Test
+    void aNetworkThatQuadruplesInTwoMinutesHidesNoRingOfFreshNumbers() {
+        Traffic traffic = Boom.generate(4, 10_000, 120);
+        Trial trial = new Trial().run(traffic);
+
+        assertThat(traffic.rings.subList(0, 4)).map(Traffic.Planted::members).isSubsetOf(trial.raised);
+        assertThat(trial.raised).as("%s", trial).hasSizeLessThan(16);
+    }
+
     @Test
     @Tag("slow")
     void findsNineRingsInTenAndMostAlertsAreTrue() {

@@ -51,7 +51,7 @@ final class Trial {
     }
 
     /**
-     * The arguments are a generator, its people, their contacts (province, country) or its age in seconds (town, city), the
+     * The arguments are a generator, its people, their contacts (province, country) or its age in seconds (town, city, boom), the
      * first and the last seed, and any number of ways to run, each as SECONDS_BETWEEN_FILES/LEAST_STRENGTH/MOST_DOUBT.
      */
     public static void main(String[] arguments) {
@@ -67,6 +67,7 @@ final class Trial {
             Traffic traffic = switch (arguments[0]) {
                 case "town" -> Town.generate(seed, people, size, 900);
                 case "city" -> City.generate(seed, people, size, 900);
+                case "boom" -> Boom.generate(seed, people, size);
                 case "province" -> Province.generate(seed, people, size);
                 default -> Country.generate(seed, people, size);
             };

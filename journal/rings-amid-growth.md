@@ -1,0 +1,55 @@
+# Rings amid the network's growth
+
+**Problem.** A tester let 16 fresh numbers all meet within two minutes, while `tercet load` nearly quadrupled the graph. No alert came, and no counter moved.
+
+All traffic here is synthetic, and all figures were measured.
+
+## The cause
+
+[Surprise](alert-ranking.md) asks how likely a group's links are to fall into so short a time, at the pace of the whole network. If three quarters of all edges began in that time, each link adds an eighth of a digit. That is on purpose, since otherwise every circle in a bulk load is a ring.
+But it takes any growth as an excuse for any group, even growth that brings nothing like it. The same measure also decides which edges are searched at all.
+
+To reproduce it, five nodes took `tercet load --seed 2 --rate 60k --records 2M`, and a minute later `tercet load --rate 50k --seconds 130`. That took the graph from 1.0 to 4.3 million edges, while seven cliques of fresh numbers formed in random order within 115 s. Each build ran once.
+
+| Scores | Three of 16 | Two of 12 | Of 10 | Of 8 | False alerts meanwhile |
+|---|---|---|---|---|--:|
+| Before | 9, 10, 11 | Missed | Missed | Missed | 1 |
+| After | 93, 93, 99 | 51, 52 | 30 | Missed | 1 |
+
+So the rings of 16 were not lost in our run, but scored only about 10, and all smaller ones were.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Cap the growth's share | Not built. That load has thousands of circles of nine with all their links, and each would pass |
+| Bound the share of tight edges by the network's triangles for each edge | Not built. A few cliques among many loose edges would all pass |
+| Look at how tight the pace's sample is | Not built. It has a few hundred rows, so one ring member in it would stand for thousands |
+| **Count look-alikes among those who surge** | Chosen. A scan has the counts of the top 10,000 already |
+
+A number's look-alikes have at least half of its triangles and half of its clustering. Growth that is faster than 5% a minute counts in full for a group whose middle member has 1,000 of them, and in proportion for fewer. The 100 rarest numbers are read besides the usual suspects.
+Look-alikes were [dropped once](dated-alerts.md#judging-a-group), because they made an alert depend on what one scan saw. They now only take an excuse away, and only during such growth, so no other scan changes.
+
+## Rings and false alerts
+
+`Trial boom PEOPLE SECONDS FIRST_SEED LAST_SEED 0/0/1e9` quadruples a network by households and circles, and plants rings of 8, 10, 12 and 16. Half are fresh numbers, and half are among the newcomers. `town` and `city` begin with an empty network here, so they grow fast all the time.
+
+| `Trial` | Rings found: before | First form | Now | False alerts: before | First form | Now |
+|---|--:|--:|--:|--:|--:|--:|
+| `boom 3000 120 1 3`, of 24 | 12 | 18 | 18 | 39 | 45 | 44 |
+| `boom 60000 120 1 3`, of 24 | 6 | 12 | 12 | 49 | 53 | 48 |
+| `boom 20000 600 1 2`, of 16 | 7 | 10 | 10 | 24 | 46 | 27 |
+| `town 20000 0 1 2`, of 288 | 252 | 253 | 252 | 32 | 41 | 32 |
+| `city 20000 0 1 2`, of 272 | 236 | 241 | 239 | 49 | 59 | 52 |
+
+The same seeds chose the constants, so none of this is held-back traffic.
+
+**A wrong guess.** The first form let any number be rare. As a growth begins, a handful of triangles is rare by chance, and busy numbers are rare for being busy: `town` read 2.5 times as many contacts. A number now needs ten triangles, and a clustering of an eighth. These scans read 2 to 12% more contacts than before.
+
+## What is still missed
+
+- A ring that is no tighter than the growth's own groups. With 60,000 people that was every ring of 8, and rings of 10 and 12 whose members had circles too.
+- A ring whose members close too few triangles to be among the top 10,000. When the whole boom came as one file, that also hid the fresh rings of 10.
+- A ring that takes over 20 minutes gets no help. Nor do 1,000 numbers in rings at once, since they are each other's look-alikes.
+
+**Test.** `DetectorTest.aNetworkThatQuadruplesInTwoMinutesHidesNoRingOfFreshNumbers`.
