@@ -41,3 +41,5 @@ A broker, three sites of one node and the source shared six busy cores. The topi
 The bundles and the single request were not timed apart. The turns alone account for 20 s of the first row.
 
 Then two sources shared that topic while a clique of 44,850 edges arrived in 30 waves. Three times, one of them was killed and started again. The count was exactly 4,455,100 triangles, and every offset was committed.
+
+**Since.** [The cluster keeps the offsets](kafka-offsets.md), so a batch simply moves those of many partitions, and needs no names. The pace is the same.

@@ -15,3 +15,5 @@ A record that is first read after the erasure is no replay, and counts as any la
 **Test.** `PollLoopTest.aReplayAfterACrashIsCutAndNamedAsTheFirstSendingWas` and `nothingIsSentUntilItsNameIsCommitted`, and the tests of replays in `ClusterDestinationTest`.
 
 **Cost.** Each batch waits for a commit, and nothing is sent while the group's coordinator is down. A source sends at most 50 small batches a second, so with 100 quiet partitions a message may wait for 2 s.
+
+**Since.** [The cluster keeps the offsets](../kafka-offsets.md), which has replaced this fix. `ReplayTest` has the cases.

@@ -12,3 +12,5 @@ and saved it again with a stamp after the erasure.
 **Test.** `ClusterDestinationTest.aRetryIsNotSavedAsASecondBatch` and `PollLoopTest.aCommitThatFailedIsTriedAgainWithoutANewMessage`.
 
 **Cost.** The lanes keep a receipt for each of the source's batches.
+
+**Since.** [The cluster keeps the offsets](../kafka-offsets.md), which has replaced this fix. `ReplayTest` has the cases.

@@ -14,3 +14,5 @@ If the topic is replaced between a check and the arrival of its commit, the sour
 **Test.** `PollLoopTest.noOldPositionIsCommittedToATopicThatWasCreatedAgain`.
 
 **Cost.** Each commit waits for one more question to the brokers about each of its topics, on a connection of its own.
+
+**Since.** [The cluster keeps the offsets](../kafka-offsets.md), which has replaced this fix but for the check of the topic's id. Brokers without ids are refused. `ReplayTest` has the cases.

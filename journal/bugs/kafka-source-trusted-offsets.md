@@ -17,3 +17,5 @@ A broker lost the end of a partition while the source was down, and gave those o
 **Test.** `PollLoopTest.newMessagesAtTheOffsetsOfLostOnesAreSentUnderNewNames`, and the five tests after it. On real processes, the lost tail now loses none of the new messages.
 
 **Cost.** Old messages that survive beside changed ones get a new stamp, also after a mere compaction. At first that could bring an erased number back, which was [mended later](replay-that-was-read-differently-undid-an-erasure.md#the-other-ways-to-a-new-stamp). A source of an earlier release cannot read the new metadata, so a group's sources are upgraded together. Slices that such a source has left have no checksum, and are trusted once.
+
+**Since.** [The cluster keeps the offsets](../kafka-offsets.md), which has replaced this fix. `ReplayTest` has the cases.

@@ -28,6 +28,8 @@ The common cause is that nothing limited the share of dead letters. Besides, one
 
 `PollLoopTest.norAtALongerOneThatAHealthyPartitionHadOutweighed` and the three after it cover these.
 
-**Cost.** A hundred bad messages at the end of a quiet topic show as lag until its next good message, and a restart meanwhile repeats their dead letters. If the topic has dropped them by then, that restart stops with `history_gone`. That is an open bug, which `PollLoopTest.norAtOneThatTheTopicHasDroppedSince` shows. With several sources, only a good message at the same source ends the wait. Over 2,000 bad messages in a row in one partition stop the source, even if the others are healthy.
+**One rule instead.** Holding the commit back had a price: if the topic dropped such a run meanwhile, the next start stopped with `history_gone`. A partition's [place in the cluster](../kafka-offsets.md) now has two offsets, one after its last good message and one after its last dead letter. Every start tries the messages between them again, and does not mind if they are gone. That replaced the holding, its timers and the inherited trust.
 
-**Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted`, `theFirstMessagesOfANewFormatAreSavedOnceTheOptionsArePutRight` and `aChangeOfFormatEndsTheSourceOnceWhatIsInFlightIsCommitted`.
+**Cost.** Over 2,000 bad messages in a row in one partition stop the source, even if the others are healthy.
+
+**Test.** `SchemaRegistryTest`, `MessagesTest.textMayHavePlusSignsAndAByteOrderMark`, `PollLoopTest.aTopicWhoseMessagesAreAllBadEndsTheSourceWithNothingCommitted` and those after it.

@@ -12,4 +12,4 @@ At first a source that was forbidden to list the contexts took the registry's ow
 
 **Test.** `SchemaRegistryTest.aSchemaOfAnotherContextGivesNoFalseEdge`, and the two after it.
 
-**What cannot be mended.** A message names its schema only by a number, and not its registry. If the source is given another registry, which has a schema of the same shape under that number and the topic's subject, it sees just what it would see if that schema had written the message. `SchemaRegistryTest.theWrongRegistryGivesNoFalseEdge` is marked `@KnownBug`. A GUID in place of the number rules this out.
+**What cannot be mended.** A message names its schema only by a number, and not its registry. If the source is given another registry, which has a schema of the same shape under that number and the topic's subject, it sees just what it would see if that schema had written the message. No test of that could ever pass, so it belongs to the fault model. A GUID in place of the number rules this out.

@@ -18,8 +18,14 @@ A tester found two faults in our first version, on real processes. Every partiti
 | Check every backlog if the token is an operator's | It covered lost commits, but a plain restart then lost calls. With dead letters it would lose none, but every restart would keep true calls out of the count |
 | Stop at the first such message | Not built. One erased number would hold up a whole partition, and nobody could tell the source which of its calls to take |
 
-**Still open.** If the brokers lose commits and every source that saw them has ended, the offsets are, byte for byte, those of a plain restart. So are they if a partition's offset is deleted, and no other partition has been committed since it and all lower ones had offsets. The cluster cannot say more, since it forgets its receipts within two hours and does not know their partitions. Kafka's usual three copies of the offsets make such a loss rare.
+## The cluster keeps the offsets
 
-**Tests.** `PollLoopTest.anOffsetThatWasResetByHandUndoesNoErasureWhateverTheProducersClock` and those after it, of which `norDoThoseThatTheyLoseWhileItIsDown` is marked `@KnownBug`. With a real broker and a real cluster, a reset and a new group each left the number erased though its timestamps were two minutes ahead. Later calls with slow timestamps were in the dead letters after a reset, and were counted after a plain restart.
+That left the brokers losing commits once every source that saw them had ended. The offsets were then, byte for byte, those of a plain restart. So [the cluster now keeps them with the batches](../kafka-offsets.md), and `LostPlaces` is gone. The check against the erasures stays, for replays that an operator asks for.
 
-**Cost.** Once anybody has been erased, a source needs an operator's token for a new group's backlog and after a reset. Calls that an erased number has truly made since then go to the dead letters if they are in that backlog. The source makes a request for each thousand numbers in its backlog.
+The first version checked nothing where neither the cluster nor the brokers had an offset, so that a new topic's calls would all count. A tester showed on real processes that a new group then brought back a number whose calls a source of format 10 had saved. A partition without an offset is now checked, unless it was added to a topic in which the cluster already had one.
+
+**Still open.** A backup has neither the offsets nor the list of erasures. After a restore, the group is reset to some time before the backup. The messages between that time and the backup's watermark bring back numbers that were erased before the watermark, until `tercet erase --again --since 0` is run. The cure is to put the offsets at the watermark into the backup, which needs the lanes to keep their recent history.
+
+**Tests.** `ReplayTest`, in which `anErasureFromBeforeABackupIsNotUndoneAfterItsRestore` is marked `@KnownBug`, and `KafkaSourceTest` with a real broker and cluster.
+
+**Cost.** Once anybody has been erased, a source needs an operator's token for a new topic's backlog and for a replay. Calls that an erased number has truly made since then go to the dead letters if they are among those messages. The source makes a request for each thousand numbers in them.

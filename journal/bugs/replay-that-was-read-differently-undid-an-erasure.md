@@ -31,3 +31,5 @@ That left a slice whose acknowledgement was not yet committed, since part of it 
 **Tests.** `PollLoopTest.whatACompactionHasLeftBringsNoErasedNumberBackEvenAfterASecondCrash`, and the one after it.
 
 **Cost.** A producer's token learns only when the last erasure was. If the messages could undo that one, its source stops, and needs an operator's token until it has caught up. Such a replay waits while there is no quorum. Under retention, its edges stay longer by the time that the source was down. An erasure in the moment between the question and the batch is still undone, as it is by any message that is on its way, so the manual's rule stands: erase a number once the group has committed past its last record.
+
+**Since.** [The cluster keeps the offsets](../kafka-offsets.md), which has replaced this fix. `ReplayTest` has the cases.

@@ -160,7 +160,7 @@ final class Assignment {
     private void follow(String topic, Offsets offsets, Map<Partition, Optional<String>> known) {
         site = offsets.site();
         lanes = offsets.lanes();
-        Starts starts = new Starts(topics.of(topic), group, offsets);
+        Starts starts = new Starts(topics.of(topic), group, offsets, commits.partitionsOf(topic));
         placed.values().removeIf(partition -> {
             boolean hasMoved = partition.name.topic().equals(topic)
                     && !partition.isSending()

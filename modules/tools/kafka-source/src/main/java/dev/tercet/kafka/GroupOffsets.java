@@ -35,6 +35,7 @@ final class GroupOffsets {
     private final boolean mayBeginLate;
     private final LongSupplier nanos;
     private final Map<TopicPartition, Commit> commits = new HashMap<>();
+    private Set<TopicPartition> partitions = Set.of();
     private boolean isCommitting;
     private long nextCommitNanos;
 
@@ -53,12 +54,18 @@ final class GroupOffsets {
         topics.forEach(topic -> consumer.partitionsFor(topic, TIMEOUT)
                 .forEach(partition -> all.add(new TopicPartition(topic, partition.partition()))));
         Map<TopicPartition, OffsetAndMetadata> offsets = consumer.committed(all, TIMEOUT);
+        partitions = all;
         commits.clear();
         offsets.forEach((partition, offset) -> {
             if (offset != null) {
                 commits.put(partition, requireOurs(partition, Commit.of(offset)));
             }
         });
+    }
+
+    int partitionsOf(String topic) {
+        return (int)
+                partitions.stream().filter(one -> one.topic().equals(topic)).count();
     }
 
     @Nullable
@@ -163,9 +170,10 @@ final class GroupOffsets {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "this group has sent messages of " + partition + " to another cluster (" + marked.cluster()
-                            + "), so this one lacks them. Give each cluster a --group of its own. After a restore, set"
-                            + " the group's offsets back to before the backup, with kafka-consumer-groups.sh"
-                            + " --reset-offsets");
+                            + "), so this one lacks them. If both clusters run, give each a --group of its own. If this"
+                            + " one was restored, set the group's offsets back to before the backup, with"
+                            + " kafka-consumer-groups.sh --reset-offsets. That can bring back numbers which the old"
+                            + " cluster had erased, so then run tercet erase --again with --since 0");
         }
         return commit;
     }

@@ -16,16 +16,18 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param read the messages from {@code next} to here are dead letters, or hold no call. They may be the first of a new
  *     format, so each start tries them again, until a good one has followed
  * @param repeatsBefore the messages before this offset may have been saved already, as in a replay that was asked for
+ * @param firstPartitions how many partitions the topic had when the cluster got its first offset in it
  */
-record Place(long next, Optional<Integer> epoch, int taken, long read, long repeatsBefore) {
-    private static final Pattern TEXT = Pattern.compile("(\\d{1,18}):(\\d{1,9})?:(\\d{1,9}):(\\d{1,18}):(\\d{1,18})");
+record Place(long next, Optional<Integer> epoch, int taken, long read, long repeatsBefore, int firstPartitions) {
+    private static final Pattern TEXT =
+            Pattern.compile("(\\d{1,18}):(\\d{1,9})?:(\\d{1,9}):(\\d{1,18}):(\\d{1,18}):(\\d{1,9})");
 
     Place {
         repeatsBefore = repeatsBefore > read ? repeatsBefore : 0;
     }
 
-    static Place at(OffsetAndMetadata offset, long repeatsBefore) {
-        return new Place(offset.offset(), offset.leaderEpoch(), 0, offset.offset(), repeatsBefore);
+    static Place at(OffsetAndMetadata offset, long repeatsBefore, int firstPartitions) {
+        return new Place(offset.offset(), offset.leaderEpoch(), 0, offset.offset(), repeatsBefore, firstPartitions);
     }
 
     static Place parse(String text) {
@@ -39,15 +41,17 @@ record Place(long next, Optional<Integer> epoch, int taken, long read, long repe
                 Optional.ofNullable(parts.group(2)).map(Integer::valueOf),
                 Integer.parseInt(parts.group(3)),
                 Long.parseLong(parts.group(4)),
-                Long.parseLong(parts.group(5)));
+                Long.parseLong(parts.group(5)),
+                Integer.parseInt(parts.group(6)));
     }
 
     String text() {
-        return next + ":" + epoch.map(String::valueOf).orElse("") + ":" + taken + ":" + read + ":" + repeatsBefore;
+        return next + ":" + epoch.map(String::valueOf).orElse("") + ":" + taken + ":" + read + ":" + repeatsBefore + ":"
+                + firstPartitions;
     }
 
     Place repeatingBefore(long offset) {
-        return new Place(next, epoch, taken, read, Math.max(repeatsBefore, offset));
+        return new Place(next, epoch, taken, read, Math.max(repeatsBefore, offset), firstPartitions);
     }
 
     /** The offset after the last message of which this group may have saved anything. */
@@ -69,13 +73,8 @@ record Place(long next, Optional<Integer> epoch, int taken, long read, long repe
     Place within(Message.Good good, int records) {
         long offset = good.original().offset();
         return records < good.records().size()
-                ? new Place(
-                        offset,
-                        offset == next ? epoch : Optional.empty(),
-                        records,
-                        Math.max(read, offset),
-                        repeatsBefore)
-                : new Place(offset + 1, good.original().leaderEpoch(), 0, Math.max(read, offset + 1), repeatsBefore);
+                ? movedTo(offset, offset == next ? epoch : Optional.empty(), records)
+                : movedTo(offset + 1, good.original().leaderEpoch(), 0);
     }
 
     Place after(Message message) {
@@ -83,15 +82,20 @@ record Place(long next, Optional<Integer> epoch, int taken, long read, long repe
             case Message.Good good -> within(good, good.records().size());
             case Message.Bad bad -> readTo(bad.original().offset() + 1);
             case Message.Skip(var to) ->
-                next == read && to.offset() > read ? at(to, repeatsBefore) : readTo(to.offset());
+                next == read && to.offset() > read ? movedTo(to.offset(), to.leaderEpoch(), 0) : readTo(to.offset());
             case Message.Rewind(long to) ->
                 next < to
-                        ? new Place(next, epoch, taken, Math.min(read, to), Math.min(repeatsBefore, to))
-                        : at(new OffsetAndMetadata(to), 0);
+                        ? new Place(
+                                next, epoch, taken, Math.min(read, to), Math.min(repeatsBefore, to), firstPartitions)
+                        : at(new OffsetAndMetadata(to), 0, firstPartitions);
         };
     }
 
+    private Place movedTo(long offset, Optional<Integer> itsEpoch, int itsTaken) {
+        return new Place(offset, itsEpoch, itsTaken, Math.max(read, offset), repeatsBefore, firstPartitions);
+    }
+
     private Place readTo(long offset) {
-        return new Place(next, epoch, taken, Math.max(read, offset), repeatsBefore);
+        return new Place(next, epoch, taken, Math.max(read, offset), repeatsBefore, firstPartitions);
     }
 }

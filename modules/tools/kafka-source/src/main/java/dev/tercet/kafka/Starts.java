@@ -23,12 +23,17 @@ final class Starts {
     private final String topicId;
     private final String group;
     private final Offsets offsets;
+    private final int firstPartitions;
     private final Map<Integer, List<Offsets.Entry>> byPartition;
 
-    Starts(String topicId, String group, Offsets offsets) {
+    /** @param partitions how many the topic has now */
+    Starts(String topicId, String group, Offsets offsets, int partitions) {
         this.topicId = topicId;
         this.group = group;
         this.offsets = offsets;
+        firstPartitions = offsets.offsets().stream()
+                .mapToInt(entry -> Place.parse(entry.offset()).firstPartitions())
+                .reduce(partitions, Math::min);
         byPartition = offsets.offsets().stream().collect(Collectors.groupingBy(Offsets.Entry::partition));
     }
 
@@ -61,25 +66,32 @@ final class Starts {
                     ? own.get().repeatingBefore(advice.offset().offset())
                     : own.get();
         }
-        long reached = entries.stream()
-                .mapToLong(entry -> Place.parse(entry.offset()).reached())
-                .max()
-                .orElse(0);
         return switch (commit) {
-            case null -> Place.at(new OffsetAndMetadata(log.start(partition)), reached);
-            // A cluster that was restored or upgraded may have these messages, and yet no offset.
-            case Commit.ByHand(var offset) -> Place.at(offset, entries.isEmpty() ? log.end(partition) : reached);
-            case Commit.Inherited old -> Place.at(old.offset(), old.sentBefore());
+            case null -> at(log.start(partition), mayHaveBefore(partition, log));
+            case Commit.ByHand(var offset) -> Place.at(offset, mayHaveBefore(partition, log), firstPartitions);
+            case Commit.Inherited old -> Place.at(old.offset(), old.sentBefore(), firstPartitions);
             // The cluster has lost the offset, and perhaps the batches with it.
             case Commit.Advice advice
             when advice.topicId().equals(topicId) ->
-                Place.at(
-                        new OffsetAndMetadata(log.start(partition)),
-                        Math.max(reached, advice.offset().offset()));
+                at(log.start(partition), advice.offset().offset());
             // A mirror has translated the offset of another topic, and rounds it down by an unknown amount.
-            case Commit.Advice advice ->
-                Place.at(new OffsetAndMetadata(advice.offset().offset()), log.end(partition));
+            case Commit.Advice advice -> at(advice.offset().offset(), log.end(partition));
         };
+    }
+
+    /**
+     * The cluster may have had the calls before this offset already. Without an offset it cannot say: they may have come
+     * from files, from a backup, or from a source of format 10. Only a partition that was added later is known to be new.
+     */
+    private long mayHaveBefore(TopicPartition partition, Log log) {
+        return entriesOf(partition).stream()
+                .mapToLong(entry -> Place.parse(entry.offset()).reached())
+                .max()
+                .orElseGet(() -> partition.partition() < firstPartitions ? log.end(partition) : 0);
+    }
+
+    private Place at(long offset, long repeatsBefore) {
+        return Place.at(new OffsetAndMetadata(offset), repeatsBefore, firstPartitions);
     }
 
     private List<Offsets.Entry> entriesOf(TopicPartition partition) {

@@ -3,6 +3,7 @@ package dev.tercet.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Offsets;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.ErrorCode;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +126,47 @@ class ReplayTest extends Rig {
         assertOnlyTheErasedCallIsSetAside();
     }
 
+    /** As when files, or a source of format 10, had brought the calls. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClusterWithoutAnOffsetChecksTheWholeBacklogEvenIfAnotherPartitionHasOne(boolean hasAnother) {
+        cluster.offsets.clear();
+        brokers.commits.clear();
+        if (hasAnother) {
+            brokers.partitions = 2;
+            brokers.publish(1, List.of("5,6"));
+            start();
+            member.assign(List.of(FakeBrokers.partition(1)));
+            stepUntil(progress -> progress.records() == 1);
+        }
+        startAndRunTo(4);
+        assertThat(letters).containsExactly("7,3", "7,9");
+        assertThat(cluster.saved).doesNotContain("7,3");
+    }
+
+    @Test
+    void aPartitionThatIsAddedHoldsNoRepeats() {
+        brokers.partitions = 2;
+        brokers.publish(1, List.of("7,10"));
+        cluster.isOperator = false;
+        start();
+        stepUntil(progress -> progress.records() == 2);
+        assertThat(cluster.saved).contains("7,9", "7,10");
+    }
+
+    @Test
+    @KnownBug(page = "offsets-that-went-back-undid-an-erasure", failsWith = "the calls after the restore")
+    void anErasureFromBeforeABackupIsNotUndoneAfterItsRestore() {
+        // A backup has neither the offsets nor the list of erasures.
+        cluster.offsets.clear();
+        cluster.erased.clear();
+        clusterName = "restored";
+        setCommit(new OffsetAndMetadata(1));
+        startAndRunTo(4);
+        assertThat(cluster.saved).as("those before the reset's offset").containsOnlyOnce("1,2");
+        assertThat(cluster.saved).as("the calls after the restore").doesNotContain("7,3");
+    }
+
     @Test
     void suchAReplayIsStillCheckedAfterACrash() {
         setCommit(new OffsetAndMetadata(0));
@@ -206,12 +248,11 @@ class ReplayTest extends Rig {
     @Test
     void aTopicThatIsCreatedAgainEndsTheSourceAndIsThenReadFromItsStart() {
         brokers.createTopicAgain();
-        publish("7,10", "7,11", "7,12", "7,13", "7,14");
+        publish("8,10", "8,11", "8,12", "8,13", "8,14");
         assertEndsWith(ErrorCode.HISTORY_GONE, "created again");
         assertThat(commit()).isNull();
-        cluster.isOperator = false;
         startAndRunTo(5);
-        assertThat(cluster.saved).containsExactly("1,2", "4,5", "7,10", "7,11", "7,12", "7,13", "7,14");
+        assertThat(cluster.saved).containsExactly("1,2", "4,5", "8,10", "8,11", "8,12", "8,13", "8,14");
     }
 
     @ParameterizedTest
