@@ -156,7 +156,7 @@ class StandInTest(unittest.TestCase):
         for unlisted_through, is_settled in [(500, True), (FAR_AHEAD, False)]:
             doubt = {"code": "history_gone", "detail": "no list", "through": FAR_AHEAD, "unlisted_through": unlisted_through}
             client = tercet.Client(self.serve(lambda _: (504, "a proxy"), lambda _: (410, doubt)), patience_s=0)
-            self.assertRaises(tercet.TercetError, client.ingest, [(1, 2)])
+            self.assertRaises(tercet.TercetError, client.ingest, [PAIR])
             if is_settled:
                 self.assertIsNone(client.settle())
             else:
