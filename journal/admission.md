@@ -17,6 +17,8 @@ The time for which T stands still beyond its usual half second counts three time
 A limit of 3 s in place of 3.5 gave 13.2 s, but refused batches in a mere pause.
 The same change of order made the stall in `StarvedBatchTest` last 32 s, and so its fixed wait of 30 s no longer covered the 5 s for which refusals go on. It now waits for just those 5 s after T is fresh. That is later than before in this case, and sooner in its other two.
 
+**While the cluster is well, a lane may also hold [an advance](sudden-load.md)**, so that a sudden load need not wait for that measure.
+
 **A lane that has been full for 2 s admits evenly** (`Pace`): at T's speed, and faster or slower so as to reach its limit in another 2 s. After 10 s it counts as *overloaded*.
 [Capacity](capacity.md) has the reasons and the measurements.
 

@@ -35,4 +35,4 @@ The change gave every simulated test a new course, and two of them then showed o
 
 ## Cost
 
-A sudden load on an idle cluster is held back for a few rounds, and what has waited for 4.5 s is refused with `falling_behind`. On three crowded cores, while [costly batches among hubs](bugs/small-batches-among-hubs.md) kept T up to 8.3 s old, another site's producer had 47 of 81 batches refused. A lane with little traffic holds its batches sooner in a pause than it did with room for 10,000.
+Without [an advance](sudden-load.md), which came later, a sudden load on an idle cluster is held back for a few rounds, and what has waited for 4.5 s is refused with `falling_behind`. On three crowded cores, while [costly batches among hubs](bugs/small-batches-among-hubs.md) kept T up to 8.3 s old, another site's producer had 47 of 81 batches refused. A lane with little traffic holds its batches sooner in a pause than it did with room for 10,000.

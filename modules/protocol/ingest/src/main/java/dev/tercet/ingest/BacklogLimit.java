@@ -8,8 +8,9 @@ import java.util.TreeMap;
  * lane. No rate is configured: a costly record, a starved link and a busy processor all slow T, and only that counts.
  *
  * <p>The speed is measured from the arrival of the newest counted batch up to now, so it is not overstated when T
- * jumps, and it fades while T stands still. Nothing is taken on trust, since an acknowledged batch cannot be given back:
- * an idle lane begins with very little, and each round that is counted in time makes room for a larger one.
+ * jumps, and it fades while T stands still. Little is taken on trust, since an acknowledged batch cannot be given back:
+ * an idle lane begins with very little beside its {@link Advance}, and each round that is counted in time makes room for
+ * a larger one.
  * A lane that stays full keeps to a {@link Pace}.
  */
 final class BacklogLimit {

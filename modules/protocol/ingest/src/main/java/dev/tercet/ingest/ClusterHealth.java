@@ -38,6 +38,7 @@ final class ClusterHealth {
     final AdmissionController controller;
     final Throughput throughput;
     final Counted counted;
+    final Advance advance;
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
     private final long lateMillis;
@@ -65,6 +66,7 @@ final class ClusterHealth {
         this.diagnosis = diagnosis;
         controller = new AdmissionController(platform);
         counted = new Counted(platform, state, peers);
+        advance = new Advance(platform, state);
         nothingMissingMillis = scheduler.monotonicMillis();
         throughput = new Throughput(tuning.periodMillis, nothingMissingMillis);
         epochBudget = findEpochBudget();
@@ -96,6 +98,7 @@ final class ClusterHealth {
         // Counting seems to take a step when a site is found to be missing, which says nothing about its speed.
         boolean isTypical = !controller.hasAllowance() && (peers.missingSites().isEmpty() || counted.isPastFrozenT());
         throughput.observe(nowMillis, counted.epoch(), isTypical);
+        advance.observe(lagMillis(), throughput.held(), reports);
         epochBudget = findEpochBudget();
         controller.observe(lagMillis() - counted.aheadMillis(), stall(reports, nowMillis));
         controller.setCountsOn(counted.isPastFrozenT());

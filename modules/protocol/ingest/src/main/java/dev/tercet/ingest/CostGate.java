@@ -18,7 +18,8 @@ import java.util.function.Supplier;
 /**
  * Makes some batches wait for {@link Tickets} before they go to their lanes, so that ordinary ones do not queue behind
  * them. A lane with any room takes a whole batch, and one of these in every lane could already make T stale. They are
- * the <i>costly</i> ones, and the <i>large</i> ones, which have more records than lanes have lately been seen to count.
+ * the <i>costly</i> ones, and the <i>large</i> ones, which have more records than lanes have lately been seen to count,
+ * and than their {@link Advance}.
  */
 final class CostGate {
     static final int LARGE_TICKETS_FORMAT = 10;
@@ -87,7 +88,7 @@ final class CostGate {
     }
 
     boolean needsTicket(int records, long steps) {
-        return steps > 0 || records > Turns.largeRecords(tuning, health.throughput);
+        return steps > 0 || records > Math.max(health.advance.records(), Turns.largeRecords(tuning, health.throughput));
     }
 
     /** Saves a batch in the given way, unless it gets no ticket by the deadline. */

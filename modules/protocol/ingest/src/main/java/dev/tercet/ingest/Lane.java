@@ -106,16 +106,7 @@ final class Lane {
                 settings.parts(),
                 LaneId.all(record).indexOf(id),
                 health::epochBudget);
-        gate = new LaneGate(
-                platform,
-                health.controller,
-                health.throughput,
-                id,
-                configuredPerS,
-                settings,
-                stamper,
-                laggards,
-                epochLimit);
+        gate = new LaneGate(platform, health, id, configuredPerS, settings, stamper, laggards, epochLimit);
         uplink = new Uplink(platform, network, log::partner);
         traffic = new TrafficMix(
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());

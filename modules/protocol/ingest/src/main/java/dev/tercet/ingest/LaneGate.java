@@ -20,7 +20,7 @@ import java.util.function.Supplier;
  *
  * <ul>
  *   <li>counting has room: the lane is under its {@link BacklogLimit}, and has its {@link Turns turn} if the batch is
- *       large; or the controller's allowance has tokens;
+ *       large; or the batch is within the {@link Advance}; or the controller's allowance has tokens;
  *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window;
  *   <li>an epoch has room for the batch, under the {@link EpochLimit}.
  * </ul>
@@ -34,6 +34,7 @@ final class LaneGate {
     private final long safeBytes;
     private final AdmissionController controller;
     private final Throughput throughput;
+    private final Advance advance;
     private final LaneId id;
     private final long configuredPerS;
     private final double trustedPerS;
@@ -72,8 +73,7 @@ final class LaneGate {
     /** @param configuredPerS the lane's share of its site's rate, or 0 if that is not known */
     LaneGate(
             Platform platform,
-            AdmissionController controller,
-            Throughput throughput,
+            ClusterHealth health,
             LaneId id,
             long configuredPerS,
             Settings settings,
@@ -82,8 +82,9 @@ final class LaneGate {
             EpochLimit epochLimit) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
-        this.controller = controller;
-        this.throughput = throughput;
+        this.controller = health.controller;
+        this.throughput = health.throughput;
+        this.advance = health.advance;
         this.id = id;
         this.configuredPerS = configuredPerS;
         this.trustedPerS = tuning.trustedPerS(platform.threads());
@@ -217,7 +218,9 @@ final class LaneGate {
     }
 
     private boolean countingHasRoom(int records) {
-        return (backlog.hasRoom(scheduler.monotonicMillis()) && !awaitsTurn(records)) || hasTokens();
+        return (backlog.hasRoom(scheduler.monotonicMillis()) && !awaitsTurn(records))
+                || backlog.backlog() + records < advance.records()
+                || hasTokens();
     }
 
     private boolean awaitsTurn(long records) {

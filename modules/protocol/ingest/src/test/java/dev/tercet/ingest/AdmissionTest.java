@@ -94,11 +94,7 @@ class AdmissionTest {
     @ValueSource(ints = {5, 8, 12})
     void theWatermarkStaysFreshWhenCountingSuddenlySlows(int timesTooSlow) {
         try (Cluster cluster = new Cluster(6, Topologies.of(3, 2))) {
-            cluster.millisPerBatch = 10;
-            offer(cluster, 40, 15, 1);
-            cluster.millisPerBatch = 25 * timesTooSlow;
-            offer(cluster, 40, 40, 1);
-            assertThat(outcomes).containsOnlyKeys("saved", "falling_behind");
+            slowDown(cluster, timesTooSlow);
             assertThat(cluster.worstLagMillis)
                     .as("the oldest T after the slowing")
                     .isLessThan(15_000);
@@ -108,7 +104,22 @@ class AdmissionTest {
     @Test
     @KnownBug(page = "capacity-that-falls-at-once", failsWith = "the oldest T after the slowing")
     void alsoIfItBecomesFiftyTimesTooSlow() {
-        theWatermarkStaysFreshWhenCountingSuddenlySlows(50);
+        try (Cluster cluster = new Cluster(6, Topologies.of(3, 2))) {
+            slowDown(cluster, 50);
+            cluster.awaitFresh();
+            assertThat(cluster.worstLagMillis).as("today's bound").isLessThan(90_000);
+            assertThat(cluster.worstLagMillis)
+                    .as("the oldest T after the slowing")
+                    .isLessThan(15_000);
+        }
+    }
+
+    private void slowDown(Cluster cluster, int timesTooSlow) {
+        cluster.millisPerBatch = 10;
+        offer(cluster, 40, 15, 1);
+        cluster.millisPerBatch = 25L * timesTooSlow;
+        offer(cluster, 40, 40, 1);
+        assertThat(outcomes).containsOnlyKeys("saved", "falling_behind");
     }
 
     @Test
@@ -353,6 +364,7 @@ class AdmissionTest {
     @Test
     void inAFloodOfLargeBatchesEveryLaneRefusesThemUnread() {
         try (Cluster cluster = new Cluster(13, Topologies.of(3, 2))) {
+            cluster.save("a-1", Cluster.batch("p", 1_000_000, 1));
             // A start counts as a fault, during which more tickets are issued.
             cluster.world.runFor(10_000);
             cluster.millisPerBatch = 20_000;
@@ -364,6 +376,9 @@ class AdmissionTest {
                         .as("the room for another large batch")
                         .isEqualTo(ErrorCode.FALLING_BEHIND);
             }
+            assertThat(Cluster.failureOf(() -> machine.run(() -> lanes.checkRoom("p", 1_000_000, 20_000))))
+                    .as("the room for a resend")
+                    .isNull();
         }
     }
 

@@ -62,6 +62,7 @@ final class Cluster implements AutoCloseable {
     UnaryOperator<Platform> intercept = UnaryOperator.identity();
     long millisPerBatch;
     long millisPerEdge;
+    long graphBytes;
     long worstLagMillis;
     private ClusterRecord record;
     private Progress progress;
@@ -118,7 +119,15 @@ final class Cluster implements AutoCloseable {
         membership
                 .reporter()
                 .graphs(() -> List.of(new GraphReport(
-                        part, GraphReport.State.READY, reader.cursor, reader.cursor, reader.cursor, 1_000, 0, 0, 0)));
+                        part,
+                        GraphReport.State.READY,
+                        reader.cursor,
+                        reader.cursor,
+                        reader.cursor,
+                        1_000,
+                        graphBytes,
+                        0,
+                        0)));
         membership
                 .reporter()
                 .tallies(() -> List.of(new TallyReport(part, reader.cursor, reader.cursor, false, 0, new byte[0])));

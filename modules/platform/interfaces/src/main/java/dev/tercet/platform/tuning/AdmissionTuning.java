@@ -38,6 +38,9 @@ public final class AdmissionTuning extends DerivedSection {
     /** The latter only helps a lane to start. A busy lane that took that much more would crowd the quiet ones out. */
     public final long maxGrantRecords = 10 * minBacklogRecords;
 
+    /** Once records have been counted late, no lane gets an advance for this long. */
+    public final long distrustMillis = 300_000;
+
     /** The speed of costly batches is forgotten after this long without one. It is longer than any batch is held. */
     public final long idleMillis = 6_000;
 
@@ -180,5 +183,13 @@ public final class AdmissionTuning extends DerivedSection {
      */
     public double trustedPerS(int threads) {
         return Math.clamp((threads - 2) * 75_000L, 75_000, 1_000_000);
+    }
+
+    /**
+     * What a node's lane may hold before any speed has been seen. A thread counts as many ordinary records in under
+     * a second, and the most is a second of a busy hour. Three threads are taken to be busy with other work.
+     */
+    public long advanceRecords(int threads) {
+        return Math.clamp((threads - 3) * 80_000L, 0, 600_000);
     }
 }
