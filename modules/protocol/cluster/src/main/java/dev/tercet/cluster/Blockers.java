@@ -19,6 +19,7 @@ final class Blockers {
     private final Peers peers;
     private final ClusterRecord record;
     private final boolean isDisputed;
+    private final boolean hasQuorum;
     private final long archived;
     private final Agreement agreement;
     private final Copies copies;
@@ -31,6 +32,7 @@ final class Blockers {
         this.peers = peers;
         this.record = state.record();
         this.isDisputed = state.progress().disputed();
+        this.hasQuorum = state.hasQuorum();
         this.archived = state.progress().archived();
         this.agreement = new Agreement(state, peers);
         this.copies = new Copies(state, peers);
@@ -110,8 +112,18 @@ final class Blockers {
                 seated.stream().filter(voter -> !peers.isAlive(voter)).toList();
         boolean isOfSitesOnly = down.stream().noneMatch(voter -> peers.isReachable(topology.siteOf(voter)));
         int seats = seated.size() + (isRetirementUnderWay() ? 1 : 0);
-        if (!peers.isSettled() || isOfSitesOnly || 2 * (seated.size() - down.size()) > seats) {
+        boolean areEnough = 2 * (seated.size() - down.size()) > seats;
+        if (!peers.isSettled() || (areEnough ? hasQuorum : isOfSitesOnly)) {
             return List.of();
+        }
+        if (areEnough) {
+            return List.of(new Cause(
+                    "quorum",
+                    "registry",
+                    "enough voters are up, but " + self + " gets no answer from a majority of them",
+                    "mend the network between " + String.join(", ", seated)
+                            + (down.isEmpty() ? "" : ", or start " + String.join(", ", down))
+                            + "; the log of a voter that has started and still waits says for whom"));
         }
         return List.of(new Cause(
                 "quorum",

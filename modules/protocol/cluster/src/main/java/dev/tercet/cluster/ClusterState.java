@@ -33,6 +33,7 @@ public final class ClusterState {
     private long catchUpEndsMillis = Long.MIN_VALUE;
     private final long standstillMillis;
     private boolean isRemoved;
+    private boolean hasQuorum = true;
     private Runnable topologyListener = () -> {};
 
     ClusterState(Platform platform, String self, ClusterRecord record, Progress progress) {
@@ -168,6 +169,15 @@ public final class ClusterState {
     /** Whether the cluster has let this node go. Its record then stays the last one that lists it. */
     public boolean isRemoved() {
         return isRemoved;
+    }
+
+    /** Whether the registry has answered the last of the calls that this node makes to it every few seconds. */
+    boolean hasQuorum() {
+        return hasQuorum;
+    }
+
+    public void setHasQuorum(boolean value) {
+        hasQuorum = value;
     }
 
     public void learn(ClusterRecord committed) {

@@ -109,8 +109,8 @@ final class Joiner {
                 record.topology().withAddressesOf(configured).node(name).orElseThrow(),
                 starts);
         long everyMillis = Witness.everyMillis(platform.tuning(), record);
-        platform.scope().spawn("witness", () -> witness.run(everyMillis));
         Membership membership = new Membership(joined, name, witness.boot(), record, progress);
+        platform.scope().spawn("witness", () -> witness.run(everyMillis, membership.state()::setHasQuorum));
         platform.scope()
                 .spawn(
                         "rollback alarm",

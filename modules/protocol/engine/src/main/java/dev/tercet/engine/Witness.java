@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 
@@ -161,13 +162,18 @@ public final class Witness {
         return boot;
     }
 
-    /** Halts the node if the registry goes back while it runs. It does so too once it has been replaced. */
-    void run(long everyMillis) {
+    /**
+     * Halts the node if the registry goes back while it runs. It does so too once it has been replaced.
+     *
+     * @param hasQuorum is told after each attempt whether the registry has answered
+     */
+    void run(long everyMillis, Consumer<Boolean> hasQuorum) {
         Scheduler scheduler = platform.scheduler();
         while (true) {
             save();
             scheduler.sleep(everyMillis);
-            Registry.Document own = advance();
+            Registry.Document own = advance(hasQuorum);
+            hasQuorum.accept(true);
             try {
                 scheduler.await(compare(platform.registry(), name, seen, own, false));
             } catch (TercetException rolledBack) {
@@ -181,7 +187,7 @@ public final class Witness {
     }
 
     /** Waits for a quorum, and returns the document as it then is. */
-    private Registry.Document advance() {
+    private Registry.Document advance(Consumer<Boolean> hasQuorum) {
         Scheduler scheduler = platform.scheduler();
         while (true) {
             try {
@@ -189,6 +195,7 @@ public final class Witness {
                         ? new Registry.Document(seen.version() + 1, seen.bytes())
                         : scheduler.await(platform.registry().read(key(name)));
             } catch (TercetException noQuorum) {
+                hasQuorum.accept(false);
                 scheduler.sleep(platform.tuning().deadlines().pollMillis);
             }
         }

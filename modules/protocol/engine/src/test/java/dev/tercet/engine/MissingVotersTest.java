@@ -30,6 +30,26 @@ class MissingVotersTest {
         }
     }
 
+    /** The other nodes relay gossip, so every voter is seen to be up. */
+    @Test
+    void statusNamesTheQuorumIfTheVotersCannotReachEachOther() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, ONE_PART)).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.machine("c-1").kill();
+            cluster.world.machine("a-1").lose(cluster.world.machine("b-1"));
+            cluster.world.runFor(20_000);
+            assertThat(cluster.status().heldBackBy()).anySatisfy(cause -> {
+                assertThat(cause.kind()).isEqualTo("quorum");
+                assertThat(cause.detail()).startsWith("enough voters are up");
+                assertThat(cause.remedy()).startsWith("mend the network between a-1, b-1, c-1, or start c-1");
+            });
+
+            cluster.world.machine("a-1").reconnect();
+            cluster.start(cluster.world.machine("c-1"));
+            cluster.awaitWhole();
+        }
+    }
+
     @Test
     void aLiveSiteIsNotRetiredWhileItsVoteIsNeeded() {
         try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, ONE_PART)).startAll()) {
