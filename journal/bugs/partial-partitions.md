@@ -13,4 +13,4 @@ faults are neither.
 The first was mended on the spot, by using a link only if both ends find it up. That was one case of many: once the
 simulation could make these faults, 137 of 600 seeds failed. [The cure](../mesh.md) is general.
 
-`PartialPartitionTest`, the simulation's `PARTIAL_PARTITION` and two cases in `GossipTest` now hold it.
+`PartialPartitionTest`, the simulation's `PARTIAL_PARTITION` and two cases in `GossipTest` now hold it. The voters needed [detours of their own](../voter-detours.md).

@@ -25,6 +25,9 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
     /** Each of at most seven other voters needs one, and a few more while its old ones time out. */
     static final int MAX_CONNECTIONS_PER_PORT = 32;
 
+    /** The id of the voter whose election port this thread is dialling. */
+    static final ScopedValue<Long> DIALLED = ScopedValue.newInstance();
+
     private final Optional<Password> password;
     private final QuorumPeer peer;
     private final boolean usesTls;
@@ -86,27 +89,15 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
         admitted.add(socket);
     }
 
-    /**
-     * For a connection that this voter has made.
-     *
-     * @param host the name that the view has for the voter that was dialled. The view's IP address may be out of date.
-     */
+    /** For a connection that this voter has made. */
     @Override
     public void authenticate(Socket socket, String host) throws IOException {
         if (password.isPresent()) {
             socket.getOutputStream().write(password.get().token());
         }
         socket.getOutputStream().write(ClusterId.badge(cluster.getAsLong()));
-        List<Long> dialled = peer.getView().values().stream()
-                .filter(voter -> host.equals(voter.hostname)
-                        && voter.electionAddr.getAllPorts().contains(socket.getPort()))
-                .map(voter -> voter.id)
-                .toList();
-        if (usesTls && !dialled.isEmpty()) {
-            if (dialled.size() > 1) {
-                throw new IOException("voters " + dialled + " all seem to be at " + socket.getRemoteSocketAddress());
-            }
-            socket.getOutputStream().write(Longs.toByteArray(dialled.getFirst()));
+        if (usesTls && DIALLED.isBound()) {
+            socket.getOutputStream().write(Longs.toByteArray(DIALLED.get()));
         }
     }
 

@@ -127,6 +127,7 @@ final class Voter implements AutoCloseable {
     private final Counters counters;
     private final Ticker ticker;
     private final Vouching vouching;
+    private final Detours detours;
     private final Supervisor supervisor;
     private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
 
@@ -165,6 +166,7 @@ final class Voter implements AutoCloseable {
         this.vouching = new Vouching(self.name(), folder);
         network.serve(REPORT, this::answer);
         network.serve(TOKEN, this::runningToken);
+        detours = new Detours(voters, self, network, this::redial);
         supervisor = new Supervisor("voter", this::run, counters, giveUp);
     }
 
@@ -183,6 +185,13 @@ final class Voter implements AutoCloseable {
     boolean leads() {
         VoterServer server = running;
         return server != null && server.leads();
+    }
+
+    private void redial(long voter) {
+        VoterServer server = running;
+        if (server != null) {
+            server.redial(voter);
+        }
     }
 
     private synchronized Reply answer(Question question) {
@@ -295,7 +304,7 @@ final class Voter implements AutoCloseable {
         if (stored.isEmpty() || joins) {
             earlier.startFromNothing(stored.isPresent());
         }
-        VoterServer server = new VoterServer(voters, self, folder, credentials, identity::cluster);
+        VoterServer server = new VoterServer(voters, self, folder, credentials, detours, identity::cluster);
         if (permission.way == Way.RESUME) {
             server.trustDisk(memory);
         }
@@ -316,7 +325,7 @@ final class Voter implements AutoCloseable {
         }
         String trouble = "its label is lost, or names another cluster than the bookie's";
         if (identity.vouchesForVoter()) {
-            try (VoterServer server = new VoterServer(voters, self, view, credentials, identity::cluster)) {
+            try (VoterServer server = new VoterServer(voters, self, view, credentials, detours, identity::cluster)) {
                 Report stored = server.report(identity.cluster());
                 if (server.cluster() == ClusterId.NONE || server.cluster() == stored.cluster()) {
                     storedWords = server.usedWords();
@@ -561,5 +570,6 @@ final class Voter implements AutoCloseable {
     @Override
     public void close() {
         supervisor.close();
+        detours.close();
     }
 }

@@ -73,7 +73,7 @@ final class VoterServer implements AutoCloseable {
     private final long fatalErrorsBefore = FATAL_ERRORS.get();
     private final VoterFiles files;
     private final ZKDatabase database;
-    private final QuorumPeer peer;
+    private final VoterPeer peer;
     private final RemainingMajority majority;
     private final long token = new SecureRandom().nextLong();
     private CompletableFuture<?> beating = CompletableFuture.completedFuture(true);
@@ -82,7 +82,13 @@ final class VoterServer implements AutoCloseable {
     private volatile boolean hasCaughtUp;
 
     /** Loads the voter's newest state. Fails with CORRUPT if the files do not hold it, and otherwise with IOException. */
-    VoterServer(Voters voters, Topology.Node self, Path folder, Credentials credentials, LongSupplier labelledCluster)
+    VoterServer(
+            Voters voters,
+            Topology.Node self,
+            Path folder,
+            Credentials credentials,
+            Detours detours,
+            LongSupplier labelledCluster)
             throws IOException {
         this.voters = voters;
         this.self = self;
@@ -91,11 +97,10 @@ final class VoterServer implements AutoCloseable {
         this.credentials = credentials;
         files = VoterFiles.open(folder);
         database = new ZKDatabase(files);
-        peer = new VoterPeer(files, token);
+        peer = new VoterPeer(files, token, detours, credentials, labelledCluster);
         voting = voters.all();
         majority = new RemainingMajority(members(voting), peer, database);
         configure();
-        new PeerGate(peer, credentials, labelledCluster).guard();
         try {
             peer.getLastLoggedZxid(); // This loads the files.
         } catch (RuntimeException e) {
@@ -155,6 +160,7 @@ final class VoterServer implements AutoCloseable {
         peer.setTickTime(TICK_MILLIS);
         peer.setSyncLimit(SILENCE_TICKS);
         peer.setInitLimit(JOIN_TICKS);
+        peer.setConnectToLearnerMasterLimit(SILENCE_TICKS);
         peer.setMaxSessionTimeout(Session.TIMEOUT_MILLIS);
         // Nothing here is ephemeral, so opening a session need not cost a round of the quorum.
         peer.enableLocalSessions(true);
@@ -204,24 +210,26 @@ final class VoterServer implements AutoCloseable {
 
     /** @param labelled the cluster that the node's labels name. A state from before they named it is of no use. */
     Report report(long labelled) {
-        try {
-            // While a voter follows or leads, its tree may lag its log.
-            boolean led = isLed();
-            long epoch = peer.getCurrentEpoch();
-            long zxid = database.getDataTreeLastProcessedZxid();
-            State state = !started ? State.WAITING : led || isLed() ? State.LED : State.LEADERLESS;
-            long cluster = labelled == ClusterId.NONE ? cluster() : labelled;
-            return new Report(
-                    id,
-                    state,
-                    epoch,
-                    cluster == cluster() ? zxid : 0,
-                    peer.getAcceptedEpoch(),
-                    cluster,
-                    majority.retired(),
-                    Lineage.in(database.getDataTree()));
-        } catch (IOException e) {
-            throw new TercetException(ErrorCode.CORRUPT, "cannot read the voter's epoch: " + e.getMessage());
+        // While a voter follows or leads, its tree may lag its log.
+        boolean led = isLed();
+        long epoch = peer.getCurrentEpoch();
+        long zxid = database.getDataTreeLastProcessedZxid();
+        State state = !started ? State.WAITING : led || isLed() ? State.LED : State.LEADERLESS;
+        long cluster = labelled == ClusterId.NONE ? cluster() : labelled;
+        return new Report(
+                id,
+                state,
+                epoch,
+                cluster == cluster() ? zxid : 0,
+                peer.getAcceptedEpoch(),
+                cluster,
+                majority.retired(),
+                Lineage.in(database.getDataTree()));
+    }
+
+    void redial(long voter) {
+        if (peer.getQuorumCnxManager() instanceof ElectionConnections connections) {
+            connections.redial(voter);
         }
     }
 
@@ -251,6 +259,7 @@ final class VoterServer implements AutoCloseable {
                 return true;
             }
             followAddresses();
+            peer.hangUpIfJoiningInVain();
             eachTick.run();
             majority.maintain(voters, registry);
             if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {

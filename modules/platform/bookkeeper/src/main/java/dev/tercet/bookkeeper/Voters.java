@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,18 @@ final class Voters {
 
     String name(long id) {
         return all().get((int) id - 1).name();
+    }
+
+    /** As configured, from the first of these nodes through the others to the last. Infinite if one is not known. */
+    double roundTripMs(List<String> path) {
+        Topology present = topology;
+        if (path.stream().anyMatch(node -> present.node(node).isEmpty())) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return IntStream.range(1, path.size())
+                .mapToDouble(
+                        hop -> present.roundTripMs(present.siteOf(path.get(hop - 1)), present.siteOf(path.get(hop))))
+                .sum();
     }
 
     /** The voters' client addresses, to be resolved at each connection. */

@@ -133,8 +133,11 @@ class RelayTest {
             }
         }) {
             long id = voters.id(moved.name());
-            new PeerGate(peer, Credentials.find(secrets, "host-0"), () -> ClusterId.NONE)
-                    .authenticate(socket, peer.getView().get(id).hostname);
+            PeerGate gate = new PeerGate(peer, Credentials.find(secrets, "host-0"), () -> ClusterId.NONE);
+            ScopedValue.where(PeerGate.DIALLED, id).call(() -> {
+                gate.authenticate(socket, peer.getView().get(id).hostname);
+                return true;
+            });
             assertThat(sent.toByteArray()).endsWith(Longs.toByteArray(id));
         }
     }

@@ -54,6 +54,9 @@ final class TestCluster implements AutoCloseable {
     /** The nodes whose voters find that each of their ticks has come over a second late. */
     final Set<Integer> stalling = ConcurrentHashMap.newKeySet();
 
+    /** If this is set before the nodes start, all that passes between them goes through it. */
+    Wires wires;
+
     /** The nodes whose voters have stalled so often since their launch that a leader would have resigned. */
     private final Set<Integer> mayHaveResigned = ConcurrentHashMap.newKeySet();
 
@@ -131,12 +134,13 @@ final class TestCluster implements AutoCloseable {
             handlers.remove(name(node)); // Any stand-in goes.
             mayHaveResigned.remove(node);
             Object folderInUse = folderLock(node);
+            Topology seen = wires == null ? topology : wires.seenFrom(node);
             nodes.put(node, threads.submit(() -> {
                 // A start that was cancelled takes a moment to let go of the folder.
                 synchronized (folderInUse) {
                     return Storage.start(
-                            topology,
-                            new FixedBearings(),
+                            seen,
+                            new FixedBearings(seen),
                             name(node),
                             data(node),
                             secrets,
@@ -377,6 +381,9 @@ final class TestCluster implements AutoCloseable {
     public void close() {
         stop(nodes.keySet().stream().mapToInt(node -> node).toArray());
         threads.close();
+        if (wires != null) {
+            wires.close();
+        }
         if (outerMemoryFolder == null) {
             System.clearProperty(VoterMemory.PROPERTY);
         } else {
@@ -384,12 +391,7 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    private final class FixedBearings implements Bearings {
-        @Override
-        public Topology topology() {
-            return topology;
-        }
-
+    private record FixedBearings(Topology topology) implements Bearings {
         @Override
         public void follow(Consumer<Topology> listener) {
             listener.accept(topology);
@@ -411,6 +413,16 @@ final class TestCluster implements AutoCloseable {
 
         @Override
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
+            return wires == null || self.equals("test")
+                    ? handle(node, rpc, request)
+                    : wires.call(
+                            self,
+                            node,
+                            timeoutMillis,
+                            () -> handle(node, rpc, rpc.request().cast(wires.arrived(request, node))));
+        }
+
+        private <Q, R> CompletableFuture<R> handle(String node, Rpc<Q, R> rpc, Q request) {
             Function<Object, Object> handler =
                     handlers.getOrDefault(node, Map.of()).get(rpc);
             return handler == null
