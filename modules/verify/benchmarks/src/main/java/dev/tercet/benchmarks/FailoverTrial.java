@@ -36,7 +36,7 @@ public final class FailoverTrial {
     }
 
     public static void main(String[] args) {
-        Topology topology = referenceNetwork();
+        Topology topology = referenceNetwork(NODES_PER_SITE, NODES_PER_SITE);
         for (String victim : args.length > 0 ? List.of(args) : topology.nodeNames()) {
             try (World world = new World(victim.hashCode(), topology)) {
                 new FailoverTrial(world).run(world.machine(victim));
@@ -44,16 +44,16 @@ public final class FailoverTrial {
         }
     }
 
-    private static Topology referenceNetwork() {
+    static Topology referenceNetwork(int nodesPerSite, int parts) {
         Topology halvard = Topology.halvard();
         List<Topology.Site> sites = IntStream.range(0, halvard.sites().size())
                 .mapToObj(site -> halvard.sites()
                         .get(site)
-                        .withNodes(IntStream.range(0, NODES_PER_SITE)
+                        .withNodes(IntStream.range(0, nodesPerSite)
                                 .mapToObj(index -> Topologies.node(site, index))
                                 .toList()))
                 .toList();
-        return new Topology(sites, halvard.links(), halvard.settings().withParts(NODES_PER_SITE, 2));
+        return new Topology(sites, halvard.links(), halvard.settings().withParts(parts, 2));
     }
 
     private void run(Machine victim) {
