@@ -25,7 +25,7 @@ The spells are now shorter, a break clears nothing, and the 20 s count from a re
 
 On six real nodes under 70,000 records/s, a node that got SIGTERM was gone after 4 s. Its twins had woken in 1.5 s, and its lane had moved. **T reached 3.5 s, against a target of 3.**
 The four cores were shared with other work by then, and T had been 2.9 s old before the stop. Twenty seconds later lanes stopped sealing, a node took half a minute to join, and T stood still for the remaining two minutes.
-We put that down to the starved cores, but did not repeat the run on free ones. A slow machine has not been tried on real processes.
+We put that down to the starved cores, but did not repeat the run on free ones. [The yardstick](stragglers.md) tries a slow machine on real processes.
 
 In that run two lanes found out only when their writes failed. Open ledgers now leave a stopping node too, and `HandoverTest` checks that none fails over. In [a later trial](../experiments/next-format/README.md#results) with seven stops and two kills on three cores, T's p99 was 2.5 s, and it reached 4.2 s.
 
