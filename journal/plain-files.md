@@ -47,9 +47,9 @@ We then wrote three graphs in 39 layouts, with integers, names, tuples and names
 |---|--:|--:|--:|
 | `3cb1708c` | 49 | 202 | 61 |
 | The three questions | 72 | 207 | 33 |
-| Also, two columns of names must share one, and the second may not hold lists if the first has none | 72 | 237 | 3 |
+| Also, two columns of names must share one, and the second may not hold lists | 72 | 239 | 1 |
 
-We had thought that two columns need no check, but `[1, 2]`, a line of JSON, and a name beside a list of names all split into two. What is left is a column of lists under the header `target` among names that have spaces or commas themselves, and a TGF file whose labels are integers.
+We had thought that two columns need no check, but `[1, 2]`, a line of JSON, and a name beside a list of names all split into two. What is left is a TGF file whose labels are integers, which is also an edge list with an empty comment in it.
 
 **`0,1`** is refused unless that edge comes again, since the count of edges depends on it even where the triangles do not. Files with spaces, and those with tabs below a comment, keep the older and weaker rule, because many of SNAP's begin with that edge. We dropped the note about those, and a tester rightly asked for it back. The tester also joined two of pandas' files, whose second header then passed for the edge coming again. So a repeat now counts only if it is `1,0`, or stands right below the first row.
 

@@ -49,6 +49,7 @@ final class GraphIds implements Ids {
     private int namedRows;
     private int firstLists;
     private int secondLists;
+    private int secondsInBrackets;
 
     /** @param asWritten every id is a name, whatever it looks like */
     GraphIds(boolean asWritten) {
@@ -66,15 +67,16 @@ final class GraphIds implements Ids {
         }
         if (hasNames && namedRows < SAMPLE_ROWS) {
             namedRows++;
+            secondsInBrackets += second.startsWith("[") && !first.startsWith("[") ? 1 : 0;
             firstLists += LIST.matcher(first).find() ? 1 : 0;
             secondLists += LIST.matcher(second).find() ? 1 : 0;
         }
         sink.add(read(first), read(second));
     }
 
-    /** Whether many names of the second column have several parts, and none of the first has. */
+    /** Whether many names of the second column have several parts or brackets, unlike those of the first. */
     boolean mayHaveListsOfNeighbours() {
-        return firstLists == 0 && secondLists > Math.max(1, namedRows / 4);
+        return (firstLists == 0 && secondLists > Math.max(1, namedRows / 4)) || secondsInBrackets > namedRows / 2;
     }
 
     @Override

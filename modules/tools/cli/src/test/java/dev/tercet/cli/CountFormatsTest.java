@@ -215,6 +215,7 @@ class CountFormatsTest {
                 rows("n%d\tcalls\tn%d\t%d"),
                 rows("n%d,calls,n%d"),
                 rows("[%d, %d]"),
+                "source,target\n" + rows("Ann N%d,['Ann N%d']"),
                 "n1\tn2,n3,n4\nn2\tn3,n4\nn3\tn4,n5\nn4\tn5\n",
                 "source,target\nn1,n2 n3 n4\nn2,n3 n4\nn3,n4 n5\nn4,n5\n",
                 rows("%d 1 %d"),
