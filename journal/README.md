@@ -4,6 +4,13 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 [the architecture](../docs/dev/architecture.md) first. A page describes the code of its time, and [docs/performance.md](../docs/performance.md) has the present figures.
 The testers, reviewers and developers in these pages were language models. The code of designs that were not kept is in [experiments](../experiments/README.md).
 
+## The newest decisions
+
+- [format-11](format-11.md): the rules by which several redesigns share one upgrade.
+- [lowered-dates](lowered-dates.md): first calls that come last raise their alerts, and open alerts follow them.
+- [token-issues](token-issues.md): telling older tokens from newer ones without a clock.
+- [plain-files](plain-files.md): reading what is plain, and refusing the rest.
+
 ## Eight pages to read first
 
 1. [alternatives](alternatives.md): what Tercet takes from ZooKeeper and BookKeeper, and why it is not Kafka with Flink.
