@@ -8,6 +8,11 @@ The testers, reviewers and developers in these pages were language models. The c
 
 - [format-11](format-11.md): the rules by which several redesigns share one upgrade.
 - [lowered-dates](lowered-dates.md): first calls that come last raise their alerts, and open alerts follow them.
+- [rings-amid-growth](rings-amid-growth.md): fast growth excuses only the kinds of group that it brings in numbers.
+- [kafka-offsets](kafka-offsets.md): the cluster keeps each partition's offset with its batches.
+- [voter-detours](voter-detours.md): voters reach each other through other voters.
+- [sudden-load](sudden-load.md): a sudden load gets its first second on trust.
+- [stragglers](stragglers.md): a yardstick for slow machines, and how rented ones really stall.
 - [token-issues](token-issues.md): telling older tokens from newer ones without a clock.
 - [plain-files](plain-files.md): reading what is plain, and refusing the rest.
 

@@ -21,6 +21,17 @@ So the rules were settled before the designs. **Everything on this page is reaso
 | Ending the live support of format 9, which would delete some fifteen gates | A cluster that runs the last release and has not finalized is still of format 9, and its logs are replayed by those rules. It would need a stop |
 | Converting all files in the background after finalizing | It competes with counting for the disks, and ordinary rewrites do the same work for free |
 
+## What it has
+
+| Addition | For |
+|---|---|
+| A lane's batch of version 3, which moves Kafka's offsets and may have several dates, and those offsets in the log of receipts | [Offsets in the cluster](kafka-offsets.md) |
+| Two causes in the change log that mark a lowered date, the point up to which those have been searched, and the dates that a verdict rested on | [Lowered dates](lowered-dates.md) |
+| The valid issues of tokens, in the cluster's record | [Revoking without a clock](token-issues.md) |
+| A restored cluster's own name beside its seed, and backups of format 8, which have the timetable of retention | [Restores under retention](bugs/restored-edges-stay-longer.md) |
+
+The calls for comparing replicas and for [voters' detours](voter-detours.md) are not gated. Voters run before the record can be read, and an older node simply refuses both.
+
 ## What the designs that are still to come may change
 
 | Design | Stored or compared bytes | How it switches |
