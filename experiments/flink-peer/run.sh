@@ -6,7 +6,8 @@ build flink-peer
 for stream in ${*:-warm:200000000 carrier:100000000 kronecker:16000000}; do
   record "${stream%:*}" "${stream#*:}"
   for _ in $(seq "${ROUNDS:-3}"); do
-    pinned dev.tercet.experiments.core.CoreRate "$scratch/records" "$threads"
+    # Nodes run with this little inlining (bin/tercet).
+    pinned -XX:InlineSmallCode=500 -XX:FreqInlineSize=120 dev.tercet.experiments.core.CoreRate "$scratch/records" "$threads"
     pinned -Dslf4j.internal.verbosity=ERROR dev.tercet.experiments.flink.PeerJob "$scratch/records" "$threads" ${FLINK_OPTIONS:-}
   done | tee "$scratch/results"
   if [ "$(awk '{print $NF}' "$scratch/results" | sort -u | wc -l)" != 1 ]; then
