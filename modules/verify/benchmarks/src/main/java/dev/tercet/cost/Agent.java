@@ -38,7 +38,7 @@ public final class Agent {
         }
     }
 
-    /** {@link PlatformHook} has each new platform call this. Only the node's own is counted, and not its copies or its warm-up. */
+    /** {@link PlatformHook} has each new platform call this. Copies of a platform are counted through the original. */
     public static Network counted(Network network, Supplier<Map<String, Long>> bytesSent) {
         if (!network.getClass().getName().startsWith("dev.tercet.node.")) {
             return network;
