@@ -208,7 +208,13 @@ class MembersTest {
     private static void assertGoesOnWithBatchesAt(String node, Cluster cluster) {
         cluster.world.runFor(20_000);
         assertThat(cluster.status().state()).isEqualTo(Status.State.FRESH);
-        long repairs = cluster.count(Counter.SEGMENT_REPAIRS);
+        // A dead node's copies are made again at about this time, once each.
+        long repairs = -1;
+        for (int waits = 0; repairs != cluster.count(Counter.SEGMENT_REPAIRS); waits++) {
+            assertThat(waits).as("the waits for the repairs to end").isLessThan(3);
+            repairs = cluster.count(Counter.SEGMENT_REPAIRS);
+            cluster.world.runFor(2_000);
+        }
         cluster.sendBatchesTo(node);
         cluster.grow(3);
         cluster.world.runFor(5_000);

@@ -74,7 +74,10 @@ class ScrubTest {
                     new PermanentRecord(cluster.world.machine("b-2"), new Part(1, 0), PermanentRecord.Kind.SHARD_FILE);
             record.machine().kill();
             DiskFaults disk = record.machine().disk();
-            disk.flipBit(record.mainFile(), disk.read(record.mainFile()).length / 2);
+            // A replica may take its twin's newer file of a shard without reading its own, so each shard is damaged.
+            PermanentRecord.allFiles(record.machine(), record.part()).stream()
+                    .filter(path -> path.matches("graphs/.*/shards/\\d+-\\d+"))
+                    .forEach(path -> disk.flipBit(path, disk.read(path).length / 2));
             cluster.world.runFor(5_000);
 
             cluster.start(record.machine());
