@@ -13,6 +13,7 @@ The testers, reviewers and developers in these pages were language models. The c
 - [voter-detours](voter-detours.md): voters reach each other through other voters.
 - [sudden-load](sudden-load.md): a sudden load gets its first second on trust.
 - [stragglers](stragglers.md): a yardstick for slow machines, and how rented ones really stall.
+- [cost-yardstick](cost-yardstick.md): what a record costs by stage and by kind of traffic, and the baselines of `3cb1708c`.
 - [token-issues](token-issues.md): telling older tokens from newer ones without a clock.
 - [plain-files](plain-files.md): reading what is plain, and refusing the rest.
 
