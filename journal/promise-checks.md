@@ -33,6 +33,62 @@ Its program is not in this repository. `bin/checker` does the same for the main 
 | `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
 | `978fa6b0` | Two, at 8,000 records/s, each with ten nodes on eleven cores. One had random faults, with the seed 220901, and the other had retention, erasures and repeats | No batch was lost, and 46,970 answers were exact. T was at most 12.0 s old while no site was out. **Promise 41 was broken** in the first, with a longest wait of 17.8 s. In one such gap, a lane's partner site had been killed while a node of its own site was partitioned. The cause is not traced, and the run was not repeated |
 
+### The checks of format 11
+
+Each run had ten nodes on eight cores, without the optimizing compiler, at 4,000 records/s. No run was repeated. **No batch was lost, no answer was wrong, and T never went back.**
+
+| Commit | Faults | Seed | Answers recounted | Cores busy | Oldest T with no site out | Broken |
+|---|---|--:|--:|--:|--:|---|
+| `c57c60a1` | None | 8101 | 13,162 | 55% | 2.4 s | None |
+| `15275196` | A site that is cut off three times in a row, and then random faults, two at a time | 8102 | 30,183 | 56% | 9.3 s | None |
+| `16e3f24c` | Random faults, with orderly stops, slow nodes and erased hubs | 8103 | 29,470 | 63% | 13.1 s | 42, by 3 batches |
+| `e3c6113f` | ZooKeeper's leader misses two sites, cannot send to them, and cannot hear them, each time beside a dead voter and a slow node. Then random slow nodes, deaths, and partial and one-way partitions | 8104 | 39,515 | 77% | 9.5 s | 42, by 2 batches |
+| `c9f6f885` | The partition that left `3cb1708c` without a leader; then retention, erased hubs, a cut, backups and a restore. Tests at idle priority filled the cores | 8106 | 31,488 | 94% | 7.0 s | None, once the judge was mended as below |
+
+**Both breaches of promise 42 have one cause.** The node was stopped for 1.86 s of every 2 s. Two batches got a 503 after 6.0 and 6.7 s, and for others the producer gave up after 7 s. The promise counts from the node's reading of the batch, which such a node does up to 1.86 s late, so it may even have been kept. No node that ran for 15% of the time or more was late.
+
+The check now judges four more things. Each has a corruption in its self-test, which caught all 33.
+
+| Rule | How the record is checked |
+|---|---|
+| An open alert follows a lowered date within a minute | Earlier calls are sent for edges of every alert. Each reply must show a date that the edge has had since the T that anybody had seen a minute before. `3cb1708c` fails this for all 29 lowered edges of a run without faults |
+| An alert's reason fits its dates | If it says that so many links were made within a span, as many of its edges have dates within that span |
+| A verdict keeps its evidence | One alert in three is closed before its earlier calls are sent, and later replies must equal the verdict's |
+| At one node, a token's local answer is as new as its last default one | In real-time order, across restarts. Promises 33 and 115 are now judged with tokens that ask no default question |
+
+The second rule was wrong at first, and called one reply of seed 8102 a breach. The reason said 49 hours, and the dates lay 51 hours apart, but the older one was shown only to the day. The calls were 48 hours and 20 minutes apart. The rule now allows for that rounding, and the same record was judged again.
+
+The first rule, and the older one for an alert's dates, called 175 edges of seed 8106 a breach. Those had expired, and the earlier calls then brought them back. The alert showed the date of the returned edge, which is its true `first_seen` at that T, beside the stamp of its first arrival. The judge had stopped at an edge's departure.
+It now accepts any date that an edge has had if that edge has left, and all 175 were such dates. It still fails the record of `3cb1708c`. Nobody but their author has checked these two changes, and the self-test was not run again after them.
+
+These were tried by hand, on three real nodes unless the row says otherwise.
+
+| Trial | Result |
+|---|---|
+| Six kinds of ring and threshold, each loaded in four orders | All 24 raised one alert, and old friends raised none |
+| Four rings of 6 to 16 numbers, while the graph grew from nothing to 924,000 edges | Four alerts, and no other |
+| A restore under retention, and a restore of that cluster | Both gave the original's counts at every half second that they cover, while all edges left |
+| Tokens of both releases, through an upgrade, `revoke-older` and a restore | No older token survived. After 16 unused operators' tokens, younger ones were revoked too |
+| The Kafka source on a real broker: a paused twin across an erasure, kills, lost commits, a deleted group and a reset | Nothing was lost, and the number stayed erased. **But a new group brought it back after an upgrade**, which `4da64a64` mends. After a restore it still does |
+| The topic of changes, after two kills of its writer | It equalled the export |
+| 43 files for `count`, as pandas, NumPy and NetworkX write them | Two were miscounted in silence, both with pandas' header `0,1`. `c57c60a1` refuses one and warns of the other, which was not tried again |
+| Words typed outside the console's box, in Chromium | No alert changed, unless over a second passed between the letters and the word ended in a key and Enter. Undo took a verdict back |
+| Five sites with nodes of `3cb1708c` and `e3c6113f`, with cut links and each old voter killed in turn | No running node went 2 s without an answer |
+| Five sites that are linked only in a chain | Every site kept answering, but T stood still for the 35 s that it lasted |
+
+`end-dispute` and a sudden load were not tried by this check.
+
+### Tests that had become weaker
+
+| Test | Finding |
+|---|---|
+| `SlowTransferTest` | Its old limit of 300 s had never been met, and the copy alone is 277 s of work. Each case now has a limit a quarter above its time |
+| `SpillRoomTest` | The old case cannot keep both the memory's budget and the disk's reserve, and takes 20 kB of the reserve. It is back, and demands that the rewind arrives within the budget and takes the reserve only once the memory is nearly full |
+| `Recovery` | It gives up to 15 s more, only for copies, and only while a sync that began before the heal still runs. That fault has not ended, so this stays |
+| `RetiredVoterTest` | It could be skipped unnoticed. It now sets its scene up to five times, and fails if it never gets it |
+| `AdmissionTest` | The test for large batches lacked the resend, which has been added |
+| The known bugs about a late T | Each now has a bound. Measuring them showed that in one, [T never moves again](bugs/uplink-that-all-but-closes.md) |
+
 ### Small limits
 
 A run of minutes never has enough changes for a saved layer, nor enough repeats for a shadow site to copy. So some runs used a build that differs in its tuning alone, and saves layers after 2,000 changes for each thread.
