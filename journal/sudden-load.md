@@ -25,6 +25,20 @@ Nodes of up to three threads get nothing, so the simulation, whose nodes have on
 | Trust a second of the configured `records_per_s` | Not built. A laptop that runs the reference topology would trust 2 million records |
 | Let the least backlog begin at the advance | Not built. A lane keeps that while T stands still, so a sudden slowing would let in several seconds of traffic in place of one |
 | 60,000 records for each thread | The p99 was 1.66, 1.55 and 1.66 s, against 4.50, 4.18 and 4.40 s at `3cb1708c` in turn. The slowest record took 2.3 to 2.4 s. Batches that were due after about a second still waited up to 1.3 s, probably because the first round of a new cluster outlasts 240,000 records |
+| 80,000, as kept | The p99 was 1.45, 1.41 and 1.35 s, and the slowest record took 1.7 to 2.0 s. These runs had no old build between them |
+
+## The peak
+
+`3cb1708c` and `60580e82` took turns at `bin/benchmark --rate max --records 120M` on 32 cores, and every run equalled the recount. The host was busy in the first two rounds. `60580e82` also has other changes of that day.
+
+| | `3cb1708c` | `60580e82` |
+|---|---|---|
+| Million records a second | 2.62, 2.73, 3.73 | 3.13, 3.52, 3.73 |
+| Million records in the first five seconds | 9.2, 7.7, 11.2 | 16.0, 17.7, 20.8 |
+| Refusals | 13,151, 13,105, 12,781 | 16,336, 14,714, 11,989 |
+| Oldest T in seconds | 8.9, 6.4, 5.7 | 7.2, 7.0, 7.9 |
+
+The start is no longer slow, but the one quiet round shows no gain in the peak, so these runs do not prove that all of the lost 8% is back. `kronecker` was not timed.
 
 ## Cost
 

@@ -44,6 +44,8 @@ The time runs from the cut until every voter of the majority has committed a wri
 
 In the slow runs of the second row, voters had elected one that had just dropped out of reach, and waited 4 s for it. In the worst, the test's links were also at fault: a voter that was asked to call back did so past them. That was mended for the third row.
 
+The case that was found was then repeated once on ten real nodes, on four cores at 1,500 records a second. T stayed fresh through the partition and the death, and no site waited over 4.0 s for a default answer, or over 6.2 s for an acknowledgement.
+
 ## Limits
 
 - Only voters' nodes carry a detour, and only those of format 11. An older voter is dialled directly, as before.
