@@ -29,6 +29,7 @@ So the rules were settled before the designs. **Everything on this page is reaso
 | Two causes in the change log that mark a lowered date, the point up to which those have been searched, and the dates that a verdict rested on | [Lowered dates](lowered-dates.md) |
 | The valid issues of tokens, in the cluster's record | [Revoking without a clock](token-issues.md) |
 | A restored cluster's own name beside its seed, and backups of format 8, which have the timetable of retention | [Restores under retention](bugs/restored-edges-stay-longer.md) |
+| The list of erasures in backups of format 8, and its pages in the registry of a restored cluster | [A replay after a restore](bugs/offsets-that-went-back-undid-an-erasure.md#after-a-restore) |
 
 The calls for comparing replicas and for [voters' detours](voter-detours.md) are not gated. Voters run before the record can be read, and an older node simply refuses both.
 

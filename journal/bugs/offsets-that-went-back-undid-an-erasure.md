@@ -24,8 +24,22 @@ That left the brokers losing commits once every source that saw them had ended. 
 
 The first version checked nothing where neither the cluster nor the brokers had an offset, so that a new topic's calls would all count. A tester showed on real processes that a new group then brought back a number whose calls a source of format 10 had saved. A partition without an offset is now checked, unless it was added to a topic in which the cluster already had one.
 
-**Still open.** A backup has neither the offsets nor the list of erasures. After a restore, the group is reset to some time before the backup. The messages between that time and the backup's watermark bring back numbers that were erased before the watermark, until `tercet erase --again --since 0` is run. The cure is to put the offsets at the watermark into the backup, which needs the lanes to keep their recent history.
+## After a restore
 
-**Tests.** `ReplayTest`, in which `anErasureFromBeforeABackupIsNotUndoneAfterItsRestore` is marked `@KnownBug`, and `KafkaSourceTest` with a real broker and cluster.
+A backup had neither the offsets nor the list of erasures. After a restore, the group is reset to some time before the backup. The messages between that time and the backup's watermark brought back numbers that were erased before the watermark, until `tercet erase --again --since 0` was run.
 
-**Cost.** Once anybody has been erased, a source needs an operator's token for a new topic's backlog and for a replay. Calls that an erased number has truly made since then go to the dead letters if they are among those messages. The source makes a request for each thousand numbers in them.
+A backup now has the list. The restored cluster keeps those pages apart from its own list, in `InheritedErasures`, and `GET /v1/erasures/among` begins with them. So the source did not change, since it already checked the whole backlog of a cluster without offsets. The next backup takes both kinds of pages. Each has its own salt, and a restore keeps the newest 512.
+
+| Option | What came of it |
+|---|---|
+| Put the offsets at the watermark into the backup | Not built. The lanes would have to keep their recent history, and a new group or a further reset would still need the list |
+| Let the restored cluster's own list begin as a copy, with the same salt | This was the first guess, and was dropped on reading what else uses the list. Old orders would be reported as overdue while the lanes are "not known yet". And only the salt keeps `tercet erasures --out` from adding a drill's erasures to the real cluster's file, from which `erase --again` would carry them out |
+| Keep only the orders that were done by the watermark | Not needed, since only replays read these pages, and a replay should not undo a later erasure either |
+
+A backup from before format 11 cannot know, nor can one whose command could not read the list. The restore then says to run `erase --again --since 0`. The restored cluster keeps an empty page that is marked as incomplete, so a restore of its own backups says so too.
+
+The list is the last thing that a backup reads. An erasure that had not been acknowledged by then may be in the graph and not in the list, as when its node dies. It is then like any erasure that is later than the backup, except that `erase --again` only names the number if a replay has brought it back. This follows from the code, and has no test.
+
+**Tests.** `ReplayTest`; `RestoreTest`, for two restores in a row and for backups without the list; and `KafkaSourceTest` with a real broker and clusters, in which `anErasureFromBeforeABackupIsNotUndoneAfterItsRestore` backs up and restores.
+
+**Cost.** Once anybody has been erased, a source needs an operator's token for a new topic's backlog and for a replay. Calls that an erased number has truly made since then go to the dead letters if they are among those messages. The source makes a request for each thousand numbers in them. A backup now holds the hashes of erased numbers, from which the numbers can be worked out.

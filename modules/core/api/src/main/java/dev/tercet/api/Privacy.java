@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public interface Privacy {
     int MAX_NUMBERS = Answers.MAX_SUBSCRIBERS;
 
+    /** With a page's number, it makes an {@link #inheritedCursor}. */
+    String INHERITED = "inherited-";
+
     /** @param done when the last edges leave; null if they all leave at the stamp */
     record Receipt(long stamp, @Nullable Long done) {
         public long end() {
@@ -92,7 +95,7 @@ public interface Privacy {
     /**
      * The erasures that were done after a stamp, in about the order of their stamps.
      *
-     * @param cursor null for the first page
+     * @param cursor null for the first page of the cluster's own. See also {@link #inheritedCursor}.
      */
     OrderPage erasures(long since, @Nullable String cursor);
 
@@ -119,6 +122,14 @@ public interface Privacy {
 
     /** Lets T follow a leap of the time, which retention has made it wait at. Fails with CONFLICT if there is none. */
     void acceptLeap();
+
+    /**
+     * From page 0 on, it gives the pages that a restored cluster has from its backup, and then the cluster's own. Their
+     * salts differ.
+     */
+    static String inheritedCursor(int page) {
+        return INHERITED + page;
+    }
 
     /** Stands for a number in the list of erasures, which outlives the number. */
     static String fingerprint(String salt, long number) {

@@ -119,6 +119,7 @@ public final class Engine {
                         alerting.alerts(),
                         erasures,
                         membership.state().record().settings()),
+                new InheritedErasures(platform, state.record()),
                 purges,
                 new RetentionChanges(
                         state,

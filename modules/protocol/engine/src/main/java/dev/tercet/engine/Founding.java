@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.Privacy;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
@@ -30,6 +31,7 @@ import java.util.Optional;
 public final class Founding {
     private static final String PROPOSAL = "founding";
     private static final String BATCHES = "first-batches";
+    private static final String ERASURES = "first-erasures";
 
     private Founding() {}
 
@@ -57,14 +59,24 @@ public final class Founding {
         write(labelled, BATCHES + "/" + number, piece);
     }
 
+    /** The same for a page of its erasures. */
+    public static void inherit(Disk labelled, int number, Privacy.OrderPage page) {
+        write(labelled, ERASURES + "/" + number, page);
+    }
+
     /** It must come before the record is in the registry, so that no look-up can do without them. It runs on a task. */
-    static void publishBatches(Platform platform, Disk labelled, ClusterRecord record) {
+    static void publishLists(Platform platform, Disk labelled, ClusterRecord record) {
         Scheduler scheduler = platform.scheduler();
         new InheritedBatches(platform, record)
                 .publish(
                         scheduler.offload(() -> labelled.list(BATCHES)).size(),
                         number -> scheduler.offload(
                                 () -> read(labelled, BATCHES + "/" + number, SavedBatches.Piece.class)));
+        new InheritedErasures(platform, record)
+                .publish(
+                        scheduler.offload(() -> labelled.list(ERASURES)).size(),
+                        number -> scheduler.offload(
+                                () -> read(labelled, ERASURES + "/" + number, Privacy.OrderPage.class)));
     }
 
     private static <T> T read(Disk labelled, String path, Class<T> type) {
@@ -111,12 +123,18 @@ public final class Founding {
     static void withdraw(Disk labelled) {
         if (hasProposal(labelled)) {
             labelled.delete(PROPOSAL);
-            labelled.list(BATCHES).forEach(name -> labelled.delete(BATCHES + "/" + name));
+            for (String folder : List.of(BATCHES, ERASURES)) {
+                labelled.list(folder).forEach(name -> labelled.delete(folder + "/" + name));
+            }
         }
     }
 
-    /** The cluster is named by a hash, so that a label does not give its seed away. */
     static Owner owner(ClusterRecord record, String node) {
-        return new Owner(Numbers.hash(1, record.identity()) >>> 16, node);
+        return new Owner(clusterOf(record), node);
+    }
+
+    /** The cluster is named by a hash, so that a label does not give its seed away. */
+    static long clusterOf(ClusterRecord record) {
+        return Numbers.hash(1, record.identity()) >>> 16;
     }
 }

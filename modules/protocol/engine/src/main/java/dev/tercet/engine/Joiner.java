@@ -131,7 +131,7 @@ final class Joiner {
                         .orElseThrow(() -> new TercetException(
                                 ErrorCode.CONFLICT,
                                 "the data folder belongs to " + onDisk.get() + ", which the registry does not know")));
-        onDisk.ifPresent(owner -> Founding.publishBatches(platform, new LabelledDisk(platform, owner), record));
+        onDisk.ifPresent(owner -> Founding.publishLists(platform, new LabelledDisk(platform, owner), record));
         if (scheduler.await(platform.registry().write(ClusterRecord.KEY, Json.write(record), Registry.ABSENT))) {
             LOG.info("Founded a cluster of {} sites", record.sites());
         }

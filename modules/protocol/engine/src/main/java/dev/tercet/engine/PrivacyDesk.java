@@ -5,7 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Privacy} at a node that has joined. */
-record PrivacyDesk(Eraser eraser, Purges purges, RetentionChanges changes, Leaps leaps) implements Privacy {
+record PrivacyDesk(Eraser eraser, InheritedErasures inherited, Purges purges, RetentionChanges changes, Leaps leaps)
+        implements Privacy {
     @Override
     public Receipt erase(List<Long> numbers) {
         return eraser.erase(numbers);
@@ -13,6 +14,11 @@ record PrivacyDesk(Eraser eraser, Purges purges, RetentionChanges changes, Leaps
 
     @Override
     public OrderPage erasures(long since, @Nullable String cursor) {
+        if (cursor != null && cursor.matches(INHERITED + "\\d{1,9}")) {
+            return inherited
+                    .page(Integer.parseInt(cursor.substring(INHERITED.length())), since)
+                    .orElseGet(() -> erasures(since, null));
+        }
         return eraser.list().page(since, cursor, eraser.lanes().acceptedLosses());
     }
 

@@ -116,6 +116,22 @@ class ErasureListTest {
                 .containsExactly(SETTINGS.stampOf(4), 0L, 0L, SETTINGS.stampOf(7));
     }
 
+    @Test
+    void aRestoreInheritsNoMorePagesThanAListHasAndSaysSo() {
+        int pages = SMALL_PAGES.forgetting().erasurePages;
+        InheritedErasures inherited =
+                new InheritedErasures(world.machine("b-1").boot(), Founding.record(Topologies.of(3, 1), 1, 5));
+        Machine founder = world.machine("b-1");
+
+        founder.run(
+                () -> inherited.publish(pages + 2, page -> new Privacy.OrderPage("s" + page, true, List.of(), null)));
+
+        assertThat(founder.call(() -> inherited.page(0, 0)))
+                .contains(new Privacy.OrderPage("s2", false, List.of(), Privacy.inheritedCursor(1)));
+        assertThat(founder.call(() -> inherited.page(pages - 1, 0))).isPresent();
+        assertThat(founder.call(() -> inherited.page(pages, 0))).isEmpty();
+    }
+
     private void finish(long first, long last) {
         String salt = machine.call(list::salt);
         LongStream.rangeClosed(first, last)

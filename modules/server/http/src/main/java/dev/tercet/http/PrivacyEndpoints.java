@@ -9,6 +9,7 @@ import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Erasure and retention. It is for operators, but a producer may ask when the last erasure was. */
@@ -98,7 +99,8 @@ record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
         } else if (!numbers.isEmpty()) {
             audit.record(exchange.token(), exchange.client(), "check-erasures", Map.of("numbers", numbers.size()));
         }
-        exchange.reply(Privacy.Matches.of(privacy.erasures(0, given.text("cursor")), numbers));
+        String cursor = Objects.requireNonNullElse(given.text("cursor"), Privacy.inheritedCursor(0));
+        exchange.reply(Privacy.Matches.of(privacy.erasures(0, cursor), numbers));
     }
 
     private void setRetention(Exchange exchange) throws IOException {

@@ -2,6 +2,7 @@ package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -193,6 +194,7 @@ public final class Backup {
         IntStream.range(0, parts()).parallel().forEach(part -> readEdges(part, progress, (_, _) -> {}));
         readAlerts(_ -> {});
         readBatches();
+        readErasures();
     }
 
     void verifyPart(int part) {
@@ -237,9 +239,20 @@ public final class Backup {
     }
 
     List<SavedBatches.Piece> readBatches() {
-        return manifest().batchFiles().stream()
+        return readArrays(manifest().batchFiles(), SavedBatches.Piece[].class);
+    }
+
+    /** Oldest first. A backup without the list has one page, which is empty and incomplete. */
+    List<Privacy.OrderPage> readErasures() {
+        return manifest().erasureFiles().isEmpty()
+                ? List.of(new Privacy.OrderPage("", false, List.of(), null))
+                : readArrays(manifest().erasureFiles(), Privacy.OrderPage[].class);
+    }
+
+    private <T> List<T> readArrays(List<Manifest.File> files, Class<T[]> type) {
+        return files.stream()
                 .map(file -> fetch(manifest().watermark() + "/" + file.name(), file, new Progress()))
-                .flatMap(json -> Arrays.stream(Json.read(json, SavedBatches.Piece[].class)))
+                .flatMap(json -> Arrays.stream(Json.read(json, type)))
                 .toList();
     }
 

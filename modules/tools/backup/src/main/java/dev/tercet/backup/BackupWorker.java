@@ -81,6 +81,9 @@ public final class BackupWorker implements AutoCloseable {
         /** See {@link Ingest#savedThrough}. */
         SavedBatches savedThrough(long watermark, int page);
 
+        /** A page of {@link Privacy#erasures}. */
+        Privacy.OrderPage erasures(String cursor);
+
         /** See {@link Operations#keepDraftKey}. */
         String keepDraftKey(String folder, String key);
 
@@ -126,7 +129,7 @@ public final class BackupWorker implements AutoCloseable {
                             stored,
                             published,
                             index == 0 ? refusals : List.of(),
-                            format >= Manifest.TIMETABLE_CLUSTER_FORMAT));
+                            format >= Manifest.NEWEST_CLUSTER_FORMAT));
         }
 
         boolean isClosedAt(long at) {
@@ -440,6 +443,10 @@ public final class BackupWorker implements AutoCloseable {
         }
         // Any earlier, and they could name somebody who was erased before the watermark.
         source.addAlertsTo(writer, at);
+        // It is read last, since an erasure is listed a little after it is saved.
+        if (source.format() >= Manifest.NEWEST_CLUSTER_FORMAT) {
+            writer.addErasures(source::erasures);
+        }
         // A command that has been run again meanwhile needs a later watermark, and this worker with it.
         if (board.all(note -> note.isClosedAt(at) && note.stored() != null).isEmpty()) {
             return false;
@@ -508,7 +515,7 @@ public final class BackupWorker implements AutoCloseable {
 
     /** The format is asked anew, since this worker may have taken over from one that began in a later format. */
     private EdgeCode codeAt(long at) {
-        return windows().codeAt(at, source.format() >= Manifest.TIMETABLE_CLUSTER_FORMAT);
+        return windows().codeAt(at, source.format() >= Manifest.NEWEST_CLUSTER_FORMAT);
     }
 
     private static Sums sumOf(List<Board.Note> notes) {

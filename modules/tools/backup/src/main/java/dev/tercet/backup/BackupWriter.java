@@ -2,6 +2,7 @@ package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -57,6 +58,7 @@ public final class BackupWriter {
     private final Consumer<String> warnings;
     private final List<byte[]> alerts = new ArrayList<>();
     private final List<SavedBatches.Piece> batches = new ArrayList<>();
+    private final List<Privacy.OrderPage> erasures = new ArrayList<>();
     private final Map<Long, Optional<Backup>> baseByWatermark = new ConcurrentHashMap<>();
 
     /** Ends the name of each file, unless this writer has made the folder, so that no file of another backup is ever overwritten. */
@@ -108,6 +110,21 @@ public final class BackupWriter {
         } while (page.more());
     }
 
+    /** Takes the inherited pages too, and leaves lost orders out. Here also the edges matter more. */
+    void addErasures(Function<String, Privacy.OrderPage> pages) {
+        erasures.clear();
+        try {
+            for (String cursor = Privacy.inheritedCursor(0); cursor != null; ) {
+                Privacy.OrderPage page = pages.apply(cursor);
+                erasures.add(new Privacy.OrderPage(page.salt(), page.complete(), page.erasures(), null));
+                cursor = page.next();
+            }
+        } catch (TercetException e) {
+            erasures.clear();
+            warnings.accept("This backup may lack the list of erasures, since " + e.getMessage());
+        }
+    }
+
     Stored store(EdgeCode code, int part, int parts, PartRows rows) {
         try {
             return storeOn(
@@ -135,6 +152,7 @@ public final class BackupWriter {
                                     Sums.ZERO,
                                     stored.previous,
                                     Collections.nCopies(parts, stored.share),
+                                    List.of(),
                                     List.of(),
                                     List.of()))
                     .verifyPart(part);
@@ -173,7 +191,8 @@ public final class BackupWriter {
                 bases.isEmpty() ? null : bases.getFirst(),
                 parts.stream().map(Stored::share).toList(),
                 storeAlerts(code.watermark()),
-                storeBatches(code.watermark()));
+                storeArrays(code.watermark(), "batches", batches),
+                storeArrays(code.watermark(), "erasures", erasures));
         String folder = Long.toString(code.watermark());
         if (lacksBatches) {
             location.write(folder + "/" + Backup.LACKS_BATCHES, LACKS_BATCHES_TEXT.getBytes(StandardCharsets.UTF_8));
@@ -187,6 +206,7 @@ public final class BackupWriter {
         if (found.manifest().equals(published)) {
             found.readAlerts(_ -> {});
             found.readBatches();
+            found.readErasures();
         } else {
             found.verify(new Progress());
         }
@@ -223,7 +243,8 @@ public final class BackupWriter {
                             ? reusing(kept.batchFiles(), own.batchFiles())
                             : Stream.concat(kept.batchFiles().stream(), own.batchFiles().stream())
                                     .distinct()
-                                    .toList());
+                                    .toList(),
+                    erasures.isEmpty() ? kept.erasureFiles() : reusing(kept.erasureFiles(), own.erasureFiles()));
             if (isJoined) {
                 Backup.of(location, manifest).verify(new Progress());
             }
@@ -320,11 +341,12 @@ public final class BackupWriter {
             @Nullable Long previous,
             List<Manifest.Share> shares,
             List<Manifest.File> alertFiles,
-            List<Manifest.File> batchFiles) {
+            List<Manifest.File> batchFiles,
+            List<Manifest.File> erasureFiles) {
         shares =
                 previous == null ? shares.stream().map(Manifest.Share::unmarked).toList() : shares;
         return new Manifest(
-                code.timetable() == null ? format : Manifest.FORMAT,
+                code.timetable() == null && erasureFiles.isEmpty() ? format : Manifest.FORMAT,
                 code.watermark(),
                 sums.corners() / 3,
                 sums.ends() / 2,
@@ -335,6 +357,7 @@ public final class BackupWriter {
                 shares.subList(1, shares.size()),
                 alertFiles,
                 batchFiles,
+                erasureFiles,
                 catalogue.cluster().name(),
                 System.currentTimeMillis(),
                 catalogue.cluster().firstStamp(),
@@ -369,11 +392,11 @@ public final class BackupWriter {
         return files;
     }
 
-    private List<Manifest.File> storeBatches(long watermark) {
+    private List<Manifest.File> storeArrays(long watermark, String kind, List<?> all) {
         List<Manifest.File> files = new ArrayList<>();
-        batches.stream()
+        all.stream()
                 .gather(Gatherers.windowFixed(PIECES_A_FILE))
-                .forEach(pieces -> storeFile(watermark, "batches", Json.write(pieces), files));
+                .forEach(pieces -> storeFile(watermark, kind, Json.write(pieces), files));
         return files;
     }
 

@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.alerts.FirstAlerts;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
@@ -128,10 +129,13 @@ public final class Founder {
     }
 
     /** Must come before {@link #fill}. */
-    void inherit(List<SavedBatches.Piece> batches) {
+    void inherit(List<SavedBatches.Piece> batches, List<Privacy.OrderPage> erasures) {
         for (Disk disk : disks.values()) {
             for (int number = 0; number < batches.size(); number++) {
                 Founding.inherit(disk, number, batches.get(number));
+            }
+            for (int number = 0; number < erasures.size(); number++) {
+                Founding.inherit(disk, number, erasures.get(number));
             }
         }
     }

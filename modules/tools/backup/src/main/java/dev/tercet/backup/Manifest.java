@@ -2,6 +2,7 @@ package dev.tercet.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.api.AlertArchive;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param otherShares those two tables of every other part of the cluster, in order
  * @param alertFiles each an {@link AlertArchive} as JSON. They are whole in every backup.
  * @param batchFiles each an array of pieces of {@link SavedBatches} as JSON. They are whole too.
+ * @param erasureFiles each an array of {@link Privacy.OrderPage} as JSON, and whole. There is none if the list is unknown.
  * @param cluster the name of the cluster that it was taken of; null before format 3
  * @param taken when it was stored, by the clock of the machine that took it; null before format 3
  * @param firstStamp that cluster's, which is later than that of any cluster it descends from; null before format 4
@@ -45,15 +47,16 @@ public record Manifest(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Share> otherShares,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> alertFiles,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> batchFiles,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> erasureFiles,
         @Nullable String cluster,
         @Nullable Long taken,
         @Nullable Long firstStamp,
         @Nullable Timetable timetable) {
-    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, 6 parts, 7 batches and live dates, and 8 the timetable. All are read. */
+    /** Format 2 added ages and alerts, 3 the cluster's name, 4 the files' suffixes, 5 dates, 6 parts, 7 batches and live dates, and 8 the timetable and erasures. All are read. */
     static final int FORMAT = 8;
 
-    /** Only a backup with a timetable has the newest format, which a release reads from this format of clusters on. */
-    static final int TIMETABLE_CLUSTER_FORMAT = 11;
+    /** Only a backup with a timetable or erasures has the newest format, which a release reads from this format of clusters on. */
+    static final int NEWEST_CLUSTER_FORMAT = 11;
 
     static final int BATCHES_FORMAT = 7;
 
@@ -89,7 +92,7 @@ public record Manifest(
     }
 
     public record File(String name, int bytes, String sha256) {
-        static final String NAME = "(edges|counts|alerts|batches)(-\\d{1,9}){1,2}(\\.[0-9a-f]{16})?";
+        static final String NAME = "(edges|counts|alerts|batches|erasures)(-\\d{1,9}){1,2}(\\.[0-9a-f]{16})?";
     }
 
     private record Sealed(String sha256, Manifest backup) {}
@@ -98,6 +101,7 @@ public record Manifest(
         otherShares = Objects.requireNonNullElse(otherShares, List.of());
         alertFiles = Objects.requireNonNullElse(alertFiles, List.of());
         batchFiles = Objects.requireNonNullElse(batchFiles, List.of());
+        erasureFiles = Objects.requireNonNullElse(erasureFiles, List.of());
     }
 
     /** Of its own files, without those of earlier backups. */
@@ -152,7 +156,8 @@ public record Manifest(
     }
 
     Stream<File> files() {
-        return Stream.concat(tableFiles(), Stream.concat(alertFiles.stream(), batchFiles.stream()));
+        return Stream.concat(
+                tableFiles(), Stream.of(alertFiles, batchFiles, erasureFiles).flatMap(List::stream));
     }
 
     EdgeCode edgeCode() {

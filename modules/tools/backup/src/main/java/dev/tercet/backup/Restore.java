@@ -2,6 +2,7 @@ package dev.tercet.backup;
 
 import dev.tercet.alerts.FirstAlerts;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.SavedBatches;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
@@ -74,12 +75,13 @@ public record Restore(
                             exchange.deal(backup, part, founder.grouping(), founder.homes(), scratch, progress));
         }
         List<SavedBatches.Piece> batches = batches();
+        List<Privacy.OrderPage> erasures = backup.readErasures();
         try (BackedUpGraph graph = new BackedUpGraph(backup, founder, exchange, scratch, progress)) {
             FirstAlerts alerts =
                     founder.alerts(Objects.requireNonNullElse(backup.manifest().taken(), watermark));
             backup.readAlerts(alerts::add);
             alerts.finish(nowMillis);
-            founder.inherit(batches);
+            founder.inherit(batches, erasures);
             founder.fill(graph, progress);
         }
         if (exchange != null) {
@@ -142,6 +144,12 @@ public record Restore(
         if (batches().stream().anyMatch(piece -> piece.origin().standsForUnlisted())) {
             notes.add("This backup does not list all its batches. So the look-up of a batch that is not found says 410,"
                     + " and names the backup's watermark, after which that means \"not saved\".");
+        }
+        if (!backup.readErasures().stream().allMatch(Privacy.OrderPage::complete)) {
+            notes.add(
+                    "This backup may not list all the erasures that came before it, so a Kafka source that reads older"
+                            + " messages again can bring those numbers back. Once it has caught up, run `tercet erase --again"
+                            + " LIST --since 0` with each list that you have exported.");
         }
         return notes;
     }

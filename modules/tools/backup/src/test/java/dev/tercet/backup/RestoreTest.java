@@ -84,6 +84,7 @@ class RestoreTest {
     private int pagesToFail;
     private int clusterFormat = Build.FORMAT;
     private Runnable beforeAlerts = () -> {};
+    private Runnable beforeErasures = () -> {};
     private long chainMillis = Long.MAX_VALUE;
     private Function<Path, DiskRoom> disks = DiskRoom::of;
 
@@ -1015,6 +1016,12 @@ class RestoreTest {
             }
 
             @Override
+            public Privacy.OrderPage erasures(String cursor) {
+                beforeErasures.run();
+                return askPrivacy(privacy -> privacy.erasures(0, cursor));
+            }
+
+            @Override
             public String keepDraftKey(String drafts, String key) {
                 return keepKey(drafts, key);
             }
@@ -1116,6 +1123,91 @@ class RestoreTest {
 
             assertThat(unlistedThrough().orElseThrow()).isBetween(stamp, saveNamed(1 + restores) - 1);
         }
+    }
+
+    @Test
+    void aReplayFindsTheErasuresOfEveryEarlierClusterButTheOwnListHasNone() {
+        startAll();
+        ingest(graph.grow(100));
+        backUpWithAges(_ -> {});
+        List<Long> erased = new ArrayList<>();
+
+        for (int restores = 1; restores <= 2; restores++) {
+            erased.add(erase(Model.number(restores)));
+            assertThat(backUpWithAges(_ -> {}).previous()).isNotNull();
+            assertThat(notesOfARestore()).noneMatch(note -> note.contains("--since 0"));
+            String salt = askPrivacy(privacy -> privacy.erasures(0, null)).salt();
+            // Two worlds with one seed would draw the same salt.
+            restoreAnew(10 + restores, 1 + restores);
+
+            assertThat(erasedAsAReplayFinds()).isEqualTo(erased);
+            Privacy.OrderPage own = askPrivacy(privacy -> privacy.erasures(0, null));
+            assertThat(own.erasures()).isEmpty();
+            assertThat(own.salt()).as("keeps a drill out of the exported list").isNotEqualTo(salt);
+        }
+        erased.add(erase(Model.number(3)));
+        world.machines().forEach(Machine::losePower);
+        startAll();
+        assertThat(erasedAsAReplayFinds()).isEqualTo(erased);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreSaysIfErasuresAreMissingAlsoAfterASecondRestore(boolean isUnreadable) {
+        if (isUnreadable) {
+            beforeErasures = () -> {
+                throw new TercetException(ErrorCode.NOT_READY, "no quorum");
+            };
+        } else {
+            clusterFormat = 10;
+        }
+        startAll();
+        erase(Model.number(1));
+        assertThat(backUpWithAges(_ -> {}).format()).isEqualTo(Manifest.BATCHES_FORMAT);
+        assertThat(graph.warnings).filteredOn(text -> text.contains("erasures")).hasSize(isUnreadable ? 1 : 0);
+        assertThat(notesOfARestore()).anyMatch(note -> note.contains("--since 0"));
+
+        restoreAnew();
+        clusterFormat = Build.FORMAT;
+        beforeErasures = () -> {};
+        erase(Model.number(2));
+        assertThat(backUpWithAges(_ -> {}).format()).isEqualTo(Manifest.FORMAT);
+        assertThat(notesOfARestore()).anyMatch(note -> note.contains("--since 0"));
+    }
+
+    @Test
+    void aBackupWhoseErasuresAreDamagedIsRefused() {
+        startAll();
+        erase(Model.number(1));
+        Manifest backup = backUpWithAges(_ -> {});
+        location.write(
+                backup.watermark() + "/" + backup.erasureFiles().getFirst().name(), new byte[] {'[', ']'});
+
+        assertThatThrownBy(() -> Backup.open(location, null).verify(new Progress()))
+                .hasMessageContaining("erasures-0");
+        assertThatThrownBy(() -> restore(world.machine("a-1"), 7)).hasMessageContaining("erasures-0");
+    }
+
+    private long erase(long number) {
+        moment = Moment.atLeast(
+                askPrivacy(privacy -> privacy.erase(List.of(number))).end());
+        return number;
+    }
+
+    private List<Long> erasedAsAReplayFinds() {
+        List<Long> numbers = IntStream.range(1, 5).mapToObj(Model::number).toList();
+        List<Long> erased = new ArrayList<>();
+        for (String next = Privacy.inheritedCursor(0); next != null; ) {
+            String cursor = next;
+            Privacy.Matches page = Privacy.Matches.of(askPrivacy(privacy -> privacy.erasures(0, cursor)), numbers);
+            erased.addAll(page.erased().keySet());
+            next = page.next();
+        }
+        return erased;
+    }
+
+    private <T> T askPrivacy(Function<Privacy, T> request) {
+        return world.machine("b-2").call(() -> request.apply(engines.get("b-2").privacy()));
     }
 
     private OptionalLong unlistedThrough() {
@@ -1327,9 +1419,13 @@ class RestoreTest {
     }
 
     private void restoreAnew(long seed) {
+        restoreAnew(seed, 2);
+    }
+
+    private void restoreAnew(long seed, long worldSeed) {
         long nowMillis = world.nowMillis();
         world.close();
-        world = new World(2, topology);
+        world = new World(worldSeed, topology);
         world.runFor(nowMillis - world.nowMillis());
         world.machines().forEach(machine -> restore(machine, seed));
         startAll();

@@ -89,6 +89,11 @@ final class BackupSource implements BackupWorker.Source {
     }
 
     @Override
+    public Privacy.OrderPage erasures(String cursor) {
+        return watcher.erasures(0, cursor);
+    }
+
+    @Override
     public String keepDraftKey(String folder, String key) {
         return keyKeeper.keepDraftKey(folder, key);
     }

@@ -172,8 +172,8 @@ final class GroupOffsets {
                     "this group has sent messages of " + partition + " to another cluster (" + marked.cluster()
                             + "), so this one lacks them. If both clusters run, give each a --group of its own. If this"
                             + " one was restored, set the group's offsets back to before the backup, with"
-                            + " kafka-consumer-groups.sh --reset-offsets. That can bring back numbers which the old"
-                            + " cluster had erased, so then run tercet erase --again with --since 0");
+                            + " kafka-consumer-groups.sh --reset-offsets. Once the source has caught up, run"
+                            + " tercet erase --again, with --since 0 if the restore said so");
         }
         return commit;
     }

@@ -10,12 +10,14 @@ import dev.tercet.client.TercetClient;
 import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Edges;
+import dev.tercet.model.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -98,20 +100,71 @@ class KafkaSourceTest {
         }
     }
 
+    @Test
+    void anErasureFromBeforeABackupIsNotUndoneAfterItsRestore() throws Exception {
+        Clique five = new Clique(5);
+        long erased = five.member(0);
+        Path backups = folder.resolve("backups");
+        try (Broker broker = new Broker(folder);
+                Admin admin = Admin.create(broker.settings())) {
+            publish(broker, five.lines());
+            try (LocalCluster lost = LocalCluster.up(
+                    folder.resolve("lost"), Clique.threeSites(), ClusterOptions.OWNED.withNodesPerSite(1))) {
+                try (Program _ = source(broker, lost, "--topic=calls")) {
+                    await("everything is committed", () -> committed(admin) == 10);
+                }
+                lost.client().withPatience(TIMEOUT).erase(List.of(erased));
+                Program.tercet(folder, "backup", "--cluster", lost.directory(), "--to", backups)
+                        .exitsWith(0);
+            }
+            publish(broker, List.of(five.member(1) + "," + five.member(5)));
+            awaitEmptyGroup(admin);
+            Map<TopicPartition, OffsetAndMetadata> reset = new HashMap<>(admin.listConsumerGroupOffsets("tercet")
+                    .partitionsToOffsetAndMetadata()
+                    .get());
+            reset.replaceAll((_, _) -> new OffsetAndMetadata(0));
+            admin.alterConsumerGroupOffsets("tercet", reset).all().get();
+
+            Path directory = folder.resolve("restored");
+            Path topology = Files.write(folder.resolve("three.json"), Json.write(Clique.threeSites()));
+            try {
+                Program.tercet(
+                                folder,
+                                "cluster",
+                                "up",
+                                directory,
+                                "--restore=" + backups,
+                                "--topology=" + topology,
+                                "--nodes-per-site=1")
+                        .exitsWith(0);
+                LocalCluster restored = LocalCluster.open(directory);
+                try (Program _ = source(broker, restored, "--topic=calls")) {
+                    await("the replay is committed", () -> committed(admin) == 11);
+                }
+                assertThat(restored.client()
+                                .withPatience(TIMEOUT)
+                                .subscribers(
+                                        List.of(erased, five.member(5)),
+                                        Moment.atLeast(System.currentTimeMillis() + 2_000))
+                                .subscribers())
+                        .extracting(Answers.Subscriber::contacts)
+                        .containsExactly(0L, 1L);
+                assertThat(deadLetters(broker)).hasSize(4).allMatch(letter -> letter.contains(Long.toString(erased)));
+            } finally {
+                if (LocalCluster.exists(directory)) {
+                    LocalCluster.open(directory).down();
+                }
+            }
+        }
+    }
+
     /** The commits are put back, as they are byte for byte, to where they were before any message. */
     private void commitsThatTheBrokersLoseUndoNoErasure(Broker broker, LocalCluster cluster, Admin admin)
             throws Exception {
         TercetClient client = cluster.client().withPatience(TIMEOUT);
         long all = committed(admin);
         client.erase(List.of(CLIQUE.member(0)));
-        await(
-                "the group is empty",
-                () -> admin.describeConsumerGroups(List.of("tercet"))
-                        .all()
-                        .get()
-                        .get("tercet")
-                        .members()
-                        .isEmpty());
+        awaitEmptyGroup(admin);
         Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>(admin.listConsumerGroupOffsets("tercet")
                 .partitionsToOffsetAndMetadata()
                 .get());
@@ -236,6 +289,17 @@ class KafkaSourceTest {
         try (var producer = new KafkaProducer<>(broker.settings(), new StringSerializer(), new StringSerializer())) {
             values.forEach(value -> producer.send(new ProducerRecord<>("calls", value, value)));
         }
+    }
+
+    private static void awaitEmptyGroup(Admin admin) throws Exception {
+        await(
+                "the group is empty",
+                () -> admin.describeConsumerGroups(List.of("tercet"))
+                        .all()
+                        .get()
+                        .get("tercet")
+                        .members()
+                        .isEmpty());
     }
 
     private static long committed(Admin admin) throws Exception {
