@@ -31,7 +31,7 @@ Its program is not in this repository. `bin/checker` does the same for the main 
 | `127c404c` | One, with three sites at 4,000 records/s, default settings and retention, on six cores that the whole test suite was using too. It had two deaths at once with empty and old disks, two stops of all nodes, backups from every machine, a site that crashed in its replay, and a restore | No batch was lost, 13,680 answers and the restored graph were exact, and T never went back. **Promises 29, 32 and 41 were broken**: T was 15.7 s old after a third node's death, and sites went up to 20 s without an answer and 22 s without an acknowledgement, first just after a stop of all nodes. The cores were 98% busy, which is the likely cause |
 | `919ae595` | Three, on six cores at 8,000 to 20,000 records/s, with 27 million records. They had a death at a shadow site, narrow links, a finished change of triples, tallies that spill, retention, erased hubs, and lanes and voters under two faults. Two were interrupted near their ends | No batch was lost, and 151,061 answers were exact. Promise 45 was broken once, by [moves that did not end](bugs/moves-with-nothing-left.md) in five minutes on narrow links. Promise 29 was broken once, with T 42.5 s old on cores that were 98% busy. The judge also counted one 410 that the manual allows |
 | `c165de35` | Four, at 1,000 to 1,500 records/s plus floods, with ten nodes on four saturated cores. They had a blackout, replays, a restore, flapping links, an overload, deaths at a shadow site, large batches and rolling restarts. Three more, on three sites, undid unsynced writes in 20 losses of power | No batch was lost, and 68,445 answers were exact. **Promises 29, 31 and 42 were broken**, in runs that were not repeated: T was 15.1 s old after the blackout, a reply took 5.9 s, and T was fresh only 37.8 s after a retirement in the overload. [A local answer was older](bugs/local-answer-behind-a-default-one.md) than a default one |
-| `978fa6b0` | Two, at 8,000 records/s, each with ten nodes on eleven cores. One had random faults, with the seed 220901, and the other had retention, erasures and repeats | No batch was lost, and 46,970 answers were exact. T was at most 12.0 s old while no site was out. **Promise 41 was broken** in the first, with a longest wait of 17.8 s. In one such gap, a lane's partner site had been killed while a node of its own site was partitioned. The cause is not traced, and the run was not repeated |
+| `978fa6b0` | Two, at 8,000 records/s, each with ten nodes on eleven cores. One had random faults, with the seed 220901, and the other had retention, erasures and repeats | No batch was lost, and 46,970 answers were exact. T was at most 12.0 s old while no site was out. **Promise 41 was broken** in the first, with a longest wait of 17.8 s. In one such gap, a lane's partner site had been killed while a node of its own site was partitioned. A later run of that seed traced it. In the longest gap, every holder of the lane's end was paused or had restarted, which is a stated limit. The gap beside the partition matches [the election that never ended](voter-detours.md) |
 
 ### The checks of format 11
 

@@ -25,3 +25,4 @@ while its share of the link is 37 kB/s. It gains ground only as the test's graph
 When they slowed after a loss of only 3 s, and at once to a thirty-second, the move ended in time. That was not kept either, since a short hitch of any move could then refuse nearly all batches, with T fresh.
 
 **Test.** `SlowMoveTest.redundancyReturnsAfterARetirementUnderLoad`. `alsoIfTheGraphNeverFillsUp` is expected to fail. It allows 120 s, and takes 25 s under a light load.
+Its first load, 12,000 records/s, lay at the edge: an unrelated change of timing let the move end after 92 s, while the next seed still missed the limit. So the load was doubled, and both seeds miss it.

@@ -151,11 +151,14 @@ class SlowMoveTest {
         Random random = new Random(1);
         for (int second = 0; second < 120 && !cluster.status().redundant(); second++) {
             Edges records = Edges.wrap(
-                    random.longs(24_000, 100_000_000_000L, 500_000_000_000L).toArray());
+                    random.longs(48_000, 100_000_000_000L, 500_000_000_000L).toArray());
             var _ = world.machine("a-1").start(() -> ingest.save(new Ingest.Batch(null, 0, records)));
             world.runFor(1_000);
         }
 
+        assertThat(world.nowMillis() - cluster.status().watermark())
+                .as("the age of T")
+                .isLessThan(FRESH_MILLIS);
         assertThat(cluster.status().redundant()).as("redundant under load").isTrue();
     }
 
