@@ -29,12 +29,19 @@ It is if `3cb1708c` fails it because of the hosts, and passes its calm twin at t
 
 | Run | M records/s | Median, p99, s | Refusals | Before the death: p99, refusals |
 |---|--:|--:|--:|--:|
-| The peak | 4.51 | | | |
+| The peak, measured once | 4.51 | | | |
 | `calm` | 2.25 | 0.69, **0.99** | 0 | |
+| Again, on a busy host | 2.25 | 0.77, **2.02** | 0 | |
+| Again | 2.25 | 0.67, **0.99** | 0 | |
 | `stragglers`, seed 1 | 2.25 | 1.20, **16.9** | 11,425 | 18.8, 11,425 |
 | Seed 2 | 2.25 | 5.99, **27.0** | 35,900 | 28.7, 32,944 |
+| Seed 3 | 2.25 | 1.47, **17.5** | 13,546 | 19.1, 13,546 |
+| Seed 1, `--without slow` | 2.25 | 0.75, **2.60** | 0 | 2.76, 0 |
 
-Every count was right. The cluster takes under half of the rate until the slow node has handed its work over, and then needs 20 to 60 s for the backlog.
+Every count was right. Refusals are those after the warm-up. **The slow node causes all of the refusals and most of the delay**, though the stalls alone also miss the goal.
+**One calm run missed it too, by 0.02 s.** Its host took about 730 seconds of processor time, mostly before the timed part, and its warm-up had 4,049 refusals. `stolen cores` leaves out the warm-up, and showed only 0.3.
+
+With the slow node, the cluster takes under half of the rate until the slow node has handed its work over, and then needs 20 to 60 s for the backlog.
 
 A first trial had the stalls that we guessed, and the host took 4.2 cores during its peak, which was only 2.39M/s. Even at half of that, `calm` had a p99 of 1.0 s, and `stragglers` 12.6 s with 7,159 refusals.
 Its slow node stood still for exponentially distributed times, of which three a second passed 50 ms. The worst rented machine had one such in 25 s, so they are now uniform up to 36 ms.
@@ -45,7 +52,7 @@ Its slow node stood still for exponentially distributed times, of which three a 
 - The nodes share 32 cores, and half of the peak already keeps 20 busy. A design that computes twice has a lower peak here than on machines with idle cores, so compare the peaks too, and also run both at one `--capacity`.
 - `3cb1708c` hands the slow node's work over, which it does only at a factor of ten, while the real machines stayed under that. So running a seventh of the time makes a loaded leader more than seven times as slow. We did not measure by how much.
 - Only one node is slow, and it stays so. On real hosts the slowness wanders.
-- A busy host spoils the peak. Repeat a run whose `stolen cores` is over one.
+- A busy host spoils the peak. It can spoil `calm` too. The undisturbed runs had at most 0.1 `stolen cores`, so distrust one with more.
 
 ## Ten rented machines
 
