@@ -101,12 +101,17 @@ every site must acknowledge batches again. Freshness during the act is not deman
 | `STORM_DURING_REPAIR` | A storm with I/O errors, slow syncs and damage, during a repair or a move. |
 | `LOSS_AT_A_DELETION` | Syncs are slow. At the instant when any node deletes any file or ledger, all power fails and a site is destroyed. |
 
-No act knows the layout inside a file. Two things needed a trick for that:
+No act knows the layout inside a file. Three things needed a trick for that:
 
 - **"Different places."** Each replica's logs are damaged only in the bytes that they gained during a period of its own. Bytes written
   seconds apart cannot belong to the same record, whatever the format. That does not hold for shard files and snapshots, which repeat
   old content, so each of those is spared at one replica, by its name. At first the tallies' snapshots were treated as logs, and a seed
   rightly lost its history. A part has only one replica at its shadow site, and that one is spared if its home is about to be destroyed.
+- **"One replica is spared."** Its copy must be on the device. In seed 1900001 the spared replica had synced epoch 62, and two others, at two sites, epoch 71, so epoch 63 was rightly archived.
+  In one instant the act then damaged all the other replicas and cut the power, which took the spared one's unsynced tail. No copy of epoch 63 was left in a change log, and T rightly stood still.
+  The first guess was a failed repair, since status still named gaps that had been filled: a replica that ends before the archived epoch is not checked again.
+  Now a spared replica's files are written back if it has synced less than any node could archive. Comparing with the registry was not enough, since that write was still on its way.
+  Writing back always would test fewer torn tails. A storm could still cut the power after a later epoch has been archived and before the spared replica's next sync.
 - **"No deletion removes the last good copy."** Checking that by looking at the disks would need a second reader for every format.
   `LOSS_AT_A_DELETION` instead makes the deletion matter at once, and lets the ordinary audit find what is missing. It samples
   deletions; it does not check each one.

@@ -85,6 +85,11 @@ public final class DiskFaults {
         content.sync();
     }
 
+    /** Writes the file's cached bytes to the device unasked, as the operating system may at any time. */
+    public void writeBack(String path) {
+        machine.drive.existing(path).sync();
+    }
+
     public void delete(String path) {
         machine.drive.delete(path);
     }

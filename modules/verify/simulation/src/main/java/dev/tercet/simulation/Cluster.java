@@ -2,6 +2,7 @@ package dev.tercet.simulation;
 
 import dev.tercet.api.Operations;
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Membership;
 import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
@@ -180,6 +181,17 @@ final class Cluster {
 
     ClusterRecord record() {
         return Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class);
+    }
+
+    /** What a node knows of the cluster, if it runs and has joined. Looking takes no virtual time and draws nothing. */
+    Optional<Membership> membershipOf(Machine machine) {
+        try {
+            return Optional.ofNullable(engines.get(machine.name()))
+                    .filter(_ -> machine.isUp())
+                    .map(Engine::membership);
+        } catch (TercetException notJoined) {
+            return Optional.empty();
+        }
     }
 
     boolean hasUnorderedChanges() {

@@ -2,6 +2,11 @@ package dev.tercet.simulation;
 
 import static dev.tercet.simulation.Faults.announce;
 
+import dev.tercet.cluster.Frontier;
+import dev.tercet.cluster.GraphReport;
+import dev.tercet.cluster.HostedParts;
+import dev.tercet.cluster.Report;
+import dev.tercet.cluster.TallyReport;
 import dev.tercet.fakes.Machine;
 import dev.tercet.platform.FolderCheck;
 import java.util.HashMap;
@@ -10,13 +15,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Damages groups of machines as widely as it can while one good copy of everything remains. That copy is of one of two
  * kinds, drawn for each graph and each tally:
  *
  * <ul>
- *   <li>One replica is spared, and every file of the others is damaged.
+ *   <li>One replica is spared, and every file of the others is damaged. It has on its device, and not just in
+ *       its cache, whatever the lanes may have dropped.
  *   <li>No replica is spared. Each group's logs are damaged in a period of its own, and each shard's file or snapshot is damaged
  *       at all replicas but one.
  * </ul>
@@ -33,7 +40,7 @@ final class WideDamage {
     private final List<Machine> survivors;
     private final Map<Machine, Period> periods = new HashMap<>();
     private final Map<String, Boolean> isScattered = new HashMap<>();
-    private final Map<String, Machine> keepers = new HashMap<>();
+    private final Map<String, Machine> keepers = new TreeMap<>();
 
     /** @param survivors the machines whose disks will outlast the act */
     WideDamage(Cluster cluster, List<Machine> survivors) {
@@ -49,6 +56,45 @@ final class WideDamage {
         // The lanes drop those records meanwhile, or else they would be a further copy.
         cluster.sleep(cluster.random.nextLong(60_000));
         groups.stream().flatMap(List::stream).forEach(machine -> flipBits(machine, bitsPerFile));
+        keepers.forEach(this::writeBackIfBehind);
+    }
+
+    /**
+     * The archived epoch may rest on the syncs of two other replicas, which have just been damaged. If the spared one has
+     * not synced that far, a power cut would take the last good copy.
+     */
+    private void writeBackIfBehind(String record, Machine keeper) {
+        Optional<Long> durable = cluster.membershipOf(keeper)
+                .flatMap(node -> node.peers().report(keeper.name()))
+                .flatMap(report -> durable(report, record));
+        if (durable.isPresent() && durable.get() < archivable()) {
+            keeper.disk().files().stream()
+                    .filter(path -> StoredFiles.recordOf(path).equals(Optional.of(record)))
+                    .forEach(keeper.disk()::writeBack);
+            announce(keeper.name() + " writes back " + record + ", of which it has the only good copy");
+        }
+    }
+
+    /** The newest epoch that any node could publish as archived. The registry would not show a write on its way. */
+    private long archivable() {
+        long slack = cluster.record().epochs(cluster.scenario.tuning().engine().laneSlackMillis);
+        return cluster.liveMachines().stream()
+                .flatMap(machine -> cluster.membershipOf(machine).stream())
+                .mapToLong(node -> new Frontier(node.state(), node.peers()).durable() - slack)
+                .max()
+                .orElse(0);
+    }
+
+    /** Empty unless the name is that of a whole graph or tally. */
+    private static Optional<Long> durable(Report report, String record) {
+        return Stream.concat(
+                        report.graphs().stream()
+                                .filter(graph -> record.equals(HostedParts.folder(HostedParts.GRAPHS, graph.part())))
+                                .map(GraphReport::durable),
+                        report.tallies().stream()
+                                .filter(tally -> record.equals(HostedParts.folder(HostedParts.TALLIES, tally.part())))
+                                .map(TallyReport::durable))
+                .findFirst();
     }
 
     /** The first period reaches back to the start of each file. */
