@@ -244,6 +244,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A change of plan ran out of heap on one quiet hub](hub-copied-in-one-step.md)
 - [A node halted when another site lost a node](index-into-a-shrunk-site.md)
 - [The least pace of a copy is too much for very slow machines](least-pace-of-a-copy-on-slow-machines.md)
+- [A change of plan on a small graph goes more slowly than it need](small-change-of-plan-is-slow.md) (**open**)
 - [A node removed itself and told nobody](leaver-told-nobody.md)
 - [After a retirement under load, moves showed nothing left and did not end](moves-with-nothing-left.md) (**open**)
 - [A node deleted every folder that the registry did not name](old-generation-deleted-on-sight.md)
