@@ -27,6 +27,13 @@ Nodes of up to three threads get nothing, so the simulation, whose nodes have on
 | 60,000 records for each thread | The p99 was 1.66, 1.55 and 1.66 s, against 4.50, 4.18 and 4.40 s at `3cb1708c` in turn. The slowest record took 2.3 to 2.4 s. Batches that were due after about a second still waited up to 1.3 s, probably because the first round of a new cluster outlasts 240,000 records |
 | 80,000, as kept | The p99 was 1.45, 1.41 and 1.35 s, and the slowest record took 1.7 to 2.0 s. These runs had no old build between them |
 
+With all the fixes of format 11, `bin/benchmark --rate 2M --seconds 60` took turns with the release on 32 cores. Nothing was refused, and every recount was right. The host was busy in the first round.
+
+| | `3cb1708c` | `0466eb77` |
+|---|---|---|
+| p99 from the first second, in s | 4.30, 4.24, 3.81 | 1.45, 1.33, 1.24 |
+| Busy cores | 15.4, 13.0, 12.9 | 13.2, 12.7, 13.1 |
+
 ## The peak
 
 `3cb1708c` and `60580e82` took turns at `bin/benchmark --rate max --records 120M` on 32 cores, and every run equalled the recount. The host was busy in the first two rounds. `60580e82` also has other changes of that day.
