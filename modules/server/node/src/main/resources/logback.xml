@@ -9,6 +9,7 @@
   </appender>
 
   <logger name="dev.tercet" level="${TERCET_LOG:-INFO}"/>
+  <logger name="dev.tercet.platform.Milestone" level="${TERCET_MILESTONE_LOG:-OFF}"/>
 
   <!-- TERCET_LIBRARY_LOG=INFO shows what the libraries say, including errors that are hidden below; the gain was not
        measured. It is off because they repeat themselves at every fault, so set it only while you trace a problem in

@@ -21,6 +21,7 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.SmallHeap;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.Milestone;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
@@ -271,6 +272,8 @@ final class Leader {
         long epoch = next.epoch();
         long beganMillis = platform.scheduler().monotonicMillis();
         stopwatch.enter(Stage.COMPUTING);
+        long ownMillis = stopwatch.ownMillis();
+        Milestone.BEGUN.pass(epoch, part);
         EpochCloser.Closed closed = new EpochCloser(
                         platform.scheduler(),
                         scope,
@@ -285,6 +288,7 @@ final class Leader {
         copyCost.addRecords(closed.records(), closed.entries());
         records += closed.records();
         agenda = closed.agenda();
+        Milestone.CLOSED.pass(epoch, part, closed.records(), stopwatch.ownMillis() - ownMillis);
         byte[] sum = closed.credits();
         commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
         cost.add(closed.entries(), platform.scheduler().monotonicMillis() - beganMillis - closed.siftingMillis());

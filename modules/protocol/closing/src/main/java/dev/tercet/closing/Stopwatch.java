@@ -52,6 +52,11 @@ final class Stopwatch {
         sinceMillis = now;
     }
 
+    /** Its own work, up to the last change of stage. */
+    long ownMillis() {
+        return ownMillis;
+    }
+
     /** The times so far, for the report of a leader in that role. */
     Lead lead(Lead.Role role) {
         enter(stage);

@@ -10,6 +10,7 @@ import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.Milestone;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
@@ -78,6 +79,7 @@ final class Publisher {
                 if (present.version() != ownVersion && rank() > 0) {
                     platform.counters().increment(Counter.PUBLISHER_FAILOVERS);
                 }
+                Milestone.PUBLISHED.pass(next.watermark(), state.self());
                 ownVersion = next.version();
                 state.learn(next);
                 // A less central site pauses between writes, so that a more central one can take the job back.

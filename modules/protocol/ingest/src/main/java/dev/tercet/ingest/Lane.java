@@ -17,6 +17,7 @@ import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Milestone;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -422,6 +423,9 @@ final class Lane {
             batch = null;
         }
         byte[] edges = batch == null ? StoredBatch.SEAL : batch.edges();
+        if (record.mark() > feed.sealed()) {
+            Milestone.SEALED.pass(record.mark(), name);
+        }
         feed.confirmed(record, edges);
         lastConfirmMillis = scheduler.monotonicMillis() - append.atMillis();
         // What was in flight with a withdrawn batch has not all crossed the link.

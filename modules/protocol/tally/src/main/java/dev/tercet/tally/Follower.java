@@ -7,6 +7,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
+import dev.tercet.platform.Milestone;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
@@ -163,6 +164,7 @@ final class Follower {
         fullDisk.retry(() -> store.advance(epoch));
         if (store.applied() > announced) {
             announced = store.applied();
+            Milestone.TALLIED.pass(announced, store.identity().part());
             advancedMillis = scheduler.monotonicMillis();
             stuck = false;
             advanced.fire();
