@@ -38,8 +38,8 @@ A backup now has the list. The restored cluster keeps those pages apart from its
 
 A backup from before format 11 cannot know, nor can one whose command could not read the list. The restore then says to run `erase --again --since 0`. The restored cluster keeps an empty page that is marked as incomplete, so a restore of its own backups says so too.
 
-The list is the last thing that a backup reads. An erasure that had not been acknowledged by then may be in the graph and not in the list, as when its node dies. It is then like any erasure that is later than the backup, except that `erase --again` only names the number if a replay has brought it back. This follows from the code, and has no test.
+The list is the last thing that a backup reads, and at first that was all. But if the node that took an erasure dies, the lane's leader lists it only 5 s later. A short backup then had it in the graph and not in the list, which a test showed. A backup already asks every lane for its batches, so a lane now answers only once its erasures through the watermark are listed. A lane that is failing over is asked again for 5 s. If it still cannot answer, the backup's list is marked as incomplete.
 
-**Tests.** `ReplayTest`; `RestoreTest`, for two restores in a row and for backups without the list; and `KafkaSourceTest` with a real broker and clusters, in which `anErasureFromBeforeABackupIsNotUndoneAfterItsRestore` backs up and restores.
+**Tests.** `ReplayTest`; `RestoreTest`, for two restores in a row, for an erasure whose node dies, and for backups without the list; and `KafkaSourceTest` with a real broker and clusters, in which `anErasureFromBeforeABackupIsNotUndoneAfterItsRestore` backs up and restores.
 
 **Cost.** Once anybody has been erased, a source needs an operator's token for a new topic's backlog and for a replay. Calls that an erased number has truly made since then go to the dead letters if they are among those messages. The source makes a request for each thousand numbers in them. A backup now holds the hashes of erased numbers, from which the numbers can be worked out.

@@ -120,7 +120,10 @@ public interface Ingest {
         return OptionalLong.empty();
     }
 
-    /** Lists at least the named batches with this stamp or an earlier one. The pages count from 0. */
+    /**
+     * Lists at least the named batches with this stamp or an earlier one. The pages count from 0. Once all have been read,
+     * and none names an unlisted lane, {@link Privacy#erasures} has every erasure up to the stamp.
+     */
     default SavedBatches savedThrough(long stamp, int page) {
         return SavedBatches.NONE;
     }

@@ -5,7 +5,9 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Membership;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
 import java.util.List;
+import java.util.Optional;
 
 /** Lists the saved batches for a backup. Each lane has a page, and then each piece of the {@link InheritedBatches}. */
 record BatchListing(Platform platform, Membership membership, InheritedBatches inherited) {
@@ -37,12 +39,24 @@ record BatchListing(Platform platform, Membership membership, InheritedBatches i
             return new SavedBatches(List.of(inherited.piece(page - lanes.size())), null, page + 1 < pages);
         }
         Question question = new Question(lanes.get(page), record.settings().epochAt(stamp));
-        SavedBatches silent = new SavedBatches(List.of(), question.lane.name(record.topology()), false);
-        SavedBatches own = question.lane
-                .leader(membership.peers())
-                .map(node -> membership.crossSite().call(node, LIST, question, TIMEOUT_MILLIS))
-                .map(reply -> platform.scheduler().await(reply.exceptionally(_ -> silent)))
-                .orElse(silent);
+        SavedBatches own = ask(question)
+                .orElseGet(() -> new SavedBatches(List.of(), question.lane.name(record.topology()), false));
         return new SavedBatches(own.pieces(), own.unlisted(), page + 1 < pages);
+    }
+
+    /** Tries for as long as a failover takes. */
+    private Optional<SavedBatches> ask(Question question) {
+        Scheduler scheduler = platform.scheduler();
+        Deadline deadline = Deadline.after(scheduler, platform.tuning().ingest().replyMillis);
+        while (true) {
+            Optional<SavedBatches> reply = question.lane
+                    .leader(membership.peers())
+                    .map(node -> membership.crossSite().call(node, LIST, question, TIMEOUT_MILLIS))
+                    .map(call -> scheduler.await(call.exceptionally(_ -> null)));
+            if (reply.isPresent() || deadline.remainingMillis() == 0) {
+                return reply;
+            }
+            scheduler.sleep(platform.tuning().deadlines().retryMillis);
+        }
     }
 }

@@ -174,11 +174,16 @@ final class Lane {
         return lastBatch.isAfter(epoch);
     }
 
-    /** @param epoch one that T has reached */
+    /**
+     * A whole list also says that the lane's erasures through the epoch are in the registry's list.
+     *
+     * @param epoch one that T has reached
+     */
     SavedBatches savedThrough(long epoch) {
         awaitReceipts(Deadline.after(scheduler, tuning.replyMillis));
         // A leader that has been deposed unawares does not know its successor's batches.
-        boolean isWhole = feed.sealed() >= epoch && receipts().isComplete();
+        boolean isWhole =
+                feed.sealed() >= epoch && receipts().isComplete() && erasures.awaitListed(epoch, tuning.replyMillis);
         SavedBatches.Origin origin = new SavedBatches.Origin(
                 state.record().topology().siteName(id.site()), id.index(), settings.lanesPerSite());
         return new SavedBatches(receipts().listThrough(epoch).pieces(origin), isWhole ? null : name, false);

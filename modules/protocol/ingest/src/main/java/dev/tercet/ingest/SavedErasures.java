@@ -22,7 +22,7 @@ final class SavedErasures {
     private final long retryMillis;
     private final ObjLongConsumer<List<Erasure>> lister;
     private final Deque<Saved> waiting = new ArrayDeque<>();
-    private final Signal added;
+    private final Signal changed;
 
     /** @param lister is given an epoch's erasures and the epoch, and returns once they are listed */
     SavedErasures(Platform platform, ObjLongConsumer<List<Erasure>> lister) {
@@ -30,7 +30,7 @@ final class SavedErasures {
         this.graceMillis = platform.tuning().forgetting().listingGraceMillis;
         this.retryMillis = platform.tuning().deadlines().retryMillis;
         this.lister = lister;
-        this.added = new Signal(scheduler);
+        this.changed = new Signal(scheduler);
     }
 
     /** Takes every batch, in the order of the log. */
@@ -38,7 +38,7 @@ final class SavedErasures {
         List<Erasure> erasures = batch.erasures();
         if (!erasures.isEmpty()) {
             waiting.add(new Saved(erasures, epoch, scheduler.monotonicMillis() + graceMillis));
-            added.fire();
+            changed.fire();
         }
     }
 
@@ -47,14 +47,20 @@ final class SavedErasures {
         return waiting.isEmpty() ? Long.MAX_VALUE : waiting.getFirst().epoch - 1;
     }
 
+    /** Whether those through the epoch are listed, once their grace and this much more have passed at the latest. */
+    boolean awaitListed(long epoch, long timeoutMillis) {
+        return changed.await(() -> listedThrough() >= epoch, graceMillis + timeoutMillis);
+    }
+
     void keepListing() {
         while (true) {
-            added.await(() -> !waiting.isEmpty());
+            changed.await(() -> !waiting.isEmpty());
             Saved next = waiting.getFirst();
             scheduler.sleep(Math.max(0, next.dueMillis - scheduler.monotonicMillis()));
             try {
                 lister.accept(next.erasures, next.epoch);
                 waiting.removeFirst();
+                changed.fire();
             } catch (TercetException noQuorum) {
                 scheduler.sleep(retryMillis);
             }

@@ -443,7 +443,6 @@ public final class BackupWorker implements AutoCloseable {
         }
         // Any earlier, and they could name somebody who was erased before the watermark.
         source.addAlertsTo(writer, at);
-        // It is read last, since an erasure is listed a little after it is saved.
         if (source.format() >= Manifest.NEWEST_CLUSTER_FORMAT) {
             writer.addErasures(source::erasures);
         }

@@ -110,13 +110,17 @@ public final class BackupWriter {
         } while (page.more());
     }
 
-    /** Takes the inherited pages too, and leaves lost orders out. Here also the edges matter more. */
+    /**
+     * Takes the inherited pages too, and leaves lost orders out. Here also the edges matter more. It must follow {@link
+     * #addBatches}, since only a lane that has listed its batches is known to have listed its erasures.
+     */
     void addErasures(Function<String, Privacy.OrderPage> pages) {
         erasures.clear();
         try {
             for (String cursor = Privacy.inheritedCursor(0); cursor != null; ) {
                 Privacy.OrderPage page = pages.apply(cursor);
-                erasures.add(new Privacy.OrderPage(page.salt(), page.complete(), page.erasures(), null));
+                erasures.add(
+                        new Privacy.OrderPage(page.salt(), page.complete() && listsAllBatches, page.erasures(), null));
                 cursor = page.next();
             }
         } catch (TercetException e) {

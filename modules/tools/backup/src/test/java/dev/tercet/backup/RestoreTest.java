@@ -47,6 +47,7 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -1173,6 +1174,38 @@ class RestoreTest {
         erase(Model.number(2));
         assertThat(backUpWithAges(_ -> {}).format()).isEqualTo(Manifest.FORMAT);
         assertThat(notesOfARestore()).anyMatch(note -> note.contains("--since 0"));
+    }
+
+    /** One of the two nodes also leads the lane. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a-1", "a-2"})
+    void anErasureWhoseNodeDiedBeforeListingItIsInTheBackupsList(String node) {
+        startAll();
+        ingest(Edges.wrap(new long[] {Model.number(1), Model.number(2)}));
+        world.machines()
+                .forEach(each -> each.run(() ->
+                        engines.get(each.name()).watchForRings((_, _) -> CompletableFuture.completedFuture(null))));
+        world.machine("b-2")
+                .run(() -> engines.get("b-2").alerts().add(Alerts.ListName.WATCH, Model.number(1), "", "kari"));
+        world.runFor(2_000);
+        Machine machine = world.machine(node);
+        AtomicBoolean isSaved = new AtomicBoolean();
+        world.onOpen(
+                (opener, path) -> isSaved.compareAndSet(false, opener.equals(machine) && path.startsWith("alerts/")));
+        var _ = machine.start(() -> engines.get(node).privacy().erase(List.of(Model.number(1))));
+        assertThat(world.runUntil(isSaved::get, 3_000)).isTrue();
+        machine.losePower();
+        world.runFor(1_000);
+        moment = Moment.atLeast(world.nowMillis());
+
+        backUpWithAges(_ -> {});
+        assertThat(notesOfARestore()).noneMatch(note -> note.contains("--since 0"));
+        restoreAnew();
+
+        assertThat(ask(answers -> answers.subscribers(List.of(Model.number(1)), Moment.LATEST))
+                        .subscribers())
+                .allMatch(row -> row.contacts() == 0);
+        assertThat(erasedAsAReplayFinds()).containsExactly(Model.number(1));
     }
 
     @Test
