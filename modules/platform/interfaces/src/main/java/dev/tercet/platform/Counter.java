@@ -18,6 +18,7 @@ public enum Counter {
     // Links and feeds.
     SLOW_LINKS("Times that a link to another site was found too slow, and avoided"),
     FAILED_LINK_PROBES("Probes which showed that an avoided link was still too slow"),
+    CRAWLS("Times that this node's machine ran far later than its neighbours, so that they took its lanes and feeds"),
     FEED_REROUTES("Times that a feed moved to another node or route"),
     LOCAL_COPY_FAILURES("Times that this site's copy of a lane could not be read, so the edges were fetched again"),
     DETOURED_CALLS("Calls that went through a third site, because the direct link was down or slow"),

@@ -208,7 +208,8 @@ public final class Slowness {
 
     private boolean neighboursAreFit() {
         List<String> live = peers.liveNodes(state.site());
-        return live.size() > 1 && live.stream().allMatch(node -> peers.fitness(node) == Fitness.FIT);
+        return live.size() > 1
+                && live.stream().allMatch(node -> node.equals(state.self()) || peers.fitness(node) == Fitness.FIT);
     }
 
     /** One that is busy or behind itself would only become the next slow node. One with nothing to do has yet to take its share. */

@@ -13,6 +13,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClusterTuning;
 import dev.tercet.platform.tuning.Deadlines;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * <p>The first few live nodes of a site are its <i>seeds</i>. They talk to all their neighbours, and pass on the reports of
  * the others, which talk only to them. So a site's messages grow with its nodes, and not with their square.
  *
- * <p>Only the site leader talks to other sites. Now and then it also forwards what third sites have said, so that news
+ * <p>Only the site's {@linkplain Peers#speaker speaker} talks to other sites. Now and then it also forwards what third sites have said, so that news
  * gets round a dead link.
  */
 final class Gossip {
@@ -85,11 +86,14 @@ final class Gossip {
             while (!state.isRemoved()) {
                 long told = tallied();
                 long toldTerms = laneTerms();
-                gossip();
+                String speaker = peers.speaker();
+                gossip(speaker);
                 scheduler.sleep(tuning.shortestRoundMillis);
                 state.changed()
                         .await(
-                                () -> tallied() > told || laneTerms() != toldTerms,
+                                () -> tallied() > told
+                                        || laneTerms() != toldTerms
+                                        || !peers.speaker().equals(speaker),
                                 tuning.longestRoundMillis - tuning.shortestRoundMillis);
             }
         });
@@ -123,10 +127,9 @@ final class Gossip {
         return isLeading ? peers.neighbourReports() : Stream.empty();
     }
 
-    private void gossip() {
+    private void gossip(String leader) {
         long now = scheduler.monotonicMillis();
         peers.tick();
-        String leader = peers.siteLeader();
         updateLeadership(leader);
         PackedReport own = PackedReport.of(
                 reporter.next(isLeading && isInformed() ? summary() : null),
@@ -213,8 +216,12 @@ final class Gossip {
                 hearsNobody ? List.of() : reports);
         platform.scope().spawn("tell", () -> {
             long startMillis = scheduler.monotonicMillis();
+            CompletableFuture<Reply> call = network.call(node, TELL, news, tuning.gossipTimeoutMillis);
+            if (site == state.site()) {
+                noteQuestion(node, call);
+            }
             try {
-                Reply reply = scheduler.await(network.call(node, TELL, news, tuning.gossipTimeoutMillis));
+                Reply reply = scheduler.await(call);
                 lastReplyMillis = scheduler.monotonicMillis();
                 onReply(node, site, reply, (int) (lastReplyMillis - startMillis));
             } catch (TercetException silence) {
@@ -223,10 +230,22 @@ final class Gossip {
         });
     }
 
+    /** If the speaker does not answer, the next round must begin at once, and go to its deputy. */
+    private void noteQuestion(String neighbour, CompletableFuture<Reply> call) {
+        peers.promptness().asked(neighbour);
+        if (neighbour.equals(peers.speaker())
+                && !scheduler.awaitWaking(
+                        call.handle((_, _) -> true), peers.promptness().patienceMillis())) {
+            state.changed().fire();
+        }
+    }
+
     private void onReply(String node, int site, Reply reply, int roundTripMillis) {
         newestRecordVersion = Math.max(newestRecordVersion, reply.recordVersion);
         clocks.heard(node, site, reply.time, roundTripMillis);
-        if (site != state.site()) {
+        if (site == state.site()) {
+            peers.promptness().answered(node, roundTripMillis);
+        } else {
             contacts.get(site).replied(roundTripMillis);
             // Another node's idea of its leader may be out of date, so only a node that names itself is believed.
             if (reply.siteLeader.equals(node)) {
@@ -242,7 +261,7 @@ final class Gossip {
         if (news.site != state.site() && !news.reports.isEmpty()) {
             contacts.get(news.site).heardLeader(news.from);
         }
-        return new Reply(peers.siteLeader(), state.record().version(), clocks.timeFor(news.site, isLeading));
+        return new Reply(peers.speaker(), state.record().version(), clocks.timeFor(news.site, isLeading));
     }
 
     private void hear(List<PackedReport> reports) {

@@ -1,6 +1,7 @@
 package dev.tercet.cluster;
 
 import dev.tercet.model.Regions;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Backoff;
 import dev.tercet.platform.Platform;
@@ -43,6 +44,7 @@ public final class LinkHealth {
     private final LinkTuning tuning;
     private final ClusterState state;
     private final Peers peers;
+    private final Mesh mesh;
     private final Paths paths;
     private final LinkProbe probe;
     private final LinkLoads loads;
@@ -63,6 +65,7 @@ public final class LinkHealth {
         this.tuning = platform.tuning().links();
         this.state = state;
         this.peers = peers;
+        this.mesh = mesh;
         this.paths = mesh.paths();
         this.probe = new LinkProbe(platform, state, peers, mesh);
         this.loads = new LinkLoads(platform, state, peers);
@@ -106,6 +109,24 @@ public final class LinkHealth {
             // Either of a detour's two links may be at fault, and each has direct feeds that will say so.
             detours[to][nextSite].fail();
         }
+    }
+
+    /** Pings a neighbour, and returns once it has answered or {@linkplain Peers#hasStalled has stalled}. */
+    public void checkOn(String neighbour) {
+        Promptness promptness = peers.promptness();
+        if (!promptness.isAsked(neighbour)) {
+            promptness.asked(neighbour);
+            platform.scope().spawn("check on " + neighbour, () -> {
+                long askedMillis = scheduler.monotonicMillis();
+                try {
+                    scheduler.await(mesh.ping(neighbour, platform.tuning().cluster().gossipTimeoutMillis));
+                    promptness.answered(neighbour, scheduler.monotonicMillis() - askedMillis);
+                } catch (TercetException silence) {
+                    // It counts as stalled until gossip has had the time to find it dead.
+                }
+            });
+        }
+        promptness.awaitVerdict(neighbour);
     }
 
     /** Reports that a write to a node at another site failed or was slow. */

@@ -44,6 +44,9 @@ public final class Membership {
         links.start();
         state.exportHolds().start(mesh, reporter::diskFreeBytes);
         platform.scope().spawn("disk watch", reporter::watchDisk);
+        PulseWatch pulse = new PulseWatch(platform, state, peers);
+        reporter.pulse(pulse::pulse);
+        platform.scope().spawn("pulse", pulse::run);
         new Gossip(platform, mesh, state, peers, links, reporter, new ClockSync(platform, state, clock)).start();
     }
 

@@ -55,6 +55,10 @@ final class Mesh implements Network {
         scope.spawn("path watch", paths::keepWatch);
     }
 
+    CompletableFuture<Boolean> ping(String node, long timeoutMillis) {
+        return call(node, PING, true, timeoutMillis);
+    }
+
     Paths paths() {
         return paths;
     }

@@ -9,14 +9,17 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Deadlines;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,6 +40,8 @@ public final class Peers {
     private final long settleMillis;
     private final ClusterState state;
     private final Pauses pauses;
+    private final Promptness promptness;
+    private final Set<String> crawling = new HashSet<>();
     private final Map<String, Heard> heard = new TreeMap<>();
     private final Map<Integer, HeardSummary> summaries = new TreeMap<>();
     private final Map<String, Fitness> unfit = new TreeMap<>();
@@ -51,6 +56,7 @@ public final class Peers {
         this.settleMillis = platform.tuning().cluster().settleMillis;
         this.state = state;
         this.pauses = new Pauses(platform.tuning());
+        this.promptness = new Promptness(platform);
         this.listeningSinceMillis = scheduler.monotonicMillis();
         this.lastTickMillis = listeningSinceMillis;
         state.onNewTopology(
@@ -98,9 +104,18 @@ public final class Peers {
         return last != null && isAlive(last);
     }
 
-    /** As of the node's last report. */
+    /** As of the node's last report. A node whose machine {@linkplain Pulse#crawls crawls} is slow. */
     public Fitness fitness(String node) {
-        return unfit.getOrDefault(node, Fitness.FIT);
+        return unfit.getOrDefault(node, crawling.contains(node) ? Fitness.SLOW : Fitness.FIT);
+    }
+
+    /** Whether the node is a neighbour that owes this one a reply, and is far later with it than is usual. */
+    public boolean hasStalled(String node) {
+        return promptness.hasStalled(node);
+    }
+
+    Promptness promptness() {
+        return promptness;
     }
 
     /** Whether the node should do work that a neighbour could: none that is staying at its site is fitter. */
@@ -128,13 +143,24 @@ public final class Peers {
     }
 
     /**
-     * The first live node of this site that is preferred, and not leaving. It gossips with the other sites. Nothing breaks if two claim
-     * the role.
+     * The first live node of this site that is preferred, and not leaving. Nothing breaks if two claim the role.
      */
     public String siteLeader() {
+        return firstPreferred(_ -> true);
+    }
+
+    /** The node that gossips with the other sites, and may publish T: the site leader, or the next while that has stalled. */
+    public String speaker() {
+        return firstPreferred(node -> !hasStalled(node));
+    }
+
+    private String firstPreferred(Predicate<String> isAble) {
         ClusterRecord record = state.record();
         for (Topology.Node node : record.topology().sites().get(state.site()).nodes()) {
-            if (isAlive(node.name()) && !record.isLeaving(node.name()) && isPreferred(node.name())) {
+            if (isAlive(node.name())
+                    && !record.isLeaving(node.name())
+                    && isPreferred(node.name())
+                    && isAble.test(node.name())) {
                 return node.name();
             }
         }
@@ -225,11 +251,14 @@ public final class Peers {
                 .reduce(state.progress().watermark(), Math::max);
     }
 
-    /** From the part's live replicas, in the order in which they should lead: the layout's, but the fitter first. */
+    /**
+     * From the part's live replicas, in the order in which they should lead: the layout's, but the fitter first. A node
+     * that only crawls keeps its place, since a twin with a cold cache may be slower still.
+     */
     public List<From<GraphReport>> graphs(Part part) {
         List<From<GraphReport>> graphs = fromReplicas(part, Report::graphs, GraphReport::part);
         if (!unfit.isEmpty()) {
-            graphs.sort(Comparator.comparing(graph -> fitness(graph.node())));
+            graphs.sort(Comparator.comparing(graph -> unfit.getOrDefault(graph.node(), Fitness.FIT)));
         }
         return graphs;
     }
@@ -279,6 +308,11 @@ public final class Peers {
         int site = last == null ? state.record().topology().siteOf(report.node()) : last.site;
         heard.put(report.node(), new Heard(packed, report, site, scheduler.monotonicMillis()));
         unfit.compute(report.node(), (_, _) -> report.fitness().givesWorkAway() ? report.fitness() : null);
+        if (report.pulse().crawls()) {
+            crawling.add(report.node());
+        } else {
+            crawling.remove(report.node());
+        }
         Report.SiteSummary summary = report.siteSummary();
         if (summary != null) {
             HeardSummary before = summaries.put(site, new HeardSummary(summary, scheduler.monotonicMillis()));

@@ -3,6 +3,7 @@ package dev.tercet.cluster;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.platform.Scrubber;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,13 @@ public record Report(
         @Nullable String version,
         Usage usage,
         long heapBytes,
-        Fitness fitness) {
+        Fitness fitness,
+        Pulse pulse) {
+
+    /** Earlier releases report no pulse. */
+    public Report {
+        pulse = Objects.requireNonNullElse(pulse, Pulse.UNKNOWN);
+    }
 
     /** @param roundTripsMillis by site; negative while the direct link is down */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -73,6 +80,7 @@ public record Report(
                 version,
                 usage,
                 heapBytes,
-                fitness);
+                fitness,
+                pulse);
     }
 }

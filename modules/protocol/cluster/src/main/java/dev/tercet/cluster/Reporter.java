@@ -27,6 +27,7 @@ public final class Reporter {
     private Supplier<List<TallyReport>> tallies = List::of;
     private Supplier<Usage> usage = () -> Usage.NONE;
     private Supplier<Fitness> fitness = () -> Fitness.FIT;
+    private Supplier<Pulse> pulse = () -> Pulse.UNKNOWN;
     private long sequence;
     private long diskFreeBytes = Long.MAX_VALUE;
 
@@ -62,6 +63,10 @@ public final class Reporter {
 
     public void fitness(Supplier<Fitness> supplier) {
         fitness = supplier;
+    }
+
+    void pulse(Supplier<Pulse> supplier) {
+        pulse = supplier;
     }
 
     /** Lets gossip pass the news on at once. */
@@ -123,6 +128,7 @@ public final class Reporter {
                 Build.VERSION,
                 usage.get(),
                 platform.heapBytes(),
-                fitness.get());
+                fitness.get(),
+                pulse.get());
     }
 }

@@ -103,6 +103,45 @@ class GossipTest {
     }
 
     @Test
+    void aFinishedEpochReachesTheOtherSitesWhileTheLeaderStalls() {
+        Part part = new Part(1, 0);
+        Reporter reporter = cluster.at("b-3").reporter();
+        world.machine("b-1").pause();
+        reporter.tallies(() -> List.of(new TallyReport(part, 1, 0, false, 0, new byte[0])));
+        world.machine("b-3").run(() -> reporter.noteTallied(part, 1));
+        world.runFor(500);
+        assertThat(cluster.at("a-1").peers().report("b-3").orElseThrow().tallies())
+                .hasSize(1);
+        assertThat(cluster.at("b-2").peers().siteLeader()).isEqualTo("b-1");
+
+        world.machine("b-1").resume();
+        world.runFor(100);
+        assertThat(cluster.at("b-2").peers().speaker()).isEqualTo("b-1");
+    }
+
+    @Test
+    void aNodeThatCrawlsGivesItsRolesAwayUntilItHasRecovered() {
+        world.machine("b-1").setSlowness(20);
+        world.runFor(3_000);
+        assertThat(cluster.running()).allMatch(node -> !node.peers().isPreferred("b-1"));
+        assertThat(cluster.at("b-1").peers().siteLeader()).isEqualTo("b-2");
+
+        world.machine("b-1").setSlowness(1);
+        world.runFor(32_000);
+        assertThat(cluster.running()).allMatch(node -> node.peers().isPreferred("b-1"));
+    }
+
+    @Test
+    void noNodeCrawlsForStallingNowAndThenOrWhereAllAreSlow() {
+        world.machines(0).forEach(machine -> machine.setSlowness(20));
+        for (int stall = 0; stall < 20; stall++) {
+            pauseAndRun(world.machine("b-1"), 400, 600);
+            assertThat(cluster.at("c-1").peers().liveReports())
+                    .noneMatch(report -> report.pulse().crawls());
+        }
+    }
+
+    @Test
     void aCallToANodeThatHasLeftFailsLikeAnyOtherCall() {
         boolean hasFailed = world.machine("a-1")
                 .call(() -> cluster.at("a-1")

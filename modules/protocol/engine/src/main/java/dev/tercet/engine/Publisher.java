@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Moves the {@link Progress} document, and with it T, forward.
  *
  * <p>Any node may do so safely, since each write is a compare-and-set that only raises fields to what replicas have
- * reported. To avoid collisions the leader of the most central site does it. If that one is silent, another site's
- * leader takes over, and the less central it is, the longer it waits first.
+ * reported. To avoid collisions the speaker of the most central site does it. If that one is silent, another site's
+ * speaker takes over, and the less central it is, the longer it waits first.
  */
 final class Publisher {
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
@@ -51,7 +51,7 @@ final class Publisher {
 
     void run() {
         while (true) {
-            state.changed().await(peers::isSiteLeader);
+            state.changed().await(() -> peers.speaker().equals(state.self()));
             Progress present = state.progress();
             if (next(present).isEmpty()) {
                 // A leader that has never published is only watching for a failure.

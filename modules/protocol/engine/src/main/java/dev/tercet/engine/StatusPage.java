@@ -176,6 +176,8 @@ final class StatusPage {
                 .collect(Collectors.toCollection(ArrayList::new));
         if (report.fitness() != Fitness.FIT) {
             roles.addFirst(report.fitness().role());
+        } else if (report.pulse().crawls()) {
+            roles.addFirst(Fitness.SLOW.role());
         }
         long lagMillis = report.tallies().stream()
                 // An empty tally is about to be copied from one that is no older than the archive.

@@ -70,6 +70,7 @@ class StragglersTest {
             }
         });
 
+        System.out.println(service);
         assertThat(service.p99Millis()).as("today's bound").isLessThanOrEqualTo(BOUND_MILLIS);
         assertThat(service.p99Millis()).as("the goal for the p99").isLessThanOrEqualTo(GOAL_MILLIS);
         assertThat(service.refusals()).isZero();

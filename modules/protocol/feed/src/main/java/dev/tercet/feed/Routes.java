@@ -62,6 +62,17 @@ final class Routes {
         return peers.isAlive(route.node);
     }
 
+    /** Whether the route leads to another node of this site. */
+    boolean leadsToNeighbour(Route route) {
+        return !crossesWan(route) && !route.node.equals(state.self());
+    }
+
+    /** Asks the neighbour whether it runs, and waits a moment for its answer. */
+    boolean findsStalled(Route route) {
+        links.checkOn(route.node);
+        return peers.hasStalled(route.node);
+    }
+
     boolean beginsWithSlowLink(Route route) {
         return links.isSlow(state.site(), route.site);
     }
@@ -155,13 +166,13 @@ final class Routes {
         long head = Sources.head(there);
         return there.stream()
                 .sorted(Comparator.comparing((Source source) -> sources.isBehind(source.head(), head))
-                        .thenComparing(source -> links.isHardToReach(source.node()))
+                        .thenComparing(source -> links.isHardToReach(source.node()) || peers.hasStalled(source.node()))
                         .thenComparing(source -> !source.node().equals(state.self())))
                 .map(source -> new Route(source.node(), source.site(), Pull.Role.SOURCE, source.site()));
     }
 
     private boolean isLastChoice(String node) {
-        return links.isHardToReach(node) || !peers.isPreferred(node);
+        return links.isHardToReach(node) || !peers.isPreferred(node) || peers.hasStalled(node);
     }
 
     /** A site's live nodes, in an order that all readers agree on and that differs from feed to feed. */

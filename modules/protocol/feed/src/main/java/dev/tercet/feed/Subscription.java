@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>The stream breaks, or its replica has stalled: the reader avoids that node for a moment.
+ *   <li>A neighbour's next message is overdue, and it does not answer a ping either: it is the last choice until it does.
  *   <li>The stream is silent ({@link SilenceCheck}) or too slow ({@link ThroughputCheck}): it reports the link.
  * </ul>
  */
@@ -45,6 +46,10 @@ final class Subscription {
     private final SilenceCheck silence;
     private final ThroughputCheck throughput;
     private long cursor;
+
+    /** The longest of the recent waits for a message. */
+    private long usualWaitMillis;
+
     private long inlineUntilMillis = Long.MIN_VALUE;
 
     /** @param sink may wait, which holds the feed back */
@@ -193,7 +198,9 @@ final class Subscription {
         long askedMillis = scheduler.monotonicMillis();
         try {
             Chunk chunk = nextUnlessReplaced(stream, route, silence.remainingMillis(route.site()));
-            silence.heard(route.site(), scheduler.monotonicMillis() - askedMillis, chunk.through() > cursor);
+            long waitedMillis = scheduler.monotonicMillis() - askedMillis;
+            silence.heard(route.site(), waitedMillis, chunk.through() > cursor);
+            usualWaitMillis = Math.clamp(waitedMillis, usualWaitMillis * 15 / 16, tuning.suspectSilenceMillis);
             if (routes.crossesWan(route)) {
                 counters.fetch(feed.kind().content, chunk.bytes());
             }
@@ -210,11 +217,14 @@ final class Subscription {
         }
     }
 
-    /** A stream from a dead node, or over a link known to be slow, is left as soon as there is a better one. */
+    /** A stream from a dead or stalled node, or over a link known to be slow, is left as soon as there is a better one. */
     private Chunk nextUnlessReplaced(Network.Inbound<Chunk> stream, Routes.Route route, long limitMillis) {
         long beganMillis = scheduler.monotonicMillis();
         // A healthy stream has a message within the first wait, and so never costs a timer.
         long waitMillis = Math.clamp(limitMillis, tuning.reviewMillis, tuning.suspectSilenceMillis);
+        if (routes.leadsToNeighbour(route)) {
+            waitMillis = Math.min(waitMillis, Math.max(usualWaitMillis, epochMillis) + tuning.overdueMillis);
+        }
         for (; ; waitMillis = tuning.reviewMillis) {
             long askedMillis = scheduler.monotonicMillis();
             try {
@@ -231,7 +241,10 @@ final class Subscription {
 
     private boolean isReplaced(Routes.Route route, long silentMillis) {
         boolean isOverSlowLink = silentMillis >= tuning.slowLinkSilenceMillis && routes.beginsWithSlowLink(route);
-        return (isOverSlowLink || !routes.isAlive(route)) && routes.hasBetterThan(route);
+        return (isOverSlowLink
+                        || !routes.isAlive(route)
+                        || (routes.leadsToNeighbour(route) && routes.findsStalled(route)))
+                && routes.hasBetterThan(route);
     }
 
     private void reportSlow(Routes.Route route, String symptom) {

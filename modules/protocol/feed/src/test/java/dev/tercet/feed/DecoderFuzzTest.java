@@ -8,6 +8,7 @@ import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.LaneWait;
 import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Pulse;
 import dev.tercet.cluster.Report;
 import dev.tercet.cluster.Schedule;
 import dev.tercet.cluster.Usage;
@@ -76,7 +77,8 @@ class DecoderFuzzTest {
                         "1.2",
                         Usage.NONE,
                         5,
-                        Fitness.FIT));
+                        Fitness.FIT,
+                        Pulse.UNKNOWN));
         for (Object message : messages) {
             byte[] bytes = Wire.encode(message);
             assertThat(Wire.decode(bytes, message.getClass()))

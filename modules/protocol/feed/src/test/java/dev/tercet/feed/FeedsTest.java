@@ -121,6 +121,18 @@ class FeedsTest {
         }
     }
 
+    @Test
+    void aGatewayThatStallsIsLeftLongBeforeItCountsAsDead() {
+        for (String paused : List.of("b-1", "b-2")) {
+            world.machine(paused).pause();
+            cursors.remove(paused);
+            assertThat(worstLagEpochs(1_200)).isLessThan(5);
+            world.machine(paused).resume();
+            world.runFor(10_000);
+        }
+        aFeedCrossesTheLinkOnceForAllReaders();
+    }
+
     private long sentToB() {
         return world.machine("a-2").platform().bytesSent().get().get("b");
     }

@@ -26,6 +26,33 @@ public final class ClusterTuning extends DerivedSection {
     /** A reply to gossip that takes longer than this is too old to be of use. */
     public final long gossipTimeoutMillis = 2_000;
 
+    /** A neighbour has stalled once its reply is this late. Most pauses of the collector are shorter. */
+    public final long stallMillis = 100;
+
+    /** It also gets this many times as long as the neighbours' replies usually take. */
+    public final int stallFactor = 4;
+
+    /** How often a node times its own machine. */
+    public final long pulseMillis = 100;
+
+    /** It goes by so many of the last times, which outlast a burst of work. */
+    public final int pulseSamples = 16;
+
+    /** A node crawls if it is this many times as late as most of its neighbours. */
+    public final int crawlFactor = 3;
+
+    /** It must also be later by this much, since a shorter delay at each step does not add up to anything. */
+    public final long crawlMicros = 3_000;
+
+    /** It then gives its roles away for at least this long, since moving a lane delays its records. */
+    public final long crawlMillis = 2 * deadlines.freshMillis;
+
+    /** That time doubles with each relapse, up to this. */
+    public final long maxCrawlMillis = 16 * crawlMillis;
+
+    /** At most one of so many nodes at a site counts as crawling. */
+    public final int nodesPerCrawler = 4;
+
     /** After this much silence from another site's leader, gossip tries the next node there. */
     public final long retargetMillis = deadlines.nodeSilenceMillis * 2 / 3;
 

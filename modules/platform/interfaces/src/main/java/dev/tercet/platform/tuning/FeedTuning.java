@@ -14,6 +14,9 @@ public final class FeedTuning extends DerivedSection {
     /** How often while the stream keeps pace with the clock. Nothing waits for that, and a review is costly. */
     public final long calmReviewMillis = 4 * reviewMillis;
 
+    /** A neighbour whose next message is this much later than usual is asked whether it still runs. */
+    public final long overdueMillis = 50;
+
     /** A silence is looked into after this long. Neither a death nor a slow link would be known sooner. */
     public final long suspectSilenceMillis = 3 * reviewMillis;
 
