@@ -1,6 +1,7 @@
 package dev.tercet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.cluster.Bulletins.Series;
 import dev.tercet.model.Json;
 import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
@@ -8,7 +9,6 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
-import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClusterTuning;
 import dev.tercet.platform.tuning.Deadlines;
@@ -30,18 +30,20 @@ import java.util.stream.Stream;
  */
 final class Gossip {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record News(String from, int site, int recordVersion, Progress progress, List<PackedReport> reports) {}
+    record News(String from, int site, int recordVersion, Progress progress, List<PackedReport> reports) {
+        News with(List<PackedReport> others) {
+            return new News(from, site, recordVersion, progress, others);
+        }
+    }
 
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Reply(String siteLeader, int recordVersion, ClockSync.Time time) {}
-
-    private static final Rpc<News, Reply> TELL = new Rpc<>("gossip", News.class, Reply.class);
 
     private final Platform platform;
     private final Scheduler scheduler;
     private final ClusterTuning tuning;
     private final Deadlines deadlines;
-    private final Network network;
+    private final Bulletins bulletins;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
@@ -67,7 +69,7 @@ final class Gossip {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().cluster();
         this.deadlines = platform.tuning().deadlines();
-        this.network = network;
+        this.bulletins = new Bulletins(platform, network, state);
         this.state = state;
         this.peers = peers;
         this.links = links;
@@ -80,7 +82,7 @@ final class Gossip {
     }
 
     void start() {
-        network.serve(TELL, this::receive);
+        bulletins.serve(this::receive);
 
         platform.scope().spawn("gossip", () -> {
             while (!state.isRemoved()) {
@@ -171,9 +173,10 @@ final class Gossip {
     }
 
     private void tellNeighbours(Predicate<String> isTold, List<PackedReport> reports) {
+        Bulletins.Bulletin bulletin = bulletins.of(isLeading ? Series.ALL_SITES : Series.OWN_SITE, reports);
         for (String node : nodesAt(state.site())) {
             if (!node.equals(state.self()) && isTold.test(node)) {
-                tell(node, state.site(), reports);
+                tell(node, state.site(), bulletin);
             }
         }
     }
@@ -199,24 +202,23 @@ final class Gossip {
             int to = site;
             if (to != state.site() && !state.record().isRetired(to)) {
                 List<PackedReport> reports = peers.recentReports((_, of) -> of == state.site() || forward && of != to);
-                tell(contacts.get(to).target(nodesAt(to)), to, reports);
+                tell(
+                        contacts.get(to).target(nodesAt(to)),
+                        to,
+                        bulletins.of(forward ? Series.ALL_SITES : Series.OWN_SITE, reports));
             }
         }
     }
 
-    private void tell(String node, int site, List<PackedReport> reports) {
+    private void tell(String node, int site, Bulletins.Bulletin bulletin) {
         // A node that can send but not receive is of no use, so it stops reporting, and is taken for dead.
         boolean hearsNobody =
                 peers.isSettled() && scheduler.monotonicMillis() - lastReplyMillis > deadlines.nodeSilenceMillis;
-        News news = new News(
-                state.self(),
-                state.site(),
-                state.record().version(),
-                state.progress(),
-                hearsNobody ? List.of() : reports);
+        News news = new News(state.self(), state.site(), state.record().version(), state.progress(), List.of());
+        Bulletins.Bulletin told = hearsNobody ? bulletins.of(Series.OWN_SITE, List.of()) : bulletin;
         platform.scope().spawn("tell", () -> {
             long startMillis = scheduler.monotonicMillis();
-            CompletableFuture<Reply> call = network.call(node, TELL, news, tuning.gossipTimeoutMillis);
+            CompletableFuture<Reply> call = bulletins.send(node, news, told);
             if (site == state.site()) {
                 noteQuestion(node, call);
             }

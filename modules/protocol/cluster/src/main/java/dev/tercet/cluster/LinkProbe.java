@@ -89,9 +89,12 @@ final class LinkProbe {
             if (nodes.isEmpty()) {
                 return false;
             }
+            // A site's probes would swamp any one node.
+            int place = topology().nodeNames(state.site()).reversed().indexOf(state.self());
+            String target = nodes.reversed().get(place % nodes.size());
             long sentMillis = scheduler.monotonicMillis();
             try {
-                scheduler.await(network.call(nodes.getLast(), ECHO, new byte[bytes], timeoutMillis));
+                scheduler.await(network.call(target, ECHO, new byte[bytes], timeoutMillis));
             } catch (TercetException noReply) {
                 return false;
             }

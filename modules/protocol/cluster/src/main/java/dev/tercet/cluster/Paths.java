@@ -81,6 +81,7 @@ final class Paths {
         Path path = paths.get(node);
         if (path != null && path.call == null && path.ping == null) {
             path.answeredMillis = scheduler.monotonicMillis();
+            path.streamedMillis = path.answeredMillis;
         }
     }
 
@@ -92,7 +93,7 @@ final class Paths {
     boolean hasLost(int site) {
         boolean isRelayed = false;
         for (Path path : paths.values()) {
-            if (path.site == site && !path.isSilent()) {
+            if (path.site == site && path.hasLatelyAnswered()) {
                 return false;
             }
             isRelayed |= path.site == site && path.relay != null;
@@ -159,7 +160,9 @@ final class Paths {
         private long wantedMillis;
         private long returningUntilMillis = Long.MIN_VALUE;
         private long answeredMillis = scheduler.monotonicMillis();
-        private long pingedMillis = answeredMillis - tuning.streamingPingMillis;
+        private long streamedMillis = Long.MIN_VALUE;
+        private long firstUnansweredMillis = Long.MAX_VALUE;
+        private long pingedMillis = answeredMillis - tuning.idlePeerMillis;
 
         Path(String node) {
             Topology topology = state.record().topology();
@@ -169,8 +172,14 @@ final class Paths {
                     tuning.pingMillis + tuning.graceMillis + 2 * (long) topology.roundTripMs(state.site(), site);
         }
 
+        boolean hasLatelyAnswered() {
+            return ageMillis(answeredMillis) <= silenceMillis;
+        }
+
+        /** It must also have been asked, and have had the time to answer. */
         boolean isSilent() {
-            return ageMillis(answeredMillis) > silenceMillis;
+            return !hasLatelyAnswered()
+                    && ageMillis(firstUnansweredMillis) > silenceMillis - tuning.pingMillis - deadlines.pollMillis;
         }
 
         /** A relayed ping can reach a restarted node while the last direct one, sent when it was down, is still failing. */
@@ -185,6 +194,7 @@ final class Paths {
             if (succeeded(ping) || succeeded(call)) {
                 answeredMillis = scheduler.monotonicMillis();
                 pingedMillis = answeredMillis;
+                firstUnansweredMillis = Long.MAX_VALUE;
                 ping = null;
                 call = null;
                 searchPause.reset();
@@ -193,6 +203,7 @@ final class Paths {
             }
             if ((ping == null || ping.isDone()) && isPingDue()) {
                 pingedMillis = scheduler.monotonicMillis();
+                firstUnansweredMillis = Math.min(firstUnansweredMillis, pingedMillis);
                 ping = pinger.ping(node, null, deadlines.nodeSilenceMillis);
             }
             if (isSilent()) {
@@ -201,8 +212,12 @@ final class Paths {
         }
 
         private boolean isPingDue() {
-            boolean isStreaming = ageMillis(answeredMillis) < tuning.pingMillis;
-            return ageMillis(pingedMillis) >= (isStreaming ? tuning.streamingPingMillis : tuning.pingMillis);
+            boolean isStreaming = streamedMillis > scheduler.turnMillis() - tuning.streamSilenceMillis;
+            boolean isAwaited = ping != null || call != null || (wantedMillis >= answeredMillis && !isStreaming);
+            long spareMillis = Math.max(
+                    isStreaming ? tuning.streamingPingMillis : tuning.pingMillis,
+                    paths.size() * tuning.sparePingMillis);
+            return ageMillis(pingedMillis) >= (isAwaited ? tuning.pingMillis : spareMillis);
         }
 
         /** Tries a few relays at once, and from then on only the one that got through, until it fails. */

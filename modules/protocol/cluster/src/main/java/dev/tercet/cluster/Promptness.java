@@ -6,6 +6,7 @@ import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.ClusterTuning;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which neighbours have <i>stalled</i>: they owe this node a reply that is long overdue. That takes a tenth of the
@@ -37,7 +38,8 @@ final class Promptness {
 
     void asked(String node) {
         long now = scheduler.monotonicMillis();
-        unanswered.put(node, new Unanswered(isAsked(node) ? unanswered.get(node).firstMillis : now, now));
+        Unanswered owed = owedBy(node);
+        unanswered.put(node, new Unanswered(owed == null ? now : owed.firstMillis, now));
     }
 
     /** One long stall says little about the usual time, so it counts only as far as it was waited for. */
@@ -47,10 +49,8 @@ final class Promptness {
         answered.fire();
     }
 
-    /** A node that nobody asks any more gets another chance. */
     boolean isAsked(String node) {
-        Unanswered owed = unanswered.get(node);
-        return owed != null && scheduler.turnMillis() - owed.lastMillis < tuning.gossipTimeoutMillis;
+        return owedBy(node) != null;
     }
 
     boolean hasStalled(String node) {
@@ -65,8 +65,13 @@ final class Promptness {
     }
 
     private long remainingMillis(String node) {
-        return isAsked(node)
-                ? unanswered.get(node).firstMillis + patienceMillis() - scheduler.turnMillis()
-                : Long.MAX_VALUE;
+        Unanswered owed = owedBy(node);
+        return owed == null ? Long.MAX_VALUE : owed.firstMillis + patienceMillis() - scheduler.turnMillis();
+    }
+
+    /** A node that nobody asks any more gets another chance. */
+    private @Nullable Unanswered owedBy(String node) {
+        Unanswered owed = unanswered.get(node);
+        return owed != null && scheduler.turnMillis() - owed.lastMillis < tuning.gossipTimeoutMillis ? owed : null;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Part;
+import dev.tercet.platform.Wire;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -81,6 +82,28 @@ class GossipTest {
             large.world.runFor(3_000);
             assertThat(large.running())
                     .allMatch(node -> node.peers().liveNodes(0).size() == 8);
+        }
+    }
+
+    @Test
+    void aLargeClusterGossipsChangesAndARestartedNodeStillHearsOfAll() {
+        try (Gossipers large = new Gossipers(2, 14, Map.of())) {
+            Machine leader = large.world.machine("a-1");
+            long before = leader.platform().bytesSent().get().get("b");
+            large.world.runFor(10_000);
+            long wholeBytes = Wire.encode(PackedReport.of(
+                            large.at("b-1").peers().report("a-9").orElseThrow(), 1))
+                    .length;
+            // There are at least 40 rounds, each with the reports of 14 nodes, and pings and replies come on top.
+            assertThat(leader.platform().bytesSent().get().get("b") - before).isLessThan(40 * 14 * wholeBytes);
+
+            for (String node : List.of("b-9", "b-1", "a-1")) {
+                large.boot(node);
+                large.world.runFor(1_500);
+                assertThat(large.at(node).peers().liveReports()).hasSize(28);
+                assertThat(large.at("b-5").peers().report(node).orElseThrow().boot())
+                        .isEqualTo(large.at(node).boot());
+            }
         }
     }
 

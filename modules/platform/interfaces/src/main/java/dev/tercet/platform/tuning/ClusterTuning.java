@@ -20,6 +20,9 @@ public final class ClusterTuning extends DerivedSection {
     /** So many nodes of a site gossip with all the others. If all of them die at once, the rest seem dead for a round. */
     public final int gossipSeeds = 4;
 
+    /** So many reports in one message travel as changes. For fewer, that would cost more time than their bytes do. */
+    public final int leastReportsAsChanges = shrink(12, 2);
+
     /** How often a site leader forwards third sites' reports. That matters only while a link is dead. */
     public final long forwardingMillis = 2 * longestRoundMillis;
 

@@ -8,6 +8,12 @@ public final class LinkTuning extends DerivedSection {
     /** How often while a stream from it is flowing, which shows that at least the way back works. */
     public final long streamingPingMillis = 2_000;
 
+    /** A stream is waited for this long before its sender is pinged. A heartbeat comes sooner. */
+    public final long streamSilenceMillis = 700;
+
+    /** Pings that nobody is waiting for come at most this often in all, so they do not grow with the peers. */
+    public final long sparePingMillis = 50;
+
     /** What a ping or a probe may take beyond its round trips, for queues and a busy processor. */
     public final long graceMillis = vary(300, 250, 400);
 
