@@ -25,12 +25,18 @@ import java.util.zip.InflaterInputStream;
  * changes = deflated: report*
  * report  = bytes: node | varint: boot XOR the earlier | varint: gain in sequence, modulo 2^63
  *         | varint: record version XOR the earlier | bytes: replicas | bytes: rest
- * bytes   = varint: length | each byte, less the one at its place in the earlier report, if there is one
+ * bytes   = varint: length | stretch*
+ * stretch = varint: bytes after it | varint: shift, zigzag | each byte, less the earlier one at its shifted place, if any
  * </pre>
  */
 final class ReportChanges {
     /** A hundred times what a thousand nodes report. */
     private static final int MAX_BYTES = 32 << 20;
+
+    /** A shift is judged by so many bytes, and looked for this far from the last. */
+    private static final int WINDOW = 12;
+
+    private static final int MAX_STEP = 24;
 
     private static final byte[] NOTHING = {};
     private static final PackedReport NONE = new PackedReport("", 0, 0, 0, NOTHING, NOTHING);
@@ -80,19 +86,65 @@ final class ReportChanges {
 
     private static void write(PackedWriter out, byte[] bytes, byte[] base) {
         out.varint(bytes.length);
-        for (int i = 0; i < bytes.length; i++) {
-            out.fixed(bytes[i] - (i < base.length ? base[i] : 0) & 0xff, 1);
+        int from = 0;
+        int shift = 0;
+        for (int at = 0; at < bytes.length; at++) {
+            int better = bytes[at] == at(base, at + shift) ? shift : betterShift(bytes, at, base, shift);
+            if (better != shift) {
+                writeStretch(out, bytes, from, at, base, shift);
+                from = at;
+                shift = better;
+            }
+        }
+        if (from < bytes.length) {
+            writeStretch(out, bytes, from, bytes.length, base, shift);
+        }
+    }
+
+    /** A number that has grown by a byte moves all that follows it. Returns the nearest shift that fits clearly better. */
+    private static int betterShift(byte[] bytes, int at, byte[] base, int shift) {
+        int needed = matches(bytes, at, base, shift) + WINDOW / 3;
+        for (int step = 1; step <= 2 * MAX_STEP && needed <= WINDOW && base.length > 0; step++) {
+            int other = shift + (step % 2 == 0 ? step / 2 : -(step + 1) / 2);
+            if (bytes[at] == at(base, at + other) && matches(bytes, at, base, other) >= needed) {
+                return other;
+            }
+        }
+        return shift;
+    }
+
+    private static int matches(byte[] bytes, int from, byte[] base, int shift) {
+        int matches = 0;
+        for (int at = from; at < Math.min(from + WINDOW, bytes.length); at++) {
+            matches += bytes[at] == at(base, at + shift) ? 1 : 0;
+        }
+        return matches;
+    }
+
+    private static void writeStretch(PackedWriter out, byte[] bytes, int from, int to, byte[] base, int shift) {
+        out.varint(bytes.length - to).varint(shift << 1 ^ shift >> 31);
+        for (int at = from; at < to; at++) {
+            out.fixed(bytes[at] - at(base, at + shift), 1);
         }
     }
 
     private static byte[] read(PackedReader in, byte[] base) {
         long length = in.varint();
-        PackedReader differences = in.slice(length);
+        // This fails unless so many bytes follow.
+        var _ = in.copy().slice(length);
         byte[] bytes = new byte[(int) length];
-        for (int i = 0; i < bytes.length; i++) {
-            bytes[i] = (byte) (differences.fixed(1) + (i < base.length ? base[i] : 0));
+        for (int at = 0; at < length; ) {
+            long to = length - in.varint();
+            int zigzag = (int) in.varint();
+            for (int shift = zigzag >>> 1 ^ -(zigzag & 1); at < to; at++) {
+                bytes[at] = (byte) (in.fixed(1) + at(base, at + shift));
+            }
         }
         return bytes;
+    }
+
+    private static byte at(byte[] base, int index) {
+        return index >= 0 && index < base.length ? base[index] : 0;
     }
 
     private static byte[] inflate(byte[] deflated) {

@@ -47,7 +47,10 @@ class ReportChangesTest {
 
     private byte[] someBytes() {
         byte[] bytes = new byte[random.nextInt(300)];
-        random.nextBytes(bytes);
+        // With so few values, many shifts seem to fit.
+        for (int i = 0; i < bytes.length; i++) {
+            bytes[i] = (byte) (100 * random.nextInt(3));
+        }
         return bytes;
     }
 }

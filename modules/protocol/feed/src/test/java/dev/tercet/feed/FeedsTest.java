@@ -130,7 +130,9 @@ class FeedsTest {
             world.machine(paused).resume();
             world.runFor(10_000);
         }
-        aFeedCrossesTheLinkOnceForAllReaders();
+        long before = sentToB();
+        world.runFor(10_000);
+        assertThat(sentToB() - before).as("only one gateway goes on").isLessThan(2_200_000L);
     }
 
     private long sentToB() {
