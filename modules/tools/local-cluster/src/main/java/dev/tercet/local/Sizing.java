@@ -36,7 +36,10 @@ record Sizing(int cores, long machineMb, int nodes) {
             "-XX:MaxHeapFreeRatio=100",
             "-XX:MaxTenuringThreshold=1",
             "-XX:InlineSmallCode=500",
-            "-XX:FreqInlineSize=120");
+            "-XX:FreqInlineSize=120",
+            // As in bin/tercet, which says why.
+            "-XX:PerMethodRecompilationCutoff=10000",
+            "-XX:PerBytecodeRecompilationCutoff=10000");
 
     static Sizing ofThisMachine(int nodes) {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
