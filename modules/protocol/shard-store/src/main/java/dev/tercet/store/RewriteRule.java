@@ -24,17 +24,16 @@ final class RewriteRule {
     }
 
     /**
-     * Shards grow alike, so each has a threshold of its own. Those of large shards range up to twice the least, so the
-     * first round of rewrites ends just as the second begins.
+     * Shards grow alike, so each has a threshold of its own. They range up to twice the least, so the first round of
+     * rewrites ends just as the second begins.
      */
     boolean hasChangedEnough(int shard, long fileEntries, long changedEntries) {
         long small = Math.clamp(fileEntries / tuning.rewriteDivisor, tuning.leastRewriteEntries, tuning.replayEntries);
-        long large = fileEntries / tuning.largeRewriteDivisor;
-        return changedEntries >= small + Math.floorMod(Numbers.hash(shard, ~salt), small / 2)
-                && changedEntries >= (long) (large * thresholdFactor(shard, salt));
+        long least = Math.max(small, fileEntries / tuning.largeRewriteDivisor);
+        return changedEntries >= (long) (least * thresholdFactor(shard, salt));
     }
 
-    /** A large shard's threshold over the least, from 1 to 2. */
+    /** A shard's threshold over the least, from 1 to 2. */
     static double thresholdFactor(int shard, long salt) {
         return 1 + (Numbers.hash(shard, ~salt) >>> 11) * 0x1p-53;
     }

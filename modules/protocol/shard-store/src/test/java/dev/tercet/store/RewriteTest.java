@@ -63,6 +63,24 @@ class RewriteTest {
         }
     }
 
+    /** In each of the minutes, a shard gains a twentieth of the least that is worth a rewrite. */
+    @Test
+    void theFirstRewritesOfAYoungGraphAreSpreadOut() {
+        RewriteRule rule = new RewriteRule(Tuning.SHIPPED.store(), Long.MAX_VALUE, 7);
+        long gain = Tuning.SHIPPED.store().leastRewriteEntries / 20;
+        int[] rewritesByMinute = new int[60];
+        for (int shard = 0; shard < 1_280; shard++) {
+            for (int minute = 0, last = 0; minute < rewritesByMinute.length; minute++) {
+                if (rule.hasChangedEnough(shard, gain * last, gain * (minute - last))) {
+                    rewritesByMinute[minute]++;
+                    last = minute;
+                }
+            }
+        }
+        assertThat(IntStream.of(rewritesByMinute).sum()).isGreaterThan(1_280);
+        assertThat(IntStream.of(rewritesByMinute).max().orElseThrow()).isLessThan(1_280 / 14);
+    }
+
     @Test
     void aRestartNeedsNoOtherReplica() {
         try (Rig rig = new Rig(2, true).start()) {
