@@ -17,7 +17,7 @@ STAGES = {
     "change log": r"store/(ChangeCodec|ChangeLog|LogFollower)|graph/Changes\.(encode|decode)",
     "alerts": r"tercet/(alerts|reads)/|Clue(Finder|Box)|tally/(Window|Ranker|Leaders)",
     "reading pages": r"graph/(PageCache\.fetch|HalfPages\.offer)",
-    "sweep": r"graph/(Ages\.(sweep|forEachDue)|Forgetting\.findDue|DueEdges)",
+    "sweep": r"graph/(Ages\.(sweep|forEachDue)|DueLists|Sweeper|Forgetting\.findDue|DueEdges)",
     "shipping rows": r"graph/(Shipper|Outbox|Message\.encode)",
     "lookups": r"graph/(Deduplicator|Ages|Pass\.deal|Forgetting\.lambda\$admit)|closing/(Shares|Dealer\.unpack)",
     "credits": r"Credit(Sums|Codec|Rows|Log|Files)|graph/Duty\.credit",

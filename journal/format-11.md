@@ -29,6 +29,7 @@ So the rules were settled before the designs. **Everything on this page is reaso
 | Two causes in the change log that mark a lowered date, the point up to which those have been searched, and the dates that a verdict rested on | [Lowered dates](lowered-dates.md) |
 | The valid issues of tokens, in the cluster's record | [Revoking without a clock](token-issues.md) |
 | A restored cluster's own name beside its seed, and backups of format 8, which have the timetable of retention | [Restores under retention](bugs/restored-edges-stay-longer.md) |
+| Two fields of an era of retention, `staggered` and `resumes`. A cluster with several laps begins a new era after finalizing, once three slots are free | [One reading in a period](one-reading.md) |
 | The list of erasures in backups of format 8, and its pages in the registry of a restored cluster | [A replay after a restore](bugs/offsets-that-went-back-undid-an-erasure.md#after-a-restore) |
 
 The calls for comparing replicas and for [voters' detours](voter-detours.md) are not gated. Voters run before the record can be read, and an older node simply refuses both.
@@ -42,7 +43,6 @@ The calls for comparing replicas and for [voters' detours](voter-detours.md) are
 | One bit a record for the shadow | None. The shadow writes the same change log as today. The bits follow from that log and the lanes, so they fall under rule 3 | A new feed, once the record has the format. An epoch without bits is copied as today |
 | The lean tally | Its log holds the credits as they came, in files with a new magic number | At the first epoch of the new rules. Older entries are read until the history has passed them. The old snapshot is loaded as it is |
 | Surges over days | One immutable file for each tally shard and UTC day, which lists only the numbers that closed a triangle, with their sums | From the first epoch of the new rules, which is the earliest `since` that an answer can give |
-| The sweep in one lap | An era of retention names its laps, and the hubs that keep theirs | Finalizing begins a new era. Stored ages name their era, so those edges keep their window. If all seven slots are taken, it waits for one |
 | Up to 256 parts | A higher limit in the record | Only a founding or a restore chooses the number |
 | Rows of fixed width | Shard files with a new magic number. Shipped rows change only at the first epoch of the new rules | A shard takes the form at its next rewrite. Checksums that replicas compare stay sums over entries, and never cover a file's bytes |
 

@@ -196,7 +196,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [Large batches that came together ran a duty out of heap](epoch-without-a-limit.md)
 - [After a restart, expiry made T stale](expiry-after-a-restart.md)
 - [After a restore or an upgrade, expiry can make T stale](expiry-after-a-restore.md) (**open**)
-- [Under retention, T crosses a long stop slowly](slow-catch-up-under-retention.md) (**open**)
+- [Under retention, T crosses a long stop slowly](slow-catch-up-under-retention.md)
 - [After a restart of all nodes, cold caches make T stale](cold-caches-after-a-restart.md)
 - [Turning retention on made T stale, and crowded out ingest](expiry-held-t-back.md)
 - [Expiry was paced too late if the edges fell due after the first slack](expiry-paced-too-late.md)

@@ -14,11 +14,10 @@ So the speed depends on the processors. Three nodes with 197,000 edges, on three
 
 This *lull* is kept in the agenda's rows, so a leader that starts or rewinds in the middle of one takes the same rounds. It is never longer than the window, so no later record can make an edge due within it. A new era ends it, and so does a step of a transfer. A look covers 64 steps at first, and up to 1,024 or 262,144 edges.
 
-**Still open.** A step in which an edge is due still takes its rounds, since T may be published at any epoch, and must be exact there. So a graph in which most steps find edges is no faster. These were weighed, and not built.
+That left a graph in which most steps find edges no faster, since T may be published at any epoch, and must be exact there.
 
-- An era with a very long window for the time of the stop would make T fresh at once. But its answers would then count edges that are hours beyond their window, and it would use two of the seven slots.
-- Taking many steps in one epoch would change when edges leave, which recounts rely on. It would be exact only if T leapt over those epochs, and no question could name one.
+**Fix of the rest.** From format 11 on, expiry [pauses](../one-reading.md#a-pause) if the way would take over 100 s. Answers for the time of the stop then count edges that are beyond their window, by a published rule. A pause needs two free eras, and without them T crosses the stop as before.
 
-**Test.** `LongStopTest.alsoUnderRetention` crosses 12 hours within 30 s, where it had crossed 20 minutes. `AgesTest.lullsSaveStepsAndChangeNoDeparture` and `aNewEraEndsALull` check the rule. `LongStopTest.alsoIfEdgesFallDueAllTheWay` is expected to fail.
+**Test.** `LongStopTest.alsoUnderRetention` crosses 12 hours within 30 s, where it had crossed 20 minutes. `AgesTest.lullsSaveStepsAndChangeNoDeparture` and `aNewEraEndsALull` check the rule for lulls, and `LongStopTest.alsoIfEdgesFallDueAllTheWay` the pause.
 
-**Cost.** It needs format 10. An idle cluster logs two small rows for each lull. A step without records that finds nothing takes one more round, which is wasted if the next step finds an edge.
+**Cost.** A lull needs format 10. An idle cluster logs two small rows for each lull. A step without records that finds nothing takes one more round, which is wasted if the next step finds an edge.

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -88,11 +89,20 @@ public record Agenda(List<Pending> erasures, long activeThrough, Lull lull) {
         return next;
     }
 
+    /** The next step of the sweep, if it follows the given epoch closely enough to be listed ahead. */
+    public OptionalLong comingSweep(long after, Calendar calendar) {
+        long next = nextSweep(after, calendar);
+        return calendar.isOn() && next - after <= calendar.sweep().stride()
+                ? OptionalLong.of(next)
+                : OptionalLong.empty();
+    }
+
     long nextSweep(long after, Calendar calendar) {
         if (!calendar.isOn() && !calendar.clearsAges()) {
             return Long.MAX_VALUE;
         }
-        long first = Math.max(after, lull.endUnder(calendar)) + 1;
+        long first = Math.max(
+                Math.max(after, lull.endUnder(calendar)) + 1, calendar.sweep().resumes());
         long next = first + Math.floorMod(-first, calendar.sweep().stride());
         return next <= calendar.lastDeparture(activeThrough) ? next : Long.MAX_VALUE;
     }

@@ -1,8 +1,6 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Edges;
-import dev.tercet.model.Numbers;
-import dev.tercet.model.Sweep;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,12 +17,6 @@ final class Ages {
     static final int BITS = Byte.SIZE;
     static final int MASK = (1 << BITS) - 1;
 
-    /** A sweep lists the keys of at most this many pages at a time. */
-    private static final int KEY_PAGES = 64;
-
-    /** A look ahead ends with the step in which it has read this many, so that it does not hold T back. */
-    private static final int EDGES_AHEAD = 1 << 18;
-
     interface Visitor {
         void edge(long key, long larger, int age);
     }
@@ -37,7 +29,6 @@ final class Ages {
     private final Calendar calendar;
     private final HalfEpoch half;
     private final HubList hubs;
-    private final Rows rows = new Rows();
 
     Ages(ShardGroup group, Calendar calendar, HalfEpoch half) {
         this.group = group;
@@ -114,102 +105,13 @@ final class Ages {
         return group.grouping.strandOf(sharding.shardOfKey(key), strands);
     }
 
-    /** Visits the edges of this group that are due at this epoch's step of the sweep. {@link HalfPages} do for that. */
-    void forEachDue(Visitor visitor) {
-        sweep(half.epoch(), visitor);
-    }
-
     /** Takes their ages from the edges that are due. */
     List<Changes> clear() {
         Entries aged = new Entries();
-        forEachDue((key, larger, _) -> aged.add(key, larger));
+        group.dueLists.forEachDue(calendar, half.epoch() - 1, half.epoch(), aged::add);
         aged.sort();
         return new ChangeList(group, half)
                 .addAges(aged, new Rows().states(group, aged, false), new byte[aged.size()])
                 .toList();
-    }
-
-    /**
-     * Tries the steps after this epoch's. Returns an epoch, at most the given one, through which none of this group's edges
-     * falls due. It follows from the edges alone, and so is the same on every replica.
-     */
-    long lullThrough(long reach) {
-        long stride = calendar.sweep().stride();
-        boolean[] isDue = {false};
-        long read = 0;
-        for (long epoch = half.epoch() + stride; epoch <= reach; epoch += stride) {
-            read += sweep(epoch, (_, _, _) -> isDue[0] = true);
-            if (isDue[0] || read >= EDGES_AHEAD) {
-                return isDue[0] ? epoch - 1 : epoch;
-            }
-        }
-        return reach;
-    }
-
-    /** Returns how many edges it has read. */
-    private long sweep(long epoch, Visitor visitor) {
-        long read = 0;
-        Entries keys = keysOf(calendar.sweep().stepAt(epoch));
-        Arrays.fill(keys.neighbours.values, Numbers.MAX);
-        LongList larger = new LongList();
-        for (int start = 0, end; start < keys.size(); start = end) {
-            end = rows.takeForLookup(group, keys, start);
-            for (int row = 0; row < rows.size(); row++) {
-                for (long after = sharding.number(rows.key(row)); after != Rows.END; ) {
-                    after = rows.readPiece(row, after, group.grouping.piece(), larger);
-                    read += larger.size;
-                    judge(row, larger, epoch, visitor);
-                }
-            }
-        }
-        return read;
-    }
-
-    /** Takes some of a row's larger neighbours, of which it keeps those of this lap. */
-    private void judge(int row, LongList larger, long epoch, Visitor visitor) {
-        Sweep sweep = calendar.sweep();
-        int lap = sweep.lapAt(epoch);
-        long[] visited = larger.values;
-        int count = 0;
-        for (int i = 0; i < larger.size; i++) {
-            visited[count] = visited[i];
-            count += (calendar.lapOf(sweep, visited[i]) ^ lap) - 1 >>> 31;
-        }
-        long[] states = new long[count];
-        rows.readStates(row, visited, 0, count, false, states);
-        for (int i = 0; i < count; i++) {
-            if (calendar.isDue(rows.key(row), visited[i], Value.age(states[i]), epoch)) {
-                visitor.edge(rows.key(row), visited[i], Value.age(states[i]));
-            }
-        }
-    }
-
-    /** Including every hub of which this group has a slice. Some rows may be empty. */
-    private Entries keysOf(int step) {
-        LongList keys = new LongList();
-        long end = calendar.firstKey(group.index, step + 1);
-        for (long first = calendar.firstKey(group.index, step), last; first < end; first = last + 1) {
-            last = Math.min(end, sharding.firstKey(sharding.shardOfKey(first) + 1)) - 1;
-            appendKeys(group.shardOf(first), first, last, keys);
-        }
-        for (long hub : hubs.numbers) {
-            if (calendar.stepOf(calendar.sweep(), sharding.key(hub)) == step) {
-                keys.add(sharding.key(hub));
-            }
-        }
-        return Entries.oneFor(keys);
-    }
-
-    static void appendKeys(Shard shard, long first, long last, LongList keys) {
-        FileRows stored = shard.storedLarger();
-        for (long next = first; next <= last; ) {
-            int pages = Math.clamp(stored.pageBefore(last + 1) - stored.pageBefore(next) + 1, 2, KEY_PAGES);
-            int had = keys.size;
-            next = Math.min(last, stored.appendKeys(next, pages, keys)) + 1;
-            keys.size = LongList.lowerBound(keys.values, had, keys.size, next);
-        }
-        shard.layer().appendKeys(first, last, Integer.MAX_VALUE, keys);
-        shard.frozen().appendKeys(first, last, Integer.MAX_VALUE, keys);
-        shard.active().appendKeys(first, last, Integer.MAX_VALUE, keys);
     }
 }

@@ -7,6 +7,7 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.Sweep;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * age = 1 + the era's slot * 36 + the visit's number modulo 36
  * </pre>
+ *
+ * The age of an edge from before laps were staggered says only at which plain visit it is due. Any other visit would be
+ * early or late, so both sweeps run until those edges have gone.
  */
 public final class Calendar {
     /** A window has a little over 30 periods. */
     private static final int VISITS = 36;
 
-    private record Era(Sweep sweep, int slot, long through) {}
+    private record Era(Sweep sweep, int slot, long through, boolean isStaggered) {}
 
     private final RetentionPolicy policy;
     private final Grouping grouping;
@@ -29,6 +33,12 @@ public final class Calendar {
     private final Fading fading;
     private final @Nullable Era[] bySlot = new Era[RetentionPolicy.SLOTS + 1];
     private final @Nullable Era present;
+
+    /** The era that turned retention on. It stands for the edges that have no age. */
+    private final @Nullable Era oldest;
+
+    /** The last epoch in which an edge from an era that is not staggered can be left. */
+    private final long plainThrough;
 
     /** While retention is off, the sweep that takes the edges' ages away, if there is one. */
     private final @Nullable Sweep clearing;
@@ -48,12 +58,22 @@ public final class Calendar {
         List<RetentionPolicy.Era> eras =
                 policy.eras().subList(policy.unbrokenFrom(), policy.eras().size());
         Era last = null;
+        long lastPlain = -1;
         for (int i = 0; i < eras.size(); i++) {
             long through = i + 1 < eras.size() ? eras.get(i + 1).from() - 1 : Long.MAX_VALUE;
-            last = new Era(eras.get(i).sweep(settings), eras.get(i).slot(), through);
+            last = new Era(
+                    eras.get(i).sweep(settings),
+                    eras.get(i).slot(),
+                    through,
+                    eras.get(i).staggered());
             bySlot[last.slot] = last;
+            lastPlain = last.isStaggered ? lastPlain : through;
         }
         present = last;
+        oldest = eras.isEmpty() ? null : bySlot[eras.getFirst().slot()];
+        plainThrough = last == null || !last.isStaggered || lastPlain < 0
+                ? -1
+                : Math.max(last.sweep.emptiedAfter(lastPlain), eras.getLast().from() + last.sweep.period());
         clearing = policy.clearsAges() ? policy.eras().getLast().sweep(settings) : null;
         turnedOn = eras.isEmpty() ? 0 : eras.getFirst().from() - 1;
     }
@@ -94,6 +114,19 @@ public final class Calendar {
         return clearing != null ? clearing : present().sweep;
     }
 
+    /** The present one, and beside it that with plain laps for as long as it may have edges. */
+    List<Sweep> sweepsAt(long epoch) {
+        return sweep().isStaggered() && epoch <= plainThrough ? List.of(sweep(), sweep().plain()) : List.of(sweep());
+    }
+
+    RetentionPolicy policy() {
+        return policy;
+    }
+
+    long epochsIn(long millis) {
+        return millis / settings.epochMs();
+    }
+
     /** The first epoch of the present era. */
     long eraStart() {
         return policy.eras().getLast().from();
@@ -102,7 +135,7 @@ public final class Calendar {
     /** The last epoch at which an edge can be left, if no record has come after the given one. */
     long lastDeparture(long lastRecord) {
         long seen = Math.max(lastRecord, eraStart());
-        return seen == 0 ? 0 : seen + sweep().window() + sweep().period();
+        return seen == 0 ? 0 : sweep().emptiedAfter(seen);
     }
 
     /** @param key of the smaller end */
@@ -124,25 +157,34 @@ public final class Calendar {
                 needsAge ? ageOf(key, neighbour, Math.max(lastSeen, turnedOn - sweep().window())) : Ages.NONE, date);
     }
 
-    /** Whether the edge leaves at this one of its visits, or else loses its age if the calendar {@link #clearsAges}. */
-    boolean isDue(long key, long larger, int age, long epoch) {
-        return clearsAges() ? age != Ages.NONE : epoch > lastSeen(key, larger, age, epoch) + sweep().window();
+    /**
+     * Whether the edge leaves at this one of its visits, or else loses its age if the calendar {@link #clearsAges}.
+     *
+     * @param visiting one of {@link #sweepsAt} that epoch
+     */
+    boolean isDue(Sweep visiting, long key, long larger, int age, long epoch) {
+        if (clearsAges()) {
+            return age != Ages.NONE;
+        }
+        Era era = Objects.requireNonNullElse(eraOf(age), oldest);
+        return visiting.isStaggered() == (era.isStaggered && sweep().isStaggered())
+                && epoch > lastSeen(key, larger, age, epoch) + visiting.window();
     }
 
     /** Each group goes through its own range of keys, so all have their share of every step. */
-    int stepOf(Sweep sweep, long key) {
+    long cellOf(Sweep sweep, long key) {
         long place = key * grouping.groups() & Sharding.KEY_MASK;
-        return (int) Math.unsignedMultiplyHigh(place << Long.SIZE - Sharding.KEY_BITS, sweep.steps());
+        return Math.unsignedMultiplyHigh(place << Long.SIZE - Sharding.KEY_BITS, sweep.cells());
     }
 
     int lapOf(Sweep sweep, long larger) {
         return sweep.laps() == 1 ? 0 : (int) (grouping.sharding().key(larger) % sweep.laps());
     }
 
-    /** The group's first key that belongs to this step or a later one. */
-    long firstKey(int group, int step) {
-        BigInteger cells = BigInteger.valueOf((long) grouping.groups() * sweep().steps());
-        return BigInteger.valueOf((long) group * sweep().steps() + step)
+    /** The group's first key that belongs to this cell or a later one. */
+    long firstKey(Sweep sweep, int group, long cell) {
+        BigInteger cells = BigInteger.valueOf(grouping.groups() * sweep.cells());
+        return BigInteger.valueOf(group * sweep.cells() + cell)
                 .shiftLeft(Sharding.KEY_BITS)
                 .add(cells.subtract(BigInteger.ONE))
                 .divide(cells)
@@ -151,7 +193,7 @@ public final class Calendar {
 
     /** The latest epoch that could have given the edge this age. */
     long lastSeen(long key, long larger, int age, long now) {
-        Era era = age == Ages.NONE ? null : bySlot[(age - 1) / VISITS];
+        Era era = eraOf(age);
         if (era == null) {
             return isOn() ? turnedOn : now;
         }
@@ -179,7 +221,11 @@ public final class Calendar {
     }
 
     private long phase(Sweep sweep, long key, long larger) {
-        return sweep.phase(stepOf(sweep, key), lapOf(sweep, larger));
+        return sweep.phase(cellOf(sweep, key), lapOf(sweep, larger));
+    }
+
+    private @Nullable Era eraOf(int age) {
+        return age == Ages.NONE ? null : bySlot[(age - 1) / VISITS];
     }
 
     private Era present() {

@@ -1,5 +1,7 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Numbers;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -172,6 +174,12 @@ public final class Changes {
     /** Whether no edge arrives or departs, since entries only move between shards, or get other ages. */
     public boolean isMove() {
         return cause != Cause.EDGES;
+    }
+
+    /** The rows that only keep books do not count. The changes must be {@link #loose}. */
+    boolean movesEdgesIn(Sharding sharding) {
+        return cause == Cause.MOVE_IN
+                && Arrays.stream(entries.keys.values, 0, size).anyMatch(key -> sharding.number(key) <= Numbers.MAX);
     }
 
     /** Whether those of its entries that come or go leave the shard. */

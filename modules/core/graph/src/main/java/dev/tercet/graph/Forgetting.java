@@ -92,7 +92,7 @@ public final class Forgetting {
             return;
         }
         long reach = agenda.lull().nextReach(epoch, calendar.sweep());
-        long own = team.compute(group -> new Ages(group, calendar, HalfEpoch.departuresOf(epoch)).lullThrough(reach));
+        long own = team.compute(group -> group.dueLists.lullThrough(calendar, epoch, reach));
         byte[] message = ByteBuffer.allocate(Long.BYTES).putLong(own).array();
         long through = team.swap(Collections.nCopies(calendar.grouping().groups(), message)).stream()
                 .mapToLong(bytes -> ByteBuffer.wrap(bytes).getLong())
@@ -231,8 +231,7 @@ public final class Forgetting {
     private DueEdges findDue(ShardGroup group, boolean sweeps) {
         DueEdges due = new DueEdges(group.grouping);
         if (sweeps) {
-            new Ages(group, calendar, HalfEpoch.departuresOf(epoch))
-                    .forEachDue((key, larger, _) -> due.add(key, larger, EXPIRED));
+            group.dueLists.forEachDue(calendar, epoch - 1, epoch, (key, larger) -> due.add(key, larger, EXPIRED));
         }
         erasures.forEachDue(group, (key, larger, _) -> due.add(key, larger, ERASED));
         return due;

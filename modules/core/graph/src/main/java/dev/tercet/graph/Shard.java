@@ -33,6 +33,7 @@ public final class Shard implements AutoCloseable {
     private Delta active;
 
     private Digest digest;
+    private long upheavals;
 
     public Shard(ShardFile file, PageCache cache) {
         this(file, Layer.empty(file), cache);
@@ -194,6 +195,11 @@ public final class Shard implements AutoCloseable {
         }
     }
 
+    /** How often edges may have come in with old ages, which only a move or an undoing can bring about. */
+    long upheavals() {
+        return upheavals;
+    }
+
     PageCache cache() {
         return cache;
     }
@@ -237,6 +243,7 @@ public final class Shard implements AutoCloseable {
         Changes loose = changes.loose();
         int sign = isUndo ? -changes.sign() : changes.sign();
         int gained = changes.isOfAges() ? 0 : sign;
+        upheavals += isUndo || loose.movesEdgesIn(file().identity().sharding()) ? 1 : 0;
         active.apply(loose.edited(), loose.edits(isUndo), gained);
         digest =
                 new Digest(digest.entries() + (long) gained * changes.size(), digest.checksum() + sign * changes.sum());

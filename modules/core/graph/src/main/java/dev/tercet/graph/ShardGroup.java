@@ -1,18 +1,21 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Workers;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
 
 /**
- * The shards that go through an epoch together. A group owns nothing, and is cheap to make anew.
+ * The shards that go through an epoch together. A group owns nothing but a cache of {@link DueLists}, and is cheap to make anew.
  */
 public final class ShardGroup {
     final Grouping grouping;
     final Sharding sharding;
     final int index;
     final Duty duty;
+    final DueLists dueLists = new DueLists(this);
     private final Workers workers;
 
     /** For every shard of every group, the member that has this group's entries under that shard's keys. */
@@ -57,6 +60,22 @@ public final class ShardGroup {
     /** The same for edges that get neither ages nor dates. */
     public Pass begin(HalfEpoch half) {
         return begin(half, Valuation.NONE);
+    }
+
+    /**
+     * Reads now what the sweep needs for its step in a later epoch. It changes no result.
+     *
+     * @param position the epoch at whose end the shards stand
+     */
+    public ShardGroup listAhead(Calendar calendar, long position, long step) {
+        dueLists.listAhead(calendar, position, step);
+        return this;
+    }
+
+    long sumOverShards(ToLongFunction<Shard> figure) {
+        return Arrays.stream(members, 0, grouping.shardsPerGroup())
+                .mapToLong(figure)
+                .sum();
     }
 
     /** The shard with the key's row, or with this group's slice of it. */

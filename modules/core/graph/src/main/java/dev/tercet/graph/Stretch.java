@@ -90,7 +90,7 @@ final class Stretch {
         LongList keys = new LongList();
         for (long first = from, last; first < end; first = last + 1) {
             last = Math.min(end, sharding.firstKey(sharding.shardOfKey(first) + 1)) - 1;
-            Ages.appendKeys(group.shardOf(first), first, last, keys);
+            Sweeper.appendKeys(group.shardOf(first), first, last, keys);
         }
         Entries sorted = new Entries(keys.size);
         Arrays.stream(keys.toArray())

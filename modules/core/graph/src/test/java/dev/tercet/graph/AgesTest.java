@@ -31,14 +31,14 @@ class AgesTest {
         long seen = settings.epochAt(NOW_MILLIS) + random.nextInt();
         int age = calendar.ageOf(key, larger, seen);
 
-        int step = calendar.stepOf(sweep, key);
+        long cell = calendar.cellOf(sweep, key);
         assertThat(key)
                 .isBetween(
-                        calendar.firstKey(grouping.groupOfKey(key), step),
-                        calendar.firstKey(grouping.groupOfKey(key), step + 1) - 1);
+                        calendar.firstKey(sweep, grouping.groupOfKey(key), cell),
+                        calendar.firstKey(sweep, grouping.groupOfKey(key), cell + 1) - 1);
         long visit =
-                seen + 1 + Math.floorMod(sweep.phase(step, calendar.lapOf(sweep, larger)) - seen - 1, sweep.period());
-        while (!calendar.isDue(key, larger, age, visit)) {
+                seen + 1 + Math.floorMod(sweep.phase(cell, calendar.lapOf(sweep, larger)) - seen - 1, sweep.period());
+        while (!calendar.isDue(sweep, key, larger, age, visit)) {
             assertThat(visit - seen).isLessThanOrEqualTo(sweep.window());
             visit += sweep.period();
         }
@@ -139,8 +139,9 @@ class AgesTest {
             Sweep sweep = calendar.sweep();
             for (long epoch = first + seconds + 9, left = sweep.period(); left > 0; epoch++, left--) {
                 if (epoch % sweep.stride() == 0) {
-                    new Ages(replica.group(grouping, 0), calendar, HalfEpoch.departuresOf(epoch))
-                            .forEachDue((_, larger, _) -> due.add(larger));
+                    replica.group(grouping, 0)
+                            .dueLists
+                            .forEachDue(calendar, epoch - 1, epoch, (_, larger) -> due.add(larger));
                 }
             }
 

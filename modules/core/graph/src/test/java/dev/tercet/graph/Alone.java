@@ -27,6 +27,14 @@ final class Alone implements Forgetting.Team {
         this.calendar = calendar;
     }
 
+    /** Goes on from here. */
+    Alone under(Calendar next) {
+        Alone alone = new Alone(replica, group, next);
+        alone.agenda = agenda;
+        alone.position = position;
+        return alone;
+    }
+
     /** How many edges left in each step that had any. */
     List<Long> departuresUntil(long last) {
         List<Long> departures = new ArrayList<>();

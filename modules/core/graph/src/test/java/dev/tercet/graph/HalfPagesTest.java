@@ -84,7 +84,7 @@ class HalfPagesTest {
         try (Shard ofLeaves = new Shard(writeFile(all), cache)) {
             ofLeaves.lookups = 1L << 40;
             ofLeaves.resizeHalfPages(16 << 20);
-            Ages.appendKeys(ofLeaves, 0, Sharding.KEY_MASK, new LongList());
+            Sweeper.appendKeys(ofLeaves, 0, Sharding.KEY_MASK, new LongList());
             long reads = cache.reads();
 
             for (int i = 0; i < all.size(); i++) {

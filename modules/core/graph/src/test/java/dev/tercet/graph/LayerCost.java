@@ -188,7 +188,7 @@ final class LayerCost {
         }
         note(who + "whole row, ns", cpu() - began, LOOKUPS);
         began = cpu();
-        Ages.appendKeys(group.shardOf(0), 1L << 49, (1L << 49) + (1L << 38), new LongList());
+        Sweeper.appendKeys(group.shardOf(0), 1L << 49, (1L << 49) + (1L << 38), new LongList());
         note(who + "listing 1/4096 of the keys, us", cpu() - began, 1e3);
     }
 

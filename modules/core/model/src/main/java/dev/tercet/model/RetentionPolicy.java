@@ -1,7 +1,9 @@
 package dev.tercet.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ public record RetentionPolicy(List<Era> eras) {
     /** An age is one byte, which has room for this many settings. */
     public static final int SLOTS = 7;
 
+    /** From this format on, new eras are staggered, and may put their visits off. */
+    public static final int STAGGERED_FORMAT = 11;
+
     private static final long NOT_YET_KNOWN = -1;
 
     /**
@@ -28,12 +33,31 @@ public record RetentionPolicy(List<Era> eras) {
      * @param slot tells this era's ages from those of the others
      * @param pace null unless too many edges were due for the window's own timetable. While retention is off, it is that
      *     of the one sweep which clears all ages.
+     * @param staggered whether the edges that are last seen in this era have staggered laps, also in later eras
+     * @param resumes if not 0, no edge leaves before this epoch, so that T can leap over a stop
      */
     public record Era(
-            long seconds, long from, int slot, @Nullable Pace pace) {
+            long seconds,
+            long from,
+            int slot,
+            @Nullable Pace pace,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean staggered,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long resumes) {
+        public Era(long seconds, long from, int slot, @Nullable Pace pace) {
+            this(seconds, from, slot, pace, false, 0);
+        }
+
         public Sweep sweep(Settings settings) {
             Sweep usual = Sweep.of(seconds, settings);
-            return pace == null ? usual : new Sweep(usual.window(), settings.stepEpochs(), pace.steps, pace.laps);
+            Sweep plain = pace == null
+                    ? new Sweep(usual.window(), usual.stride(), usual.steps(), usual.laps(), 0, resumes)
+                    : new Sweep(usual.window(), settings.stepEpochs(), pace.steps, pace.laps, 0, resumes);
+            return staggered ? plain.staggered(settings) : plain;
+        }
+
+        /** The first epoch that may visit an edge. */
+        public long sweptFrom() {
+            return Math.max(from, resumes);
         }
     }
 
@@ -42,7 +66,7 @@ public record RetentionPolicy(List<Era> eras) {
 
     /** For a new cluster. Edges that it starts with count as last seen just before the epoch. */
     public static RetentionPolicy first(long seconds, long from) {
-        return seconds == 0 ? NONE : new RetentionPolicy(List.of(new Era(seconds, from, 0, null)));
+        return seconds == 0 ? NONE : new RetentionPolicy(List.of(new Era(seconds, from, 0, null, true, 0)));
     }
 
     public long seconds() {
@@ -55,12 +79,24 @@ public record RetentionPolicy(List<Era> eras) {
     }
 
     public RetentionPolicy startingAt(long epoch) {
+        return withNewEra(era -> new Era(era.seconds, epoch, era.slot, era.pace, era.staggered, era.resumes));
+    }
+
+    public RetentionPolicy staggered() {
+        return withNewEra(era -> new Era(era.seconds, era.from, era.slot, era.pace, era.seconds > 0, era.resumes));
+    }
+
+    public RetentionPolicy resumingAt(long epoch) {
+        return withNewEra(era -> new Era(era.seconds, era.from, era.slot, era.pace, era.staggered, epoch));
+    }
+
+    /** Changes the newest era, but only while it {@link #lacksStart}. */
+    private RetentionPolicy withNewEra(UnaryOperator<Era> change) {
         if (!lacksStart()) {
             return this;
         }
         List<Era> all = new ArrayList<>(eras);
-        Era last = all.removeLast();
-        all.add(new Era(last.seconds, epoch, last.slot, last.pace));
+        all.add(change.apply(all.removeLast()));
         return new RetentionPolicy(List.copyOf(all));
     }
 
@@ -145,7 +181,8 @@ public record RetentionPolicy(List<Era> eras) {
         Sweep sweep = eras.getLast().sweep(settings);
         int first = 0;
         for (int next = Math.max(1, unbrokenFrom()); next < eras.size(); next++) {
-            long due = Math.max(eras.get(next).from + sweep.window(), eras.getLast().from);
+            long due = Math.max(
+                    eras.get(next).from + sweep.window(), eras.getLast().sweptFrom());
             first = watermark > due + sweep.period() ? next : first;
         }
         return first;

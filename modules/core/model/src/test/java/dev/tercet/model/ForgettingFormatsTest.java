@@ -21,9 +21,23 @@ class ForgettingFormatsTest {
     }
 
     @Test
+    void anEraThatPutsItsVisitsOffKeepsTheOneBeforeUntilItHasSweptOnce() {
+        RetentionPolicy policy = RetentionPolicy.first(60, 0)
+                .pacedAt(null, 900, SETTINGS)
+                .staggered()
+                .resumingAt(9_000)
+                .startingAt(1_000);
+        assertThat(new String(Json.write(policy.eras().getLast()), StandardCharsets.UTF_8))
+                .isEqualTo("{\"seconds\":60,\"from\":1000,\"slot\":1,\"staggered\":true,\"resumes\":9000}");
+        assertThat(policy.freeSlots(9_200, SETTINGS)).isEqualTo(5);
+        assertThat(policy.freeSlots(9_201, SETTINGS)).isEqualTo(6);
+    }
+
+    @Test
     void aSettingIsKeptUntilItsEdgesHaveLeft() {
-        RetentionPolicy policy =
-                RetentionPolicy.first(600, 0).changedTo(60, null, 900, SETTINGS).startingAt(1_000);
+        RetentionPolicy policy = new RetentionPolicy(List.of(new RetentionPolicy.Era(600, 0, 0, null)))
+                .changedTo(60, null, 900, SETTINGS)
+                .startingAt(1_000);
         assertThat(new String(Json.write(policy), StandardCharsets.UTF_8))
                 .isEqualTo(
                         "{\"eras\":[{\"seconds\":600,\"from\":0,\"slot\":0},{\"seconds\":60,\"from\":1000,\"slot\":1}]}");

@@ -71,6 +71,7 @@ final class Leader {
     private long work;
     private long records;
     private Agenda agenda = Agenda.EMPTY;
+    private long listedStep;
 
     Leader(Surroundings node, Part part, Scope scope, PartStore store, CreditLog credits) {
         this.node = node;
@@ -228,7 +229,18 @@ final class Leader {
                 calendar = calendar.with(state.progress().schedule().fading());
                 Stint stint = new Stint(opened, calendar, transfers, rules.format());
                 next.ifPresent(inForce -> compute(stint, lanes.next(stepBytes, pollMillis(), inForce.through())));
+                listAhead(calendar);
             }
+        }
+    }
+
+    /** Reads for the next step of the sweep while its epoch is still being filled, so that T does not wait for that. */
+    private void listAhead(Calendar calendar) {
+        long position = store.position();
+        long step = agenda.comingSweep(position, calendar).orElse(listedStep);
+        if (step != listedStep) {
+            listedStep = step;
+            stopwatch.during(Stage.COMPUTING, () -> store.compute(group -> group.listAhead(calendar, position, step)));
         }
     }
 

@@ -15,7 +15,8 @@ import dev.tercet.model.RetentionPolicy;
  */
 public record Rules(int number, RetentionPolicy retention, Assignment assignment, int sites, int format) {
     public Rules withRetention(RetentionPolicy other) {
-        return new Rules(number, other, assignment, sites, format);
+        RetentionPolicy next = format >= RetentionPolicy.STAGGERED_FORMAT ? other.staggered() : other;
+        return new Rules(number, next, assignment, sites, format);
     }
 
     public Rules with(Assignment other) {

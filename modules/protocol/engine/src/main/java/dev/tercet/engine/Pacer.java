@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * be refused, and the rules are settled up to the horizon, so it must act before T is late.
  *
  * <p>It works from estimates, but all it does is to publish an era, as an operator would. So the answers stay exact.
- * Each survey looks one period ahead. After a longer stop, or a restore, the horizon waits for a new one.
+ * Each survey looks one period ahead. After a stop or a restore, the horizon waits for a new one. If T would be slow to
+ * cross the gap, an era puts all visits off until the present, and paces what has piled up.
  */
 final class Pacer {
     private static final Logger LOG = LoggerFactory.getLogger(Pacer.class);
@@ -115,16 +116,25 @@ final class Pacer {
     private boolean isBeyondSurvey(long surveyed, long epoch) {
         ClusterRecord record = state.record();
         RetentionPolicy policy = record.newestRules().retention();
-        return policy.seconds() > 0
-                && surveyed > record.epochs(tuning.foundingMillis)
-                && epoch - surveyed > policy.eras().getLast().sweep(settings).period();
+        if (policy.seconds() == 0 || surveyed <= record.epochs(tuning.foundingMillis)) {
+            return false;
+        }
+        Sweep sweep = policy.eras().getLast().sweep(settings);
+        // Departures keep up with the clock, so a shorter gap than the limit is crossed within it.
+        long quickMillis = tuning.crossingMillis + platform.tuning().engine().horizonMillis;
+        long unseen = canStagger(record) ? Math.min(sweep.period(), record.epochs(quickMillis)) : sweep.period();
+        return epoch - Math.max(surveyed, sweep.resumes()) > unseen;
     }
 
-    /** One site's leader takes the regular surveys, but any may have to move the horizon. Two at once do no harm. */
+    private static boolean canStagger(ClusterRecord record) {
+        return record.newestRules().format() >= RetentionPolicy.STAGGERED_FORMAT;
+    }
+
+    /** One site's speaker takes the regular surveys, but any may have to move the horizon. Two at once do no harm. */
     private boolean isSurveyDue() {
         ClusterRecord record = state.record();
         Schedule schedule = state.progress().schedule();
-        if (!peers.isSiteLeader() || schedule.horizon() <= record.firstEpoch()) {
+        if (!peers.speaker().equals(state.self()) || schedule.horizon() <= record.firstEpoch()) {
             return false;
         }
         if (holdsHorizon()) {
@@ -133,7 +143,14 @@ final class Pacer {
         Sweep sweep = record.newestRules().retention().eras().getLast().sweep(settings);
         return IntStream.range(0, state.site()).noneMatch(peers::isReachable)
                 && (surveyedRules != record.newestRules().number()
-                        || nextHorizon() >= surveyedAt + surveyEpochs(sweep));
+                        || nextHorizon() >= surveyedAt + surveyEpochs(sweep)
+                        || isLate() && nextHorizon() >= surveyedAt + record.epochs(tuning.lateSurveyMillis));
+    }
+
+    private boolean isLate() {
+        Progress progress = state.progress();
+        return settings.stampOf(time.now(progress) - progress.watermark())
+                > platform.tuning().deadlines().freshMillis;
     }
 
     private boolean holdsHorizon() {
@@ -145,13 +162,35 @@ final class Pacer {
         long at = nextHorizon();
         RetentionPolicy policy = record.newestRulesIn(progress.schedule()).retention();
         Era era = policy.eras().getLast();
-        Pace next = nextPace(policy, progress.watermark());
-        if (Objects.equals(next, era.pace())) {
+        long watermark = progress.watermark();
+        boolean mayRenew = canStagger(record) && policy.freeSlots(watermark, settings) >= SLOTS_TO_SLOW_DOWN;
+        if (mayRenew && holdsHorizon() && isSlowToCross(era, progress.schedule().horizon(), at)) {
+            Pace pace = paceFor(era.seconds(), policy);
+            publish(record, progress, policy.pacedAt(pace, watermark, settings).resumingAt(at));
+            return;
+        }
+        Pace next = nextPace(policy, watermark);
+        if (Objects.equals(next, era.pace()) && !(mayRenew && isWorthStaggering(policy, watermark))) {
             surveyedRules = record.newestRules().number();
             surveyedAt = at;
         } else {
-            publish(record, progress, policy.pacedAt(next, progress.watermark(), settings));
+            publish(record, progress, policy.pacedAt(next, watermark, settings));
         }
+    }
+
+    private boolean isSlowToCross(Era era, long horizon, long present) {
+        Sweep sweep = era.sweep(settings);
+        Backlog due =
+                survey.backlogSeenBefore(present - sweep.window(), horizon, (long) tuning.expiredPerRow * sweep.laps());
+        return pacing.isSlowToCross(sweep, present - Math.max(horizon, era.sweptFrom()), due);
+    }
+
+    /** An era from before the upgrade gives way once that leaves room to slow down. No edge leaves later for it. */
+    private boolean isWorthStaggering(RetentionPolicy policy, long watermark) {
+        Era era = policy.eras().getLast();
+        return !era.staggered()
+                && era.sweep(settings).laps() > 1
+                && policy.freeSlots(watermark, settings) > SLOTS_TO_SLOW_DOWN;
     }
 
     private @Nullable Pace nextPace(RetentionPolicy policy, long watermark) {
@@ -178,9 +217,11 @@ final class Pacer {
     private void publish(ClusterRecord record, Progress progress, RetentionPolicy policy) {
         if (editor.compareAndSet(record, record.withRules(rules -> rules.withRetention(policy), progress.schedule()))) {
             platform.counters().increment(Counter.EXPIRY_PACE_CHANGES);
+            Era era = policy.eras().getLast();
             LOG.info(
-                    "Edges that are due now leave within {} s, to match how many they are",
-                    settings.stampOf(policy.eras().getLast().sweep(settings).period()) / 1_000);
+                    "Edges that {} now leave within {} s, to match how many they are",
+                    era.resumes() > 0 ? "fell due during the stop have stayed, and" : "are due",
+                    settings.stampOf(era.sweep(settings).period()) / 1_000);
         }
     }
 

@@ -24,6 +24,15 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
                 : null;
     }
 
+    /** Whether T would take too long to cross so many epochs of an era, in which those edges fall due. */
+    boolean isSlowToCross(Sweep sweep, long epochs, Backlog due) {
+        long swept = Math.min(epochs, sweep.window() + sweep.period());
+        // A lull skips the steps between two that have edges.
+        long steps = Math.min(swept / sweep.stride(), 2 * due.edges());
+        double readingMillis = (double) due.entries() / tuning.sweptPerMilli * swept / sweep.period();
+        return steps * tuning.assumedStepMillis + readingMillis + due.workMillis() > tuning.crossingMillis;
+    }
+
     /** To clear an edge's age costs less than to remove it. */
     Pace forClearing(Backlog all) {
         return pace(0, 1, all);
@@ -86,7 +95,7 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
     boolean isClearing(Era era, long watermark) {
         Sweep sweep = era.sweep(settings);
         return era.pace() != null
-                && watermark <= era.from() + sweep.period() + Math.min(sweep.window(), sweep.period());
+                && watermark <= era.sweptFrom() + sweep.period() + Math.min(sweep.window(), sweep.period());
     }
 
     private boolean overfillsStep(Sweep sweep, Backlog due) {
@@ -103,7 +112,8 @@ record Pacing(ForgettingTuning tuning, Settings settings) {
     }
 
     private Pace pace(long leastEpochs, int leastLaps, Backlog due) {
-        long laps = Math.max(leastLaps, Math.ceilDiv(2 * due.inOneRow(), tuning.expiredPerRow));
+        long laps = Math.max(
+                Math.max(leastLaps, tuning.leastPacedLaps), Math.ceilDiv(2 * due.inOneRow(), tuning.expiredPerRow));
         long periodMillis = Math.max(settings.stampOf(leastEpochs), tuning.pacedOneIn * due.workMillis());
         long lapMillis = Math.max(
                 Math.ceilDiv(periodMillis, laps), tuning.leastPacedLapMillis + due.entries() / tuning.sweptPerMilli);

@@ -82,9 +82,9 @@ final class Draft {
             sums = state.sums;
             String from = Objects.requireNonNullElse(state.cursor, share() + "/" + state.watermark);
             int most = state.cursor == null ? Integer.MAX_VALUE : ShareReader.PAGES_A_ROUND;
-            EdgeCode code = windows.codeAt(watermark, !windows.isPacedAt(watermark));
+            EdgeCode code = windows.codeAt(watermark, windows.keepsTimetableAt(watermark));
             // For so long an edge may be seen again without a change of its age. A timetable says just how long.
-            long slackMillis = code.timetable() == null ? windows.slackMillis() : 0;
+            long slackMillis = code.timetable() == null ? windows.slackMillisAt(watermark) : 0;
             String next = reader.read(ExportTable.AGES, from, watermark, most, page -> {
                 for (long[] row : page.rows()) {
                     sums = sums.plusEdge(row[0], row[1], DraftPage.signOf(row));

@@ -133,7 +133,9 @@ public record Restore(
                                     + topology.settings().epochMs() + " ms."));
         }
         if (now > 0) {
-            notes.add("T is fresh once the edges that have expired since the backup have left.");
+            notes.add(
+                    "Edges that have expired since the backup leave first. If they are many, T leaps to the present, and"
+                            + " they stay until then.");
         }
         if (manifest.format() < Manifest.BATCHES_FORMAT) {
             notes.add("This backup is from before format 10, and does not say which calls were live. So its edges"

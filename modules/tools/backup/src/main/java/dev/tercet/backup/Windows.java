@@ -24,9 +24,13 @@ record Windows(Privacy.Retention retention, long firstStamp) {
         return new EdgeCode(watermark, seconds, EdgeCode.DATE_BITS, timetable);
     }
 
-    /** Whether the sweep was slowed at the watermark, so that its periods were not those of the {@link Timetable}. */
-    boolean isPacedAt(long watermark) {
-        return eraAt(watermark).map(RetentionPolicy.Era::pace).isPresent();
+    /** Whether records got their ages by the {@link Timetable} at the watermark. A paced or older sweep has other periods. */
+    boolean keepsTimetableAt(long watermark) {
+        return eraAt(watermark)
+                .map(era -> era.pace() == null
+                        && era.resumes() * retention.epochMs() <= watermark
+                        && (era.staggered() || era.sweep(settings()).laps() == 1))
+                .orElse(true);
     }
 
     private Optional<RetentionPolicy.Era> eraAt(long watermark) {
@@ -38,14 +42,18 @@ record Windows(Privacy.Retention retention, long firstStamp) {
                 .anyMatch(era -> !hasBegun(era, from) && hasBegun(era, to) && era.seconds() != secondsAt(from));
     }
 
-    /** The longest period of any sweep. Records of one edge that are further apart give it different ages. */
-    long slackMillis() {
-        Settings settings = Settings.DEFAULT.withEpochs(retention.epochMs(), 1);
+    /** A record that comes longer than this after the watermark gives its edge another age than one at the watermark. */
+    long slackMillisAt(long watermark) {
         return retention.eras().stream()
                 .filter(era -> era.seconds() > 0)
-                .mapToLong(era -> era.sweep(settings).period() * retention.epochMs())
+                .mapToLong(era -> era.sweep(settings()).period() * retention.epochMs()
+                        + Math.max(0, era.resumes() * retention.epochMs() - 1_000 * era.seconds() - watermark))
                 .max()
                 .orElse(0);
+    }
+
+    private Settings settings() {
+        return Settings.DEFAULT.withEpochs(retention.epochMs(), 1);
     }
 
     /** The era with which a cluster was founded always has, since a restored cluster has ages before its first epoch. */

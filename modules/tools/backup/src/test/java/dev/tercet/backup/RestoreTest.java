@@ -1367,7 +1367,7 @@ class RestoreTest {
         ingest(graph.grow(2_000));
         long due = moment.minWatermark()
                 + 60_000
-                + new Windows(world.machine("b-2").call(engines.get("b-2").privacy()::retention), 0).slackMillis();
+                + new Windows(world.machine("b-2").call(engines.get("b-2").privacy()::retention), 0).slackMillisAt(0);
         world.runFor(30_000);
         backUpWithAges(_ -> {});
         restoreAnew();

@@ -15,7 +15,15 @@ final class Departures {
     private static final long FIFTY_BITS = (1L << 50) - 1;
 
     /** One setting of retention, in epochs. Its window is 0 while retention is off. */
-    private record Era(long from, long through, long window, long stride, long steps, long laps) {}
+    private record Era(
+            long from,
+            long through,
+            long window,
+            long stride,
+            long steps,
+            long laps,
+            boolean staggered,
+            long resumes) {}
 
     private final long epochMs;
     private final long beat;
@@ -98,15 +106,21 @@ final class Departures {
     /** @param epoch in which the edge got its age */
     private long expiry(long smaller, long larger, long epoch, long lastSeen) {
         long seen = lastSeen;
+        Era aged = null;
         for (Era era : eras) {
             if (era.through < epoch) {
                 continue;
             }
             if (era.window == 0) {
                 seen = era.through;
+                aged = null;
                 continue;
             }
-            long visit = firstVisit(era, smaller, larger, Math.max(era.from, seen + era.window + 1));
+            aged = aged == null ? era : aged;
+            long earliest = Math.max(Math.max(era.from, era.resumes), seen + era.window + 1);
+            long visit = earliest
+                    + Math.floorMod(
+                            phase(era, aged.staggered, smaller, larger) - earliest, era.laps * era.steps * era.stride);
             if (visit <= era.through) {
                 return visit * epochMs;
             }
@@ -117,28 +131,27 @@ final class Departures {
         return NEVER;
     }
 
-    private long firstVisit(Era era, long smaller, long larger, long earliest) {
-        long cell = Math.unsignedMultiplyHigh(key(smaller) << 14, parts * era.steps);
-        long phase = (key(larger) % era.laps * era.steps + cell % era.steps) * era.stride;
-        return earliest + Math.floorMod(phase - earliest, era.laps * era.steps * era.stride);
+    private long phase(Era era, boolean staggered, long smaller, long larger) {
+        long cells = staggered ? era.steps * era.laps : era.steps;
+        long gap = staggered ? Math.min(era.steps, Math.ceilDiv(10_000, era.stride * epochMs)) : era.steps;
+        long cell = Math.unsignedMultiplyHigh(key(smaller) << 14, parts * cells) % cells;
+        return (cell + key(larger) % era.laps * gap) * era.stride;
     }
 
     private Era era(RetentionPolicy.Era setting, long through) {
         RetentionPolicy.Pace pace = setting.pace();
-        if (pace != null) {
-            return new Era(
-                    setting.from(), through, 1_000 * setting.seconds() / epochMs, beat, pace.steps(), pace.laps());
-        }
         long slackMs = Math.max(1_000 * setting.seconds() / 30, 20_000);
-        long laps = Math.clamp(slackMs / 60_000, 1, 32);
-        long stride = Math.max(beat, Math.ceilDiv(slackMs / epochMs, 32_768));
+        long laps = pace != null ? pace.laps() : Math.clamp(slackMs / 60_000, 1, 32);
+        long stride = pace != null ? beat : Math.max(beat, Math.ceilDiv(slackMs / epochMs, 32_768));
         return new Era(
                 setting.from(),
                 through,
                 1_000 * setting.seconds() / epochMs,
                 stride,
-                slackMs / epochMs / stride / laps,
-                laps);
+                pace != null ? pace.steps() : slackMs / epochMs / stride / laps,
+                laps,
+                setting.staggered(),
+                setting.resumes());
     }
 
     private long key(long number) {

@@ -15,7 +15,7 @@ record Timetable(long retentionS, long epochMs, long parts, long seed, Navigable
     static final long NEVER = Long.MAX_VALUE;
     private static final long FIFTY_BITS = (1L << 50) - 1;
 
-    record Visits(long stride, long steps, long laps) {
+    record Visits(long stride, long steps, long laps, boolean staggered) {
         long period() {
             return stride * steps * laps;
         }
@@ -33,7 +33,9 @@ record Timetable(long retentionS, long epochMs, long parts, long seed, Navigable
                 : published.path("eras").path(0).path("from").asLong(-1) == 0;
         for (JsonNode era : published.path("eras")) {
             isUnchanged &= era.path("seconds").asLong() == timetable.retentionS;
-            timetable.eras.put(era.path("from").asLong(), timetable.visitsAt(era.path("pace")));
+            timetable.eras.put(
+                    era.path("from").asLong(),
+                    timetable.visitsAt(era.path("pace"), era.path("staggered").asBoolean()));
         }
         if (!isUnchanged) {
             throw new IllegalArgumentException("retention is unknown, or has been changed: " + published);
@@ -50,9 +52,10 @@ record Timetable(long retentionS, long epochMs, long parts, long seed, Navigable
         long epoch = stamp / epochMs;
         long seen = epoch;
         long allowedMs = 0;
+        boolean staggered = eras.floorEntry(epoch).getValue().staggered;
         for (var era : eras.tailMap(eras.floorKey(epoch), true).entrySet()) {
             Visits visits = era.getValue();
-            long visit = firstVisit(a, b, visits, Math.max(era.getKey(), seen + window + 1));
+            long visit = firstVisit(a, b, visits, staggered, Math.max(era.getKey(), seen + window + 1));
             allowedMs += Math.max(slackMs(), visits.period() * epochMs);
             Long next = eras.higherKey(era.getKey());
             if (next == null || visit < next) {
@@ -67,23 +70,25 @@ record Timetable(long retentionS, long epochMs, long parts, long seed, Navigable
         throw new IllegalStateException("the last era has no end");
     }
 
-    private long firstVisit(long a, long b, Visits visits, long earliest) {
+    private long firstVisit(long a, long b, Visits visits, boolean staggered, long earliest) {
+        long cells = staggered ? visits.steps * visits.laps : visits.steps;
+        long gap = staggered ? Math.min(visits.steps, Math.ceilDiv(10_000, visits.stride * epochMs)) : visits.steps;
         long cell = BigInteger.valueOf(key(Math.min(a, b)))
-                .multiply(BigInteger.valueOf(parts * visits.steps))
+                .multiply(BigInteger.valueOf(parts * cells))
                 .shiftRight(50)
                 .longValueExact();
-        long phase = (key(Math.max(a, b)) % visits.laps * visits.steps + cell % visits.steps) * visits.stride;
+        long phase = (key(Math.max(a, b)) % visits.laps * gap + cell % cells) * visits.stride;
         return earliest + Math.floorMod(phase - earliest, visits.period());
     }
 
-    private Visits visitsAt(JsonNode pace) {
+    private Visits visitsAt(JsonNode pace, boolean staggered) {
         if (pace.isObject()) {
             return new Visits(
-                    beat(), pace.path("steps").asLong(), pace.path("laps").asLong());
+                    beat(), pace.path("steps").asLong(), pace.path("laps").asLong(), staggered);
         }
         long laps = Math.clamp(slackMs() / 60_000, 1, 32);
         long stride = Math.max(beat(), Math.ceilDiv(slackMs() / epochMs, 32_768));
-        return new Visits(stride, slackMs() / epochMs / stride / laps, laps);
+        return new Visits(stride, slackMs() / epochMs / stride / laps, laps, staggered);
     }
 
     long slackMs() {

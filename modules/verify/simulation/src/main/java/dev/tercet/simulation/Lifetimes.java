@@ -32,7 +32,7 @@ final class Lifetimes {
      */
     record Published(Settings settings, long seed, NavigableMap<Long, Setting> eras) {}
 
-    record Setting(long seconds, @Nullable Pace pace) {}
+    record Setting(long seconds, @Nullable Pace pace, boolean staggered, long resumes) {}
 
     private record Order(long epoch, int steps) {}
 
@@ -104,14 +104,17 @@ final class Lifetimes {
     private long expiry(long low, long high, long epoch) {
         long seen = epoch;
         boolean wasOff = false;
+        boolean staggered = false;
         for (Long from = published.eras.floorKey(epoch); from != null; from = published.eras.higherKey(from)) {
             Long next = published.eras.higherKey(from);
             Setting setting = Objects.requireNonNull(published.eras.get(from));
             long seconds = setting.seconds;
             if (seconds > 0) {
                 seen = wasOff ? from - 1 : seen;
+                staggered = wasOff || from <= epoch ? setting.staggered : staggered;
                 long window = 1_000 * seconds / epochMs;
-                long visit = firstVisit(low, high, setting, Math.max(from, seen + window + 1));
+                long earliest = Math.max(Math.max(from, setting.resumes), seen + window + 1);
+                long visit = firstVisit(low, high, setting, staggered, earliest);
                 if (next == null || visit < next) {
                     return visit;
                 }
@@ -122,20 +125,22 @@ final class Lifetimes {
         return NEVER;
     }
 
-    private long firstVisit(long low, long high, Setting setting, long earliest) {
+    private long firstVisit(long low, long high, Setting setting, boolean staggered, long earliest) {
         Pace pace = setting.pace;
         long beat = Math.max(1, 500 / epochMs);
         long slackMs = Math.max(1_000 * setting.seconds / 30, 20_000);
         long laps = pace != null ? pace.laps() : Math.clamp(slackMs / 60_000, 1, 32);
         long stride = pace != null ? beat : Math.max(beat, Math.ceilDiv(slackMs / epochMs, 32_768));
         long steps = pace != null ? pace.steps() : slackMs / epochMs / stride / laps;
+        long cells = staggered ? steps * laps : steps;
+        long gap = staggered ? Math.min(steps, Math.ceilDiv(10_000, stride * epochMs)) : steps;
         Sharding keys = new Sharding(published.seed, 1);
-        long step = BigInteger.valueOf(keys.key(low))
-                        .multiply(BigInteger.valueOf(published.settings.parts() * steps))
+        long cell = BigInteger.valueOf(keys.key(low))
+                        .multiply(BigInteger.valueOf(published.settings.parts() * cells))
                         .shiftRight(50)
                         .longValueExact()
-                % steps;
-        long phase = (keys.key(high) % laps * steps + step) * stride;
+                % cells;
+        long phase = (keys.key(high) % laps * gap + cell) * stride;
         return earliest + Math.floorMod(phase - earliest, laps * steps * stride);
     }
 }

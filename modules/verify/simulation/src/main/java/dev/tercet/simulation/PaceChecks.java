@@ -21,6 +21,23 @@ final class PaceChecks {
     private PaceChecks() {}
 
     static Stream<String> expiryIsOnTime(History history) {
+        return Stream.concat(unexplainedPaces(history), unexplainedPauses(history));
+    }
+
+    /** Expiry may pause only for a time that had already passed, and in which T had stood still. */
+    private static Stream<String> unexplainedPauses(History history) {
+        long epochMs = history.published.settings().epochMs();
+        long leadMillis = 2 * history.tuning.engine().horizonMillis;
+        return history.published.eras().entrySet().stream()
+                .flatMap(era -> history.answers.stream()
+                        .filter(answer -> answer.watermark() >= era.getKey() * epochMs
+                                && answer.receivedMillis() + leadMillis
+                                        < era.getValue().resumes() * epochMs)
+                        .limit(1)
+                        .map(answer -> era + " puts expiry off, though T was moving at " + answer.receivedMillis()));
+    }
+
+    private static Stream<String> unexplainedPaces(History history) {
         long epochMs = history.published.settings().epochMs();
         return history.published.eras().entrySet().stream().flatMap(era -> {
             Pace pace = era.getValue().pace();

@@ -96,9 +96,8 @@ final class RetentionOperator {
             if (rules.number() >= schedule.oldest() && rules.number() <= schedule.newest()) {
                 long from = schedule.startOf(rules.number());
                 List<RetentionPolicy.Era> all = rules.retention().eras();
-                Lifetimes.Setting setting = new Lifetimes.Setting(
-                        rules.retention().seconds(),
-                        all.isEmpty() ? null : all.getLast().pace());
+                Lifetimes.Setting setting =
+                        settingOf(all.isEmpty() ? new RetentionPolicy.Era(0, 0, 0, null) : all.getLast());
                 if (eras.isEmpty()
                         || from > eras.lastKey()
                                 && !setting.equals(eras.lastEntry().getValue())) {
@@ -107,5 +106,9 @@ final class RetentionOperator {
             }
         }
         history.published = new Lifetimes.Published(record.settings(), record.seed(), eras);
+    }
+
+    private static Lifetimes.Setting settingOf(RetentionPolicy.Era era) {
+        return new Lifetimes.Setting(era.seconds(), era.pace(), era.staggered(), era.resumes());
     }
 }

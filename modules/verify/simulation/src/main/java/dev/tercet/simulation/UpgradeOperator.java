@@ -66,6 +66,7 @@ final class UpgradeOperator {
     private static byte[] inTheFirstFormat(byte[] bytes) {
         ObjectNode record = Json.MAPPER.valueToTree(Json.read(bytes, ClusterRecord.class));
         record.withObject("/rules/0").put("format", FIRST_FORMAT);
+        record.at("/rules/0/retention/eras").forEach(era -> ((ObjectNode) era).remove("staggered"));
         return Json.write(record.put("format", FIRST_FORMAT));
     }
 

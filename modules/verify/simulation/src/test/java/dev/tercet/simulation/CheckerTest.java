@@ -109,7 +109,7 @@ class CheckerTest {
 
     private void pace(int slackS) {
         long epoch = Settings.DEFAULT.epochAt(START + 30_000);
-        history.published.eras().put(epoch, new Lifetimes.Setting(60, new Pace(2 * slackS, 1)));
+        history.published.eras().put(epoch, new Lifetimes.Setting(60, new Pace(2 * slackS, 1), true, 0));
     }
 
     @Test

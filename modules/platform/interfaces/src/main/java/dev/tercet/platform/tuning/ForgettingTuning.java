@@ -26,7 +26,10 @@ public final class ForgettingTuning extends DerivedSection {
     /** Departures may take this much longer than their share of a period, since T has that much slack. */
     public final long toleratedWorkMillis = 2 * deadlines.refusalMillis;
 
-    /** Each lap reads the whole graph. A paced one lasts this long, and a millisecond more for so many entries of a part. */
+    /** A paced period has more laps than this only for hubs. The simulation's are too small for that, so it varies this. */
+    public final long leastPacedLaps = vary(1, 1, 3);
+
+    /** A lap may read the whole graph. A paced one lasts this long, and a millisecond more for so many entries of a part. */
     public final long leastPacedLapMillis = 5_000;
 
     /** A node that is short of cores reads twice as many. A lap that would need more than that is paced. */
@@ -36,6 +39,15 @@ public final class ForgettingTuning extends DerivedSection {
     public final int surveysPerPeriod = 8;
 
     public final long leastSurveyMillis = 2_000;
+
+    /** While T is late they are surveyed at least this often, since the cause may be edges that cost more than assumed. */
+    public final long lateSurveyMillis = deadlines.freshMillis;
+
+    /** Expiry is put off if T would need longer to cross a stop. It must be fresh within three times as long. */
+    public final long crossingMillis = shrink(100_000, 2_000);
+
+    /** What a step of the sweep is taken to cost in rounds and reports. It has taken this long on 0.7 of a core. */
+    public final long assumedStepMillis = 100;
 
     /** After a long stop, T waits for a survey for up to this long, and a survey that failed is tried again as soon. */
     public final long pacerPollMillis = 500;
