@@ -48,6 +48,11 @@ public final class KeyOrder {
      * them, which may be another.
      */
     public static long[] sortAbove(long[] words, int size, int lowBits) {
+        return sortAbove(words, size, lowBits, new long[size]);
+    }
+
+    /** The same, where the other array is the caller's. */
+    public static long[] sortAbove(long[] words, int size, int lowBits, long[] other) {
         long varying = 0;
         for (int i = 0; i < size; i++) {
             varying |= words[i] ^ words[0];
@@ -60,7 +65,7 @@ public final class KeyOrder {
         int digitBits = Math.ceilDiv(span, Math.ceilDiv(span, size < 1024 ? 6 : 12));
         int mask = (1 << digitBits) - 1;
         long[] from = words;
-        long[] to = new long[size];
+        long[] to = other;
         int[] starts = new int[mask + 1];
         while (varying != 0) {
             int shift = Long.numberOfTrailingZeros(varying);

@@ -19,7 +19,7 @@ final class SiteNeeds {
     /** Of the files' bytes: the half pages, which are all that a lookup needs. */
     private static final double HALF_PAGE_SHARE = 0.5;
 
-    private static final double TALLY_BYTES_PER_NUMBER = 40;
+    private static final double TALLY_BYTES_PER_NUMBER = 24;
     private static final double SNAPSHOT_BYTES_PER_NUMBER = 12;
     private static final double HISTORY_BYTES_PER_CHANGE = 130;
 

@@ -36,7 +36,10 @@ class DeploymentTest {
                 .getFirst();
         assertThat(oslo.machines()).isCloseTo(24, withinPercentage(10));
         assertThat(oslo.busyCores()).isCloseTo(24 * 0.37, withinPercentage(25));
-        assertThat(oslo.memoryBytes()).isCloseTo(24 * 2_570_000_000L, withinPercentage(25));
+        // A machine had 2.57 GB, of which its tallies took 1.77 at 39 bytes a number. Their records are 16 bytes
+        // smaller now.
+        assertThat(oslo.memoryBytes())
+                .isCloseTo(24 * (2_570_000_000L - 1_770_000_000L * 16 / 39), withinPercentage(25));
         assertThat(oslo.diskBytes()).isCloseTo(24 * 19_800_000_000L, withinPercentage(25));
     }
 

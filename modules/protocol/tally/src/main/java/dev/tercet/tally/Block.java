@@ -153,7 +153,9 @@ final class Block {
         return (int) cell(erasedAt, Integer.SIZE, index);
     }
 
-    void unpack(int start, Batch batch) {
+    /** As many rows as there is room for. Unpacking a column in one go is far cheaper than cell by cell. */
+    void unpack(int start, Columns batch) {
+        batch.size = Math.min(batch.ids.length, rows - start);
         unpack(idsAt, idBits, start, batch.size, batch.ids);
         unpack(closedAt, closedBits, start, batch.size, batch.closed);
         unpack(openedAt, openedBits, start, batch.size, batch.opened);
@@ -189,9 +191,12 @@ final class Block {
         return (long) LONGS.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & ((1L << width) - 1);
     }
 
-    /** A column of zeros is left as it is. */
     private void unpack(long columnAt, int width, int start, int count, long[] values) {
-        for (int i = 0, end = width == 0 ? 0 : count; i < end; i++) {
+        if (width == 0) {
+            Arrays.fill(values, 0);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
             values[i] = cell(columnAt, width, start + i);
         }
     }
@@ -211,14 +216,23 @@ final class Block {
         return (byte) (Long.SIZE - Long.numberOfLeadingZeros(all));
     }
 
+    /** Narrow values are joined four at a time, since each store has to wait for the one before. */
     private static long pack(byte[] out, long firstBit, long[] values, int size, int width) {
         int at = (int) (firstBit >>> 3);
         int filled = (int) (firstBit & 7);
         long word = out[at] & 0xff;
-        for (int i = 0; i < size && width > 0; i++) {
-            word |= values[i] << filled;
+        int joined = 4 * width <= MAX_BITS ? size & -4 : 0;
+        for (int i = 0; i < size && width > 0; ) {
+            if (i < joined) {
+                word |= (values[i] | values[i + 1] << width | (values[i + 2] | values[i + 3] << width) << 2 * width)
+                        << filled;
+                filled += 4 * width;
+                i += 4;
+            } else {
+                word |= values[i++] << filled;
+                filled += width;
+            }
             LONGS.set(out, at, word);
-            filled += width;
             at += filled >>> 3;
             word >>>= filled & ~7;
             filled &= 7;

@@ -2,9 +2,12 @@ package dev.tercet.tally;
 
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
+import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A tally's recent entries, on disk, with their headers in memory. It serves as the redo log, as the history of
  * every subscriber, and as the input for surges. The operating system's cache keeps the newest part warm.
+ *
+ * <p>A new entry can be read at once, and is written with the next {@link #sync}, so T never waits for this disk. Until
+ * then the graphs keep its credits.
  *
  * <p>{@link #scan} and {@link #cut} are for recovery, inside an offload. The rest is called by tasks, and only one
  * appends.
@@ -29,7 +35,11 @@ final class ChangeLog implements AutoCloseable {
     private final String folder;
     private final long segmentEpochs;
     private final long segmentBytes;
+    private final long mostHeldBytes;
+    private final Mutex writer;
     private final List<Segment> segments = new ArrayList<>();
+    private final Deque<Stored> held = new ArrayDeque<>();
+    private long heldBytes;
     private Span span;
 
     /** @param floor every entry is after this epoch */
@@ -39,6 +49,8 @@ final class ChangeLog implements AutoCloseable {
         this.folder = identity.tablePath(Store.LOG);
         this.segmentEpochs = Math.ceilDiv(identity.historyEpochs(), SEGMENTS_PER_HISTORY);
         this.segmentBytes = platform.tuning().tally().segmentBytes;
+        this.mostHeldBytes = platform.tuning().tally().stepBytes;
+        this.writer = new Mutex(scheduler);
         this.span = new Span(floor);
     }
 
@@ -47,6 +59,7 @@ final class ChangeLog implements AutoCloseable {
         for (String name : disk.list(folder)) {
             if (Segment.isName(name)) {
                 segments.add(new Segment(disk, folder, Long.parseLong(name)));
+                segments.getLast().open();
             } else if (name.endsWith(DRAFT)) {
                 disk.delete(folder + "/" + name);
             }
@@ -93,8 +106,28 @@ final class ChangeLog implements AutoCloseable {
         return span;
     }
 
-    /** Writes the next entry, which stays hidden until it is published. After DISK_FULL it may be written again. */
-    Stored write(byte[] bytes) {
+    /** The epoch of the last entry that is in a file. */
+    long written() {
+        return held.isEmpty() ? span.lastEpoch() : held.getFirst().entry().previous();
+    }
+
+    /** The entries after the epoch that share a file with the first of them. */
+    List<Stored> writtenInNextSegment(long after) {
+        List<Stored> later = span.between(after, written());
+        return later.stream()
+                .takeWhile(stored -> stored.segment().equals(later.getFirst().segment()))
+                .toList();
+    }
+
+    /** To be called before each entry is added, so that a slow or full disk cannot fill the heap. */
+    void makeRoom() {
+        if (heldBytes >= mostHeldBytes) {
+            write();
+        }
+    }
+
+    /** The header of a whole entry. Fails with CORRUPT unless that can be the next. */
+    Entry next(byte[] bytes) {
         Entry entry = Entry.decode(bytes);
         boolean follows = span.all().isEmpty()
                 ? entry.previous() == span.floor()
@@ -102,34 +135,60 @@ final class ChangeLog implements AutoCloseable {
         if (!follows) {
             throw Checksums.corrupt("the entry for epoch " + entry.epoch() + " does not follow from " + folder);
         }
-        Segment last = segments.isEmpty() ? null : segments.getLast();
-        if (last == null || last.bytes >= segmentBytes || entry.epoch() - last.firstEpoch >= segmentEpochs) {
-            segments.add(scheduler.offload(() -> {
-                if (last != null) {
-                    last.file().sync();
-                }
-                return new Segment(disk, folder, entry.epoch());
-            }));
-        }
-        Segment segment = segments.getLast();
-        long offset = segment.bytes;
-        scheduler.offload(() -> segment.write(offset, bytes));
-        return new Stored(entry, segment, offset);
+        return entry;
     }
 
-    void publish(Stored stored) {
-        stored.segment().bytes += stored.entry().bytes();
+    /** It neither waits nor fails. */
+    void add(Entry entry, byte[] bytes) {
+        Segment last = segments.isEmpty() ? null : segments.getLast();
+        if (last == null || last.bytes >= segmentBytes || entry.epoch() - last.firstEpoch >= segmentEpochs) {
+            segments.add(new Segment(disk, folder, entry.epoch()));
+        }
+        Stored stored = new Stored(entry, segments.getLast(), segments.getLast().hold(bytes));
+        held.add(stored);
+        heldBytes += bytes.length;
         span = span.plus(stored);
+    }
+
+    /** Writes the entries that are held. A file is synced before the next begins. After DISK_FULL it may be called again. */
+    private void write() {
+        writer.run(() -> {
+            List<Stored> entries = List.copyOf(held);
+            Stored lastWritten = span.atOrBefore(written());
+            try {
+                if (!entries.isEmpty()) {
+                    scheduler.offload(() -> write(lastWritten, entries));
+                }
+            } finally {
+                while (!held.isEmpty() && !held.getFirst().isHeld()) {
+                    heldBytes -= held.removeFirst().entry().bytes();
+                }
+            }
+        });
+    }
+
+    private static void write(@Nullable Stored lastWritten, List<Stored> entries) {
+        Stored last = lastWritten;
+        for (Stored stored : entries) {
+            if (last != null && stored.offset() == 0) {
+                last.segment().file().sync();
+            }
+            stored.segment().write(stored.offset());
+            last = stored;
+        }
     }
 
     /**
      * Replaces a pinned segment's file with one that has good copies of some damaged entries, and all the rest as it
-     * was. No entry may be written meanwhile.
+     * was.
      *
      * @param replacements by epoch
      */
     void rewrite(Segment segment, Map<Long, byte[]> replacements) {
-        List<Stored> entries = span.inNextSegment(segment.firstEpoch - 1);
+        writer.run(() -> rewrite(segment, writtenInNextSegment(segment.firstEpoch - 1), replacements));
+    }
+
+    private void rewrite(Segment segment, List<Stored> entries, Map<Long, byte[]> replacements) {
         scheduler.offload(() -> {
             try (Disk.File draft = disk.open(segment.path + DRAFT)) {
                 draft.truncate(0);
@@ -143,17 +202,20 @@ final class ChangeLog implements AutoCloseable {
                 disk.delete(segment.path + DRAFT);
                 throw e;
             }
-            segment.reopen();
+            segment.open();
         });
     }
 
     /** Returns the epoch through which the entries are now durable. */
     long sync() {
-        return reading(span.lastEpoch() - 1, pinned -> {
-            if (!pinned.all().isEmpty()) {
-                scheduler.offload(pinned.all().getLast().segment().file()::sync);
+        write();
+        long written = written();
+        return reading(written - 1, pinned -> {
+            Stored last = pinned.atOrBefore(written);
+            if (last != null) {
+                scheduler.offload(last.segment().file()::sync);
             }
-            return pinned.lastEpoch();
+            return written;
         });
     }
 
@@ -181,7 +243,7 @@ final class ChangeLog implements AutoCloseable {
         return oldest.getLast().epoch() <= through ? oldest : List.of();
     }
 
-    /** Drops what {@link #expired} returned, unless it has been pinned since. */
+    /** Drops what {@link #expired} returned before the last {@link #sync}, unless it has been pinned since. */
     void dropOldest(List<Stored> expired) {
         if (segments.getFirst().pins == 0) {
             Segment oldest = segments.removeFirst();

@@ -45,7 +45,7 @@ final class Copier {
                 ended = Math.max(ended, persist("a shard of the table", () -> copySection(offers, snapshot)));
             }
             copyLog(ended);
-            log.sync();
+            fullDisk.retry(log::sync);
             scheduler.offload(snapshot::sync);
         }
         scheduler.offload(() -> disk.rename(draft, identity.tablePath(Store.SNAPSHOT)));
@@ -65,7 +65,8 @@ final class Copier {
     private boolean copyEntries(String node, long after) {
         others.entries(node, after, tail -> {
             for (byte[] bytes : tail.entries()) {
-                fullDisk.retry(() -> log.publish(log.write(bytes)));
+                fullDisk.retry(log::makeRoom);
+                log.add(log.next(bytes), bytes);
             }
             return true;
         });

@@ -91,7 +91,7 @@ final class Emptied {
     }
 
     private long epochOf(int id) {
-        return records.get(id, Records.CHANGED);
+        return records.changed(id);
     }
 
     private static long capacityOf(Cells page) {

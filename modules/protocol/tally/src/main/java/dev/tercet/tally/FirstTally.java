@@ -44,9 +44,8 @@ public final class FirstTally {
         }
         byte[][] noBlocks = new byte[Table.SHARDS][0];
         try (Segment log = new Segment(disk, identity.tablePath(Store.LOG), LEAST_EPOCH)) {
-            log.write(
-                    0,
-                    Entry.encode(LEAST_EPOCH, Entry.initial(SNAPSHOT_EPOCH), new Counts(triangles, edges), noBlocks));
+            log.write(log.hold(
+                    Entry.encode(LEAST_EPOCH, Entry.initial(SNAPSHOT_EPOCH), new Counts(triangles, edges), noBlocks)));
             log.file().sync();
         }
         new QuietMark(LEAST_EPOCH, firstEpoch).write(disk, identity);
@@ -59,7 +58,7 @@ public final class FirstTally {
     /** One shard's part of the {@link Snapshot}. */
     private static final class Section {
         private final List<byte[]> frames = new ArrayList<>();
-        private final long[] fields = new long[1 + FRAME_RECORDS * Records.FIELDS];
+        private final long[] fields = new long[1 + FRAME_RECORDS * Snapshot.RECORD_FIELDS];
         private int filled = 1;
         private long records;
 
@@ -73,11 +72,10 @@ public final class FirstTally {
                 frames.add(Frames.encode(fields));
                 filled = 1;
             }
-            fields[filled + Records.NUMBER] = number;
-            fields[filled + Records.TRIANGLES] = triangles;
-            fields[filled + Records.CONTACTS] = contacts;
-            fields[filled + Records.CHANGED] = SNAPSHOT_EPOCH;
-            filled += Records.FIELDS;
+            fields[filled++] = number;
+            fields[filled++] = triangles;
+            fields[filled++] = contacts;
+            fields[filled++] = SNAPSHOT_EPOCH;
             records++;
         }
 

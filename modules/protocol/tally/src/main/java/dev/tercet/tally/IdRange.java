@@ -26,9 +26,9 @@ final class IdRange {
         contacts = new long[size()];
         changed = new long[size()];
         for (int i = 0; i < size(); i++) {
-            triangles[i] = records.get(id(i), Records.TRIANGLES);
-            contacts[i] = records.get(id(i), Records.CONTACTS);
-            changed[i] = records.get(id(i), Records.CHANGED);
+            triangles[i] = records.triangles(id(i));
+            contacts[i] = records.contacts(id(i));
+            changed[i] = records.changed(id(i));
         }
     }
 

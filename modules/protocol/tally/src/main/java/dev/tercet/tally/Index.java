@@ -44,28 +44,24 @@ final class Index {
     }
 
     /** Like {@link #find}, for the first few numbers. A batch's slots are fetched together, and then its records. */
-    int[] findAll(long[] numbers, int size) {
-        int[] ids = new int[size];
+    void findAll(long[] numbers, int size, long[] ids) {
         Prefetch prefetch = new Prefetch(size);
-        long[] hashes = new long[Math.min(Prefetch.BATCH, size)];
-        long[] likely = new long[hashes.length];
         for (int start = 0; start < size; start += Prefetch.BATCH) {
-            int count = Math.min(Prefetch.BATCH, size - start);
-            for (int i = 0; i < count; i++) {
-                hashes[i] = Numbers.hash(numbers[start + i], seed);
+            int end = Math.min(size, start + Prefetch.BATCH);
+            for (int i = start; i < end; i++) {
+                ids[i] = Numbers.hash(numbers[i], seed);
             }
-            fetchHomes(prefetch, hashes, count);
-            for (int i = 0; i < count; i++) {
-                likely[i] = likelyId(hashes[i]);
+            fetchHomes(prefetch, ids, start, end);
+            for (int i = start; i < end; i++) {
+                ids[i] = likelyId(ids[i]);
             }
-            records.fetch(prefetch, likely, 0, count);
-            for (int i = 0; i < count; i++) {
-                int id = (int) likely[i];
-                long number = numbers[start + i];
-                ids[start + i] = id < 0 || records.get(id, Records.NUMBER) == number ? id : find(number);
+            records.fetch(prefetch, ids, start, end);
+            for (int i = start; i < end; i++) {
+                if (ids[i] >= 0 && records.number((int) ids[i]) != numbers[i]) {
+                    ids[i] = find(numbers[i]);
+                }
             }
         }
-        return ids;
     }
 
     /** Makes records findable that have just been given their numbers. */
@@ -110,7 +106,7 @@ final class Index {
         long hash = Numbers.hash(number, seed);
         for (int slot = home(hash); ; slot = next(slot)) {
             int cell = cell(slot);
-            if (cell == 0 || (isTagged(cell, hash) && records.get(idIn(cell), Records.NUMBER) == number)) {
+            if (cell == 0 || (isTagged(cell, hash) && records.number(idIn(cell)) == number)) {
                 return slot;
             }
         }
@@ -126,8 +122,8 @@ final class Index {
         }
     }
 
-    private void fetchHomes(Prefetch prefetch, long[] hashes, int count) {
-        for (int i = 0; i < count; i++) {
+    private void fetchHomes(Prefetch prefetch, long[] hashes, int start, int end) {
+        for (int i = start; i < end; i++) {
             prefetch.add(cells, (long) home(hashes[i]) * Integer.BYTES);
         }
         prefetch.run();
@@ -142,11 +138,11 @@ final class Index {
             int size = 0;
             for (; size < ids.length && next < count; next++) {
                 ids[size] = idAt.applyAsInt(next);
-                long number = records.get(ids[size], Records.NUMBER);
+                long number = records.number(ids[size]);
                 hashes[size] = Numbers.hash(number, seed);
                 size += number == Records.VACANT ? 0 : 1;
             }
-            fetchHomes(prefetch, hashes, size);
+            fetchHomes(prefetch, hashes, 0, size);
             for (int i = 0; i < size; i++) {
                 int slot = home(hashes[i]);
                 while (cell(slot) != 0) {
@@ -158,7 +154,7 @@ final class Index {
     }
 
     private long hashOf(int id) {
-        return Numbers.hash(records.get(id, Records.NUMBER), seed);
+        return Numbers.hash(records.number(id), seed);
     }
 
     private int cell(int slot) {

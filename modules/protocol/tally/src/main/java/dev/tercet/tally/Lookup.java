@@ -127,7 +127,7 @@ final class Lookup {
         int id = shard.find(number);
         if (id >= 0) {
             walks.add(new Walk(
-                    index, id, shard.records().counts(id), shard.records().get(id, Records.CHANGED), epochs, gross));
+                    index, id, shard.records().counts(id), shard.records().changed(id), epochs, gross));
         }
         shard.tombstones()
                 .of(number, oldest)

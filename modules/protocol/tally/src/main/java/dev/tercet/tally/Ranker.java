@@ -29,7 +29,7 @@ final class Ranker {
     private static final int MAX_WINDOWS = 32;
 
     /** A window takes about this share of the table's memory. */
-    private static final int TABLE_BYTES_PER_WINDOW_BYTE = 16;
+    private static final int TABLE_BYTES_PER_WINDOW_BYTE = 10;
 
     /** Callers' watermarks differ by up to this many epochs, so rankings are kept for that long. */
     private static final int RECENT_EPOCHS = 32;

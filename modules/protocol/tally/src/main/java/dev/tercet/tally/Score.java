@@ -16,7 +16,7 @@ enum Score {
         if (this == CLOSED || closed == 0) {
             return closed;
         }
-        double contacts = records.get(id, Records.CONTACTS);
+        double contacts = records.contacts(id);
         double share = closed / Math.max(closed, contacts * (contacts - 1) / 2);
         return (long) (closed * share * share);
     }

@@ -4,28 +4,40 @@ import dev.tercet.platform.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** One file of a {@link ChangeLog}, named after its first epoch. It is not dropped while anyone has it pinned. */
+/**
+ * One file of a {@link ChangeLog}, named after its first epoch. It is not dropped while anyone has it pinned. Its newest
+ * entries may still be <i>held</i> in memory, and the file exists only once the first has been written.
+ */
 final class Segment implements AutoCloseable {
     final String name;
     final String path;
     final long firstEpoch;
+
+    /** With those that are held. */
     long bytes;
+
     int pins;
 
     private final Disk disk;
 
+    /** By offset. */
+    private final Map<Long, byte[]> held = new ConcurrentHashMap<>();
+
     /** Handles from before a repair. They stay open, because a reader may still be using one. */
     private final List<Disk.File> replaced = new ArrayList<>();
 
-    private volatile Disk.File file;
+    private volatile Disk.@Nullable File file;
 
     Segment(Disk disk, String folder, long firstEpoch) {
         this.disk = disk;
         this.name = String.format(Locale.ROOT, "%019d", firstEpoch);
         this.path = folder + "/" + name;
         this.firstEpoch = firstEpoch;
-        this.file = disk.open(path);
     }
 
     static boolean isName(String name) {
@@ -33,34 +45,55 @@ final class Segment implements AutoCloseable {
     }
 
     Disk.File file() {
-        return file;
+        return Objects.requireNonNull(file);
+    }
+
+    /** Adds an entry at the end, in memory, and returns its offset. */
+    long hold(byte[] entry) {
+        held.put(bytes, entry);
+        bytes += entry.length;
+        return bytes - entry.length;
+    }
+
+    /** The entry at this offset, unless it is in the file. Any thread may ask. */
+    byte @Nullable [] held(long offset) {
+        return held.get(offset);
     }
 
     /**
-     * Writes an entry after the last good one. A full disk may have left half an entry there, which is cut off. If the
+     * Writes the first entry that is held. A full disk may have left half an entry there, which is cut off. If the
      * file has been cut short instead, it is padded, so that the entry has its proper offset and only the hole needs
      * repair.
      */
-    void write(long offset, byte[] entry) {
-        long size = file.size();
-        if (size > offset) {
-            file.truncate(offset);
-        } else if (size < offset) {
-            file.append(new byte[(int) (offset - size)], 0, (int) (offset - size));
+    void write(long offset) {
+        if (file == null) {
+            open();
         }
-        file.append(entry, 0, entry.length);
+        long size = file().size();
+        if (size > offset) {
+            file().truncate(offset);
+        } else if (size < offset) {
+            file().append(new byte[(int) (offset - size)], 0, (int) (offset - size));
+        }
+        byte[] entry = Objects.requireNonNull(held.get(offset));
+        file().append(entry, 0, entry.length);
+        held.remove(offset);
     }
 
-    /** To be called once a repaired file has taken this one's name. */
-    void reopen() {
-        Disk.File repaired = disk.open(path);
-        replaced.add(file);
-        file = repaired;
+    /** It must be called again once a repaired file has taken this one's name. */
+    void open() {
+        Disk.File opened = disk.open(path);
+        if (file != null) {
+            replaced.add(file);
+        }
+        file = opened;
     }
 
     @Override
     public void close() {
         replaced.forEach(Disk.File::close);
-        file.close();
+        if (file != null) {
+            file.close();
+        }
     }
 }

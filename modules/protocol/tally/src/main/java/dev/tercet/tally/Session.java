@@ -82,8 +82,8 @@ final class Session {
     CopyPlan run() {
         spawn("apply", () -> outcome.complete(follower.run()));
         repeat("sync", () -> {
-            store.sync();
             requireIntactTable();
+            store.sync();
         });
         repeat("upkeep", new Upkeep(store, this::watermarkForTrimming, others::oldestExported)::run);
         repeat("surges", this::slideWindows);
@@ -210,7 +210,7 @@ final class Session {
                         return new ReplicaCopy.Tail(List.of(), after == span.lastEpoch() ? store.applied() : after);
                     }
                     List<byte[]> intact = scheduler.offload(() -> next.stream()
-                            .map(stored -> stored.intactIn(stored.segment().file()))
+                            .map(Stored::intact)
                             .takeWhile(Optional::isPresent)
                             .flatMap(Optional::stream)
                             .toList());

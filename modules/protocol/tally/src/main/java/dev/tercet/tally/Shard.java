@@ -6,7 +6,6 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -48,38 +47,57 @@ final class Shard {
 
     /** The first subscriber with this id to have any counts or changes after the epoch. Safe during a commit. */
     long owner(int id, long after) {
-        long present = records.get(id, Records.NUMBER);
+        long present = records.number(id);
         VarHandle.acquireFence();
         return tombstones.first(id, after).map(Tombstones.Tombstone::number).orElse(present);
     }
 
     /**
-     * Turns credits, keyed by number, into a {@link Block}, whose bytes do not depend on their order. There are none
-     * if it would have no row. It does not change the shard.
+     * Adds credits, keyed by number, and returns what has changed as a {@link Block}, whose bytes do not depend on their
+     * order. A record comes from memory once, when it is found, and is still in the processor's cache when it changes.
+     *
+     * @param columns with room for the credits and the erased
+     * @return no bytes if the block would have no row
      */
-    byte[] prepare(long epoch, Rows credits) {
+    byte[] add(long epoch, Rows credits, Columns columns) {
         int[] erased = addRowsOfErased(credits);
         if (credits.size == 0) {
             return new byte[0];
         }
-        int[] ids = index.findAll(credits.numbers, credits.size);
-        long[] newcomers = giveIds(credits, ids);
-        Columns columns = new Columns(credits, ids);
-        Prefetch prefetch = new Prefetch(columns.size);
-        for (int start = 0; start < columns.size; start += Prefetch.BATCH) {
-            int end = Math.min(columns.size, start + Prefetch.BATCH);
-            records.fetch(prefetch, columns.ids, start, end);
-            linkBack(epoch, columns, start, end, newcomers.length > 0);
+        int idsBefore = records.size();
+        index.findAll(credits.numbers, credits.size, columns.ids);
+        long[] newcomers = giveIds(credits, columns.ids);
+        int[] newIds = settle(newcomers);
+        columns.sum(credits);
+        records.credit(epoch, columns, emptied::add);
+        for (int next = 0, row = 0; next < newIds.length; row++) {
+            long isOld = columns.ids[row] - newIds[next] >> 63;
+            columns.backs[row] &= isOld;
+            next += (int) isOld + 1;
         }
-        return Block.encode(columns, records.size(), newcomers, erased);
+        return Block.encode(columns, idsBefore, newcomers, erased);
     }
 
+    /** Makes the changes that another replica has worked out. */
     void commit(long epoch, Block block) {
-        int[] newcomers = apply(epoch, block, emptied::add);
-        for (int id : newcomers) {
-            vacant.clear(id);
+        reserve(epoch, block);
+        Columns batch = new Columns(Math.min(Prefetch.BATCH, block.rows()));
+        int[] newcomers = new int[block.newcomers()];
+        Prefetch prefetch = new Prefetch(block.rows());
+        for (int start = 0, next = 0; start < block.rows(); start += batch.size) {
+            block.unpack(start, batch);
+            records.fetch(prefetch, batch.ids, 0, batch.size);
+            int first = next;
+            for (int row = 0; row < batch.size && next < newcomers.length; row++) {
+                newcomers[next] = (int) batch.ids[row];
+                next += (int) (batch.backs[row] - 1 >>> 63);
+            }
+            for (int i = first; i < next; i++) {
+                handOver(newcomers[i], block.newcomer(i));
+            }
+            records.credit(epoch, batch, emptied::add);
         }
-        index.add(newcomers);
+        admit(newcomers);
     }
 
     /**
@@ -87,48 +105,40 @@ final class Shard {
      * is taken while epochs are applied.
      */
     void replay(long epoch, Block block) {
-        apply(epoch, block, _ -> {});
+        reserve(epoch, block);
+        Columns batch = new Columns(Math.min(Prefetch.BATCH, block.rows()));
+        Prefetch prefetch = new Prefetch(block.rows());
+        for (int start = 0, next = 0; start < block.rows(); start += batch.size) {
+            block.unpack(start, batch);
+            records.fetch(prefetch, batch.ids, 0, batch.size);
+            for (int row = 0; row < batch.size; row++) {
+                int id = (int) batch.ids[row];
+                boolean isNewcomer = batch.backs[row] == 0;
+                if (records.changed(id) < epoch) {
+                    if (isNewcomer) {
+                        handOver(id, block.newcomer(next));
+                    }
+                    records.credit(id, epoch, batch.closed[row] - batch.opened[row], batch.contacts[row]);
+                }
+                next += isNewcomer ? 1 : 0;
+            }
+        }
     }
 
-    /** Returns the newcomers' ids. */
-    private int[] apply(long epoch, Block block, IntConsumer onEmptied) {
+    /** Adds a vacant record for each id that the block is the first to use. */
+    private void reserve(long epoch, Block block) {
         if (block.idsBefore() != records.size()) {
             throw Checksums.corrupt("the tally's log at epoch " + epoch + " does not follow from its table");
         }
         for (int end = block.idsAfter(); records.size() < end; ) {
             records.add(Records.VACANT);
         }
-        int[] newcomers = new int[block.newcomers()];
-        int next = 0;
-        Prefetch prefetch = new Prefetch(block.rows());
-        for (Batch batch = new Batch(block); batch.next(); ) {
-            records.fetch(prefetch, batch.ids, 0, batch.size);
-            for (int i = 0; i < batch.size; i++) {
-                int id = (int) batch.ids[i];
-                boolean isDue = records.get(id, Records.CHANGED) < epoch;
-                if (batch.backs[i] == 0 && newcomers.length > 0) {
-                    if (isDue) {
-                        handOver(id, block.newcomer(next));
-                    }
-                    newcomers[next++] = id;
-                }
-                long triangles = batch.closed[i] - batch.opened[i];
-                if (isDue) {
-                    records.credit(id, epoch, triangles, batch.contacts[i]);
-                }
-                // One test for both amounts, since either alone goes both ways at random.
-                if ((-triangles | -batch.contacts[i]) >= 0 && records.isZero(id)) {
-                    onEmptied.accept(id);
-                }
-            }
-        }
-        return newcomers;
     }
 
     /** Follows the last {@link #replay}. Those whose counts have been zero since the epoch have left. */
     void finishLoading(long leftThrough) {
         for (int id = 0; id < records.size(); id++) {
-            if (records.isZero(id) && records.get(id, Records.CHANGED) <= leftThrough) {
+            if (records.isZero(id) && records.changed(id) <= leftThrough) {
                 vacate(id);
             }
         }
@@ -144,13 +154,13 @@ final class Shard {
         for (; !emptied.isEmpty(); emptied.removeFirst()) {
             int id = emptied.firstId();
             long epoch = emptied.firstEpoch();
-            if (records.get(id, Records.CHANGED) != epoch) {
+            if (records.changed(id) != epoch) {
                 continue;
             }
             if (epoch > through) {
                 return epoch;
             }
-            index.remove(records.get(id, Records.NUMBER));
+            index.remove(records.number(id));
             vacate(id);
         }
         return Long.MAX_VALUE;
@@ -165,17 +175,17 @@ final class Shard {
     }
 
     /** Fills in the ids that are missing: the free ones, in the order of the numbers. Returns those numbers. */
-    private long[] giveIds(Rows credits, int[] ids) {
+    private long[] giveIds(Rows credits, long[] ids) {
         int missing = 0;
-        for (int id : ids) {
-            missing += id >>> 31;
+        for (int row = 0; row < credits.size; row++) {
+            missing += (int) (ids[row] >>> 63);
         }
         long[] numbers = new long[missing];
         int[] rows = new int[missing];
         for (int row = 0, next = 0; next < missing; row++) {
             numbers[next] = credits.numbers[row];
             rows[next] = row;
-            next += ids[row] >>> 31;
+            next += (int) (ids[row] >>> 63);
         }
         int[] order = missing == 0 ? rows : KeyOrder.sort(numbers, missing);
         int distinct = 0;
@@ -189,22 +199,26 @@ final class Shard {
         return Arrays.copyOf(numbers, distinct);
     }
 
-    /** Fills in some rows' backs, and checks their amounts against the present counts. */
-    private void linkBack(long epoch, Columns columns, int start, int end, boolean hasNewcomers) {
-        for (int row = start; row < end; row++) {
-            int id = (int) columns.ids[row];
-            boolean isNewcomer = hasNewcomers && (id >= records.size() || vacant.get(id));
-            if (columns.opened[row] > 0 || columns.contacts[row] < 0) {
-                requireNotNegative(isNewcomer ? Counts.ZERO : records.counts(id), columns, row);
+    /** Gives the first free records to these numbers, and returns their ids. */
+    private int[] settle(long[] newcomers) {
+        int[] ids = new int[newcomers.length];
+        for (int i = 0, id = -1; i < ids.length; i++) {
+            ids[i] = id = nextFree(id + 1);
+            if (id == records.size()) {
+                records.add(newcomers[i]);
+            } else {
+                handOver(id, newcomers[i]);
             }
-            columns.backs[row] = isNewcomer ? 0 : Math.min(Block.MAX_BACK, epoch - records.get(id, Records.CHANGED));
         }
+        admit(ids);
+        return ids;
     }
 
-    private static void requireNotNegative(Counts before, Columns rows, int row) {
-        if (before.triangles() + rows.closed[row] < rows.opened[row] || before.edges() + rows.contacts[row] < 0) {
-            throw Checksums.corrupt("a credit would take a subscriber's counts below zero");
+    private void admit(int[] newcomers) {
+        for (int id : newcomers) {
+            vacant.clear(id);
         }
+        index.add(newcomers);
     }
 
     private int nextFree(int from) {
@@ -219,11 +233,11 @@ final class Shard {
 
     /** The tombstone comes first, for the sake of {@link #owner}. */
     private void handOver(int id, long number) {
-        long former = records.get(id, Records.NUMBER);
+        long former = records.number(id);
         if (former != Records.VACANT) {
-            tombstones.add(new Tombstones.Tombstone(former, id, records.get(id, Records.CHANGED)));
+            tombstones.add(new Tombstones.Tombstone(former, id, records.changed(id)));
             VarHandle.releaseFence();
         }
-        records.set(id, Records.NUMBER, number);
+        records.setNumber(id, number);
     }
 }

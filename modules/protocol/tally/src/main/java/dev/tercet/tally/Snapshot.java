@@ -31,6 +31,9 @@ final class Snapshot {
     private static final int TOMBSTONES = 2;
     static final int END = 3;
 
+    /** Its number, triangles, contacts, and the epoch of its last change. */
+    static final int RECORD_FIELDS = 4;
+
     /** It is usable with a log that has all entries in (began, ended]. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Section(int shard, long began, long ended) {}
@@ -136,10 +139,13 @@ final class Snapshot {
     }
 
     private static long[] copy(Records records, int first, int count) {
-        long[] fields = new long[1 + count * Records.FIELDS];
+        long[] fields = new long[1 + count * RECORD_FIELDS];
         fields[0] = RECORDS;
-        for (int i = 0; i < count * Records.FIELDS; i++) {
-            fields[1 + i] = records.get(first + i / Records.FIELDS, i % Records.FIELDS);
+        for (int id = first, at = 1; at < fields.length; id++) {
+            fields[at++] = records.number(id);
+            fields[at++] = records.triangles(id);
+            fields[at++] = records.contacts(id);
+            fields[at++] = records.changed(id);
         }
         return fields;
     }

@@ -43,14 +43,6 @@ final class Span {
         return after >= through ? List.of() : all().subList(countThrough(after), countThrough(through));
     }
 
-    /** The entries after the epoch that share a segment with the first of them. */
-    List<Stored> inNextSegment(long after) {
-        List<Stored> later = between(after, lastEpoch());
-        return later.stream()
-                .takeWhile(stored -> stored.segment().equals(later.getFirst().segment()))
-                .toList();
-    }
-
     /** From this epoch on, the span knows the whole graph's counts. Earlier ones are in the {@link GlobalHistory}. */
     long historyEnd(long origin) {
         return floor == origin || size == 0 ? floor : entries[0].epoch();

@@ -8,18 +8,18 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.TallyTuning;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's table and files, and the order in which they change.
  *
  * <p>One task applies epochs, one syncs, one takes snapshots and trims, one scrubs, and any number serve queries. The
- * table changes only during a commit, which runs on another thread. So tasks read the table through {@link #settled},
+ * table changes on another thread. So tasks read the table through {@link #settled},
  * and the past from a {@link Span}.
  */
 final class Store implements AutoCloseable {
@@ -33,15 +33,15 @@ final class Store implements AutoCloseable {
     private final Identity identity;
     private final Table table;
     private final ChangeLog log;
-    private final List<Runnable> waitingForCommit = new ArrayList<>();
+    private final List<Runnable> waitingForChange = new ArrayList<>();
     private final GlobalHistory globalHistory;
-    private final Mutex logWriter;
+    private final Mutex tableWriter;
     private final Mutex snapshotWriter;
     private final Mutex historyWriter;
     private final Mutex markWriter;
     private QuietMark mark = QuietMark.NONE;
     private boolean hasSnapshot;
-    private boolean committing;
+    private boolean changing;
     private long applied;
     private long durable;
     private long snapshotEpoch;
@@ -57,7 +57,7 @@ final class Store implements AutoCloseable {
         table = new Table(identity, share, platform.threads());
         log = new ChangeLog(platform, identity, identity.origin());
         globalHistory = new GlobalHistory(disk, identity);
-        logWriter = new Mutex(scheduler);
+        tableWriter = new Mutex(scheduler);
         snapshotWriter = new Mutex(scheduler);
         historyWriter = new Mutex(scheduler);
         markWriter = new Mutex(scheduler);
@@ -159,38 +159,37 @@ final class Store implements AutoCloseable {
         }
         advance(epoch - 1);
         Entry previous = log.span().entryAt(applied);
-        byte[] entry = scheduler.offload(() -> table.prepare(epoch, credits, previous));
-        if (entry != null) {
-            append(entry);
-        }
-        applied = epoch;
+        change(epoch, () -> table.add(epoch, credits, previous));
     }
 
-    /** Applies the next entry, whether it was made here or by another replica. */
+    /** Applies the next entry of another replica. After DISK_FULL it may be called again. */
     void append(byte[] bytes) {
-        logWriter.run(() -> writeAndCommit(bytes));
-    }
-
-    /** See {@link ChangeLog#rewrite}. */
-    void rewrite(Segment segment, Map<Long, byte[]> replacements) {
-        logWriter.run(() -> log.rewrite(segment, replacements));
-    }
-
-    private void writeAndCommit(byte[] bytes) {
-        Entry entry = Entry.decode(bytes);
+        Entry entry = log.next(bytes);
         if (entry.epoch() <= applied) {
             throw Checksums.corrupt("the entry for epoch " + entry.epoch() + " does not follow " + identity.folder());
         }
-        Stored stored = log.write(bytes);
-        committing = true;
-        // A commit that fails leaves the table half changed, so `committing` then stays set for good.
-        scheduler.offload(() -> table.commit(entry, entry.blocks(bytes)));
-        committing = false;
-        log.publish(stored);
-        applied = entry.epoch();
-        tableBytes = table.bytes();
-        waitingForCommit.forEach(Runnable::run);
-        waitingForCommit.clear();
+        change(entry.epoch(), () -> {
+            table.commit(entry, entry.blocks(bytes));
+            return bytes;
+        });
+    }
+
+    /** @param work changes the table, and returns the epoch's entry if it has one */
+    private void change(long epoch, Supplier<byte @Nullable []> work) {
+        log.makeRoom();
+        tableWriter.run(() -> {
+            changing = true;
+            // Work that fails leaves the table half changed, so `changing` then stays set for good.
+            byte[] entry = scheduler.offload(work::get);
+            changing = false;
+            if (entry != null) {
+                log.add(Entry.decode(entry), entry);
+            }
+            applied = epoch;
+            tableBytes = table.bytes();
+            waitingForChange.forEach(Runnable::run);
+            waitingForChange.clear();
+        });
     }
 
     /** Records that no further credits will come through this epoch. An epoch in which somebody leaves gets an entry. */
@@ -203,11 +202,11 @@ final class Store implements AutoCloseable {
 
     /** Runs a short read of the table at a moment when it matches the log. */
     <T> T settled(Supplier<T> read) {
-        if (!committing) {
+        if (!changing) {
             return read.get();
         }
         CompletableFuture<T> result = new CompletableFuture<>();
-        waitingForCommit.add(() -> result.complete(read.get()));
+        waitingForChange.add(() -> result.complete(read.get()));
         return scheduler.await(result);
     }
 
@@ -292,8 +291,8 @@ final class Store implements AutoCloseable {
         }
         long floor = log.span().floor();
         if (table.oldestTombstone() <= floor) {
-            // Never during a commit, which uses the same pools.
-            logWriter.run(() -> scheduler.offload(() -> table.forgetThrough(floor)));
+            // Never during a change, which uses the same pools.
+            tableWriter.run(() -> scheduler.offload(() -> table.forgetThrough(floor)));
         }
     }
 

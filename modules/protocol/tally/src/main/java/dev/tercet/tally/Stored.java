@@ -32,6 +32,16 @@ record Stored(Entry entry, Segment segment, long offset) {
         return readFrom(segment.file()).orElseGet(() -> new byte[entry.bytes()]);
     }
 
+    /** Whether it is still only in memory. */
+    boolean isHeld() {
+        return segment.held(offset) != null;
+    }
+
+    /** The whole entry, unless it is damaged. */
+    Optional<byte[]> intact() {
+        return Optional.ofNullable(segment.held(offset)).or(() -> intactIn(segment.file()));
+    }
+
     /** The whole entry, if this handle of its segment has it intact. */
     Optional<byte[]> intactIn(Disk.File file) {
         return readFrom(file).filter(this::isEncodedBy);
@@ -62,6 +72,10 @@ record Stored(Entry entry, Segment segment, long offset) {
 
     /** A shard that did not change has null. */
     Block[] read(int firstShard, int shards) {
+        byte[] held = segment.held(offset);
+        if (held != null) {
+            return entry.blocks(held, 0, firstShard, shards);
+        }
         int start = entry.start(firstShard);
         int length = entry.start(firstShard + shards) - start;
         return length == 0

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every subscriber's present counts. It changes in two steps: {@link #prepare} works out an epoch's {@link Entry} and
- * only reads; {@link #commit} applies an entry, whether it is new, replayed from the log or copied from another replica.
+ * Every subscriber's present counts. {@link #add} applies an epoch's credits, and says what has changed as an
+ * {@link Entry}. {@link #commit} applies the entry of another replica, and {@link #replay} one from the log.
  */
 final class Table implements AutoCloseable {
     static final int SHARDS = 16;
@@ -27,6 +27,9 @@ final class Table implements AutoCloseable {
 
     /** Credits take four times as much heap once they are unpacked. Twice as many are read once for each few shards. */
     private static final int UNPACKED_BYTES = 2 << 20;
+
+    /** One thread adds this many bytes of credits, or of an entry, in some 20 ms. Waking others costs more than it saves. */
+    private static final int BYTES_PER_THREAD = 1 << 20;
 
     private final Shard[] shards = new Shard[SHARDS];
     private final Set<Pool> pools = new LinkedHashSet<>();
@@ -108,7 +111,7 @@ final class Table implements AutoCloseable {
     }
 
     /** @return null if the credits hold nothing for this tally, and nobody leaves */
-    byte @Nullable [] prepare(long epoch, List<byte[]> credits, Entry previous) {
+    byte @Nullable [] add(long epoch, List<byte[]> credits, Entry previous) {
         int creditBytes = credits.stream().mapToInt(payload -> payload.length).sum();
         int shardsAtATime = SHARDS / Integer.highestOneBit(Math.clamp(creditBytes / UNPACKED_BYTES, 1, SHARDS));
         byte[][] blocks = new byte[SHARDS][0];
@@ -119,27 +122,32 @@ final class Table implements AutoCloseable {
             credits.forEach(
                     payload -> CreditCodec.decode(payload, identity.part().duty(), sorter));
             global = new Counts(sorter.triangles, sorter.edges);
-            forEachShard(creditBytes, shard -> {
-                if (sorter.byShard[shard] != null) {
-                    blocks[shard] = shards[shard].prepare(epoch, sorter.byShard[shard]);
+            forEachRun(creditBytes, (from, end) -> {
+                Columns columns = new Columns(sorter.mostRows(from, end));
+                for (int shard = from; shard < end; shard++) {
+                    if (sorter.byShard[shard] != null) {
+                        blocks[shard] = shards[shard].add(epoch, sorter.byShard[shard], columns);
+                    }
                 }
             });
         }
         boolean isUnchanged =
                 global.equals(previous.global()) && Arrays.stream(blocks).allMatch(block -> block.length == 0);
-        return epoch < nextLeaving && isUnchanged ? null : Entry.encode(epoch, previous, global, blocks);
+        if (epoch < nextLeaving && isUnchanged) {
+            return null;
+        }
+        removeEmptied(epoch);
+        return Entry.encode(epoch, previous, global, blocks);
     }
 
     /** @param blocks as from {@link Entry#blocks} */
     void commit(Entry entry, Block[] blocks) {
-        long[] zeroSince = new long[SHARDS];
         forEachShard(entry.bytes(), shard -> {
             if (blocks[shard] != null) {
                 shards[shard].commit(entry.epoch(), blocks[shard]);
             }
-            zeroSince[shard] = shards[shard].removeEmptied(entry.epoch() - identity.lingerEpochs());
         });
-        planLeaving(zeroSince);
+        removeEmptied(entry.epoch());
     }
 
     /** Like {@link #commit}, but for a table that is being loaded from these sections. */
@@ -152,13 +160,8 @@ final class Table implements AutoCloseable {
     }
 
     void finishLoading(long lastEntry) {
-        long leftThrough = lastEntry - identity.lingerEpochs();
-        long[] zeroSince = new long[SHARDS];
-        forEachShard(bytes(), shard -> {
-            shards[shard].finishLoading(leftThrough);
-            zeroSince[shard] = shards[shard].removeEmptied(leftThrough);
-        });
-        planLeaving(zeroSince);
+        forEachShard(bytes(), shard -> shards[shard].finishLoading(lastEntry - identity.lingerEpochs()));
+        removeEmptied(lastEntry);
     }
 
     /** Forgets who has left, as far as no entry after the epoch concerns them. */
@@ -174,16 +177,26 @@ final class Table implements AutoCloseable {
                 .orElseThrow();
     }
 
-    private void planLeaving(long[] zeroSince) {
-        long earliest = Arrays.stream(zeroSince).min().orElseThrow();
+    /** Lets those leave who have lingered long enough by this epoch. */
+    private void removeEmptied(long epoch) {
+        long earliest = Long.MAX_VALUE;
+        for (Shard shard : shards) {
+            earliest = Math.min(earliest, shard.removeEmptied(epoch - identity.lingerEpochs()));
+        }
         nextLeaving = earliest == Long.MAX_VALUE ? earliest : earliest + identity.lingerEpochs();
     }
 
     private void forEachShard(long inputBytes, IntConsumer work) {
-        forEachGroup(
-                inputBytes,
-                threads,
-                first -> IntStream.range(first, first + GROUP_SHARDS).forEach(work));
+        forEachRun(inputBytes, (from, end) -> IntStream.range(from, end).forEach(work));
+    }
+
+    /** Divides the shards into runs of whole groups, one for each thread that the input is worth. */
+    private void forEachRun(long inputBytes, Run work) {
+        int runs = Math.clamp(inputBytes / BYTES_PER_THREAD, 1, Math.min(threads, GROUPS));
+        new Workers(runs)
+                .forEach(
+                        runs,
+                        run -> work.on(GROUPS * run / runs * GROUP_SHARDS, GROUPS * (run + 1) / runs * GROUP_SHARDS));
     }
 
     /** Runs the work for each group, given its first shard. Several threads are used only if the input is large. */
@@ -194,6 +207,10 @@ final class Table implements AutoCloseable {
     @Override
     public void close() {
         free(List.copyOf(pools));
+    }
+
+    private interface Run {
+        void on(int firstShard, int endShard);
     }
 
     private final class Sorter implements CreditCodec.Sink {
@@ -233,6 +250,12 @@ final class Table implements AutoCloseable {
             if (rows != null) {
                 rows.erased.add(subscriber);
             }
+        }
+
+        int mostRows(int from, int end) {
+            return Arrays.stream(byShard, from, end)
+                    .mapToInt(rows -> rows == null ? 0 : rows.size + rows.erased.size())
+                    .reduce(0, Math::max);
         }
 
         private @Nullable Rows rowsOf(long subscriber) {

@@ -60,10 +60,11 @@ final class TableScrub {
             onDamage.accept("the mark of its quiet time was damaged");
             store.rewriteQuietMark();
         }
-        long last = store.lastEntryEpoch();
+        long last = store.log().written();
         for (long checked = store.log().span().floor(); checked < last; ) {
             long after = checked;
-            checked = store.log().reading(after, span -> checkSegment(span.inNextSegment(after), throttle, onDamage));
+            checked = store.log()
+                    .reading(after, _ -> checkSegment(store.log().writtenInNextSegment(after), throttle, onDamage));
         }
         damagedEntries.headSet(store.log().span().floor(), true).clear();
         if (!canRestart()) {
@@ -103,7 +104,7 @@ final class TableScrub {
             onDamage.accept(segment.path + " has " + damaged.size() + " damaged entries");
             Map<Long, byte[]> replacements = goodCopies(damaged);
             if (!replacements.isEmpty()) {
-                store.rewrite(segment, replacements);
+                store.log().rewrite(segment, replacements);
                 damagedEntries.removeAll(replacements.keySet());
                 counters.increment(Counter.TALLY_FILE_REPAIRS);
             }
@@ -141,7 +142,7 @@ final class TableScrub {
             }
         };
         for (Stored stored : damaged) {
-            scheduler.offload(() -> stored.intactIn(stored.segment().file())).ifPresent(offer);
+            scheduler.offload(stored::intact).ifPresent(offer);
             for (String node : others.replicas()) {
                 if (!found.containsKey(stored.epoch())) {
                     others.entries(node, stored.entry().previous(), tail -> {

@@ -5,8 +5,8 @@ import java.util.function.LongSupplier;
 
 /** Decides when a store takes a new snapshot, and how much history it keeps. */
 final class Upkeep {
-    /** A snapshot is due when the log has grown by twice the table's size, so snapshots add half to the writes. */
-    private static final int LOG_BYTES_PER_TABLE_BYTE = 2;
+    /** A snapshot is due when the log has grown by three times the table's size, so snapshots add a third to the writes. */
+    private static final int LOG_BYTES_PER_TABLE_BYTE = 3;
 
     /** A shorter log is replayed so quickly that a snapshot is taken only for its age. */
     private static final long MIN_LOG_BYTES = 64 << 20;

@@ -37,7 +37,7 @@ final class RowBenchmark {
     private static final int ALERTS_TRAIL = 12;
     private static final int UPKEEP_EVERY = 4;
 
-    private record Tally(Store store, Ranker analysts, Ranker alerts) {}
+    private record Tally(Store store, Store twin, Ranker analysts, Ranker alerts) {}
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Map<String, Long> nanos = new LinkedHashMap<>();
@@ -55,6 +55,8 @@ final class RowBenchmark {
                 .mapToObj(index -> OneTally.store(platform, OneTally.identity("benchmark/" + index, 900)))
                 .map(store -> new Tally(
                         store,
+                        OneTally.store(
+                                platform, OneTally.identity(store.identity().folder() + "-twin", 900)),
                         new Ranker(platform, new ReadBudget(platform), store),
                         new Ranker(platform, new ReadBudget(platform), store)))
                 .toList();
@@ -75,7 +77,7 @@ final class RowBenchmark {
 
     /** Only the epochs after the first of the analysts' windows count. */
     private String run(int epochs) {
-        tallies.forEach(tally -> tally.store.recover());
+        tallies.forEach(tally -> List.of(tally.store, tally.twin).forEach(Store::recover));
         for (int done = 0; done < ANALYSTS_WINDOW + epochs; done++) {
             if (done == ANALYSTS_WINDOW) {
                 nanos.clear();
@@ -85,7 +87,7 @@ final class RowBenchmark {
         for (Tally tally : tallies) {
             answers = Numbers.hash(
                     tally.store.log().span().entryAt(tally.store.applied()).digest(), answers);
-            tally.store.close();
+            List.of(tally.store, tally.twin).forEach(Store::close);
         }
         double allRows = (double) epochs * rows * tallies.size();
         StringBuilder report = new StringBuilder("ns a row:");
@@ -106,6 +108,10 @@ final class RowBenchmark {
                         byDuty.stream()
                                 .map(sums -> sums.get(tallies.indexOf(tally)))
                                 .toList()));
+        time(
+                "twin",
+                tally -> tally.twin.append(
+                        tally.store.log().span().all().getLast().intact().orElseThrow()));
         time("analysts", tally -> note(tally.analysts.top(ANALYSTS_WINDOW, 20, List.of(epoch))));
         if (done % UPKEEP_EVERY == 0) {
             time("alerts", tally -> tally.alerts.keepUp(epoch));

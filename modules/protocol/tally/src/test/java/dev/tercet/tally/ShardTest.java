@@ -7,7 +7,7 @@ import dev.tercet.fakes.World;
 import org.junit.jupiter.api.Test;
 
 class ShardTest {
-    /** One of 16 shards of a tally with 272 million subscribers. It takes about 700 MB off the heap. */
+    /** One of 16 shards of a tally with 272 million subscribers. It takes about 400 MB off the heap. */
     @Test
     void idsDoNotEndAtTwentyFourBits() {
         int subscribers = 17_000_000;

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A tally on a real disk, with a small part of the memory that it would like. */
 class SpillTest {
-    private static final long MEMORY_BYTES = 16 << 20;
+    private static final long MEMORY_BYTES = 11 << 20;
     private static final int EPOCHS = 20;
     private static final int EACH_EPOCH = 100_000;
     private static final Identity IDENTITY = OneTally.identity("tally", 60);

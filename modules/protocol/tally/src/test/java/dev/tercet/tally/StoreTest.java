@@ -80,7 +80,7 @@ class StoreTest {
                 run.work(2);
                 run.machine.run(run.store::takeSnapshot);
             }
-            assertThat(run.store.tableBytes()).isGreaterThan(6 << 20);
+            assertThat(run.store.tableBytes()).isGreaterThan(3 << 20);
         }
     }
 
@@ -130,19 +130,26 @@ class StoreTest {
     }
 
     @Test
-    void aFullDiskChangesNothing() {
-        try (Run run = new Run(2, 50, 10)) {
+    void aFullDiskStopsTheTallyButNotItsAnswers() {
+        try (Run run = new Run(2, 20_000, 10_000)) {
             run.boot();
-            run.work(10);
+            run.work(2);
+            long durable = run.store.durable();
             run.machine.fillDisk(100);
-            assertThatThrownBy(() -> run.machine.run(run::applyNext))
+            assertThatThrownBy(
+                            () -> run.machine.run(() -> IntStream.range(0, 100).forEach(_ -> run.applyNext())))
                     .isInstanceOfSatisfying(
                             TercetException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.DISK_FULL));
+            assertThatThrownBy(() -> run.machine.run(run::sync)).isInstanceOf(TercetException.class);
+            assertThat(run.store.durable()).isEqualTo(durable);
             run.machine.run(run::ask);
             run.machine.freeDisk();
-            run.work(10);
+            run.work(2);
+            run.machine.run(run::sync);
+            run.machine.losePower();
             run.boot();
-            run.work(10);
+            assertThat(run.store.applied()).isEqualTo(run.durable);
+            run.work(2);
         }
     }
 
