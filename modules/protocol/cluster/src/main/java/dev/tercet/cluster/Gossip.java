@@ -3,6 +3,7 @@ package dev.tercet.cluster;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.cluster.Bulletins.Series;
 import dev.tercet.model.Json;
+import dev.tercet.model.Part;
 import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
@@ -12,11 +13,12 @@ import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClusterTuning;
 import dev.tercet.platform.tuning.Deadlines;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -104,15 +106,17 @@ final class Gossip {
 
     /**
      * T waits for this news: the epoch that this node's tallies have finished, or for a site leader those of its site.
-     * Tallies that are behind T are left out.
+     * Of two replicas only the further one counts, and tallies that are behind T are left out.
      */
     private long tallied() {
         long watermark = state.progress().watermark();
-        LongStream neighbours = passedOn()
+        Map<Part, Long> furthest = new HashMap<>(reporter.tallied());
+        passedOn()
                 .flatMap(report -> report.tallies().stream())
                 .filter(tally -> !tally.follows())
-                .mapToLong(TallyReport::applied);
-        return LongStream.concat(reporter.tallied(), neighbours)
+                .forEach(tally -> furthest.merge(tally.part(), tally.applied(), Math::max));
+        return furthest.values().stream()
+                .mapToLong(Long::longValue)
                 .filter(epoch -> epoch >= watermark)
                 .min()
                 .orElse(watermark);

@@ -27,7 +27,7 @@ public final class Nearest {
         this.behindMillis = platform.tuning().query().replicaBehindMillis;
     }
 
-    /** Replicas of any of the parts. All nodes of a site prefer the same one, so that only it keeps surge windows. */
+    /** Replicas of any of the parts. All nodes of a site prefer the same fit one, so that only it keeps surge windows. */
     public List<Hedge.Target> tallies(List<Part> parts, long epoch) {
         long enough = epoch - state.record().epochs(behindMillis);
         return sorted(parts.stream().flatMap(part -> {
@@ -43,7 +43,9 @@ public final class Nearest {
             return rank(
                     part,
                     state.record().replicas(part).stream()
-                            .sorted(Comparator.comparing(following::contains))
+                            .sorted(Comparator.<String, Boolean>comparing(peers::hasStalled)
+                                    .thenComparing(following::contains)
+                                    .thenComparing(peers::fitness))
                             .toList(),
                     reached);
         }));

@@ -263,6 +263,14 @@ public final class Peers {
         return graphs;
     }
 
+    /** Whether both of this site's replicas compute the part's graph, so that T need not wait for either machine. */
+    public boolean racesHere(Part part) {
+        return fromReplicas(part, Report::graphs, GraphReport::part).stream()
+                        .filter(graph -> graph.report().lead().leads() && siteOf(graph.node()) == state.site())
+                        .count()
+                > 1;
+    }
+
     /** From the part's live replicas. */
     public List<From<TallyReport>> tallies(Part part) {
         return fromReplicas(part, Report::tallies, TallyReport::part);

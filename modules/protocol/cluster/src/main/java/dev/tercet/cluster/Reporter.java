@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Composes this node's {@link Report} from what its roles say. */
@@ -71,17 +70,21 @@ public final class Reporter {
 
     /** Lets gossip pass the news on at once. */
     public void noteTallied(Part part, long epoch) {
-        long least = tallied().min().orElse(0);
+        long least = leastTallied();
         talliedByPart.put(part, epoch);
         talliedByPart.values().removeIf(other -> other < state.progress().watermark());
-        if (tallied().min().orElse(0) > least) {
+        if (leastTallied() > least) {
             state.changed().fire();
         }
     }
 
     /** How far each of this node's tallies has got. It is much cheaper than a report, and may omit those behind T. */
-    LongStream tallied() {
-        return talliedByPart.values().stream().mapToLong(Long::longValue);
+    Map<Part, Long> tallied() {
+        return talliedByPart;
+    }
+
+    private long leastTallied() {
+        return talliedByPart.values().stream().min(Long::compare).orElse(0L);
     }
 
     List<LaneReport> lanes() {

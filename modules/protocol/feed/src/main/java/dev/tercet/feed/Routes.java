@@ -3,6 +3,7 @@ package dev.tercet.feed;
 import static dev.tercet.feed.FeedSource.NO_SITE;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Lead;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Sources.Source;
@@ -35,6 +36,7 @@ final class Routes {
     private final Peers peers;
     private final LinkHealth links;
     private final Want want;
+    private final TallyWays tallyWays;
     private final Sources sources;
     private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
 
@@ -49,7 +51,8 @@ final class Routes {
         this.peers = peers;
         this.links = links;
         this.want = want;
-        this.sources = new Sources(platform, state, peers, want);
+        this.tallyWays = new TallyWays(state, peers, want);
+        this.sources = new Sources(platform, state, peers, want, tallyWays);
         this.cursor = cursor;
         this.siteInUse = state.site();
     }
@@ -164,11 +167,14 @@ final class Routes {
 
     private Stream<Route> direct(List<Source> there) {
         long head = Sources.head(there);
-        return there.stream()
-                .sorted(Comparator.comparing((Source source) -> sources.isBehind(source.head(), head))
-                        .thenComparing(source -> links.isHardToReach(source.node()) || peers.hasStalled(source.node()))
-                        .thenComparing(source -> !source.node().equals(state.self())))
-                .map(source -> new Route(source.node(), source.site(), Pull.Role.SOURCE, source.site()));
+        boolean takesLast = tallyWays.isSecond() && there.stream().allMatch(source -> source.role() != Lead.Role.NONE);
+        return (takesLast ? there.reversed() : there)
+                .stream()
+                        .sorted(Comparator.comparing((Source source) -> sources.isBehind(source.head(), head))
+                                .thenComparing(
+                                        source -> links.isHardToReach(source.node()) || peers.hasStalled(source.node()))
+                                .thenComparing(source -> !source.node().equals(state.self())))
+                        .map(source -> new Route(source.node(), source.site(), Pull.Role.SOURCE, source.site()));
     }
 
     private boolean isLastChoice(String node) {
@@ -185,6 +191,11 @@ final class Routes {
         // The first node is the site leader, and the last ones lead its lanes, so a large site begins with the others.
         int busyNodes = 1 + state.record().settings().lanesPerSite();
         Collections.rotate(nodes, busyNodes + feed.site() * perSite + feed.index());
+        if (role == Pull.Role.GATEWAY) {
+            List<String> preferred = tallyWays.gateways();
+            nodes.removeAll(preferred);
+            nodes.addAll(0, preferred);
+        }
         // This runs several times a second for each feed, so it looks no further than it must.
         return Stream.concat(
                         nodes.stream().filter(node -> peers.isAlive(node) && !isLastChoice(node)),

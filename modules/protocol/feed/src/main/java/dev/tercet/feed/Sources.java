@@ -35,6 +35,7 @@ final class Sources {
     private final ClusterState state;
     private final Peers peers;
     private final Want want;
+    private final TallyWays tallyWays;
     private final long behindEpochs;
 
     /** Those that no longer have what follows the reader's cursor. */
@@ -42,12 +43,13 @@ final class Sources {
 
     private final Map<Integer, Long> shunnedUntilMillis = new HashMap<>();
 
-    Sources(Platform platform, ClusterState state, Peers peers, Want want) {
+    Sources(Platform platform, ClusterState state, Peers peers, Want want, TallyWays tallyWays) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().feed();
         this.state = state;
         this.peers = peers;
         this.want = want;
+        this.tallyWays = tallyWays;
         this.behindEpochs = state.record().epochs(tuning.behindMillis);
     }
 
@@ -142,11 +144,12 @@ final class Sources {
 
     /**
      * Whether the site copies what the reader can get sooner. This site's replicas copy from the first of them, and
-     * another site copies from a leader that computes for both.
+     * another site copies from a leader that computes for both. A copy here would also put the same machines in the way
+     * of both tallies.
      */
     private boolean isSecondHand(int site, List<Source> sources, Optional<String> firstHere) {
         return site == state.site()
-                ? firstHere.filter(state.self()::equals).isPresent()
+                ? (firstHere.filter(state.self()::equals).isPresent() || tallyWays.areApart())
                         && at(site, sources).stream().allMatch(source -> source.role == Lead.Role.NONE)
                 : sources.stream().anyMatch(source -> source.site != site && source.role == Lead.Role.BOTH_SITES);
     }

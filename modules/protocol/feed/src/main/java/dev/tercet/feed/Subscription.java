@@ -3,9 +3,7 @@ package dev.tercet.feed;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Part;
 import dev.tercet.model.Regions;
-import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
@@ -110,7 +108,7 @@ final class Subscription {
         CopyThrottle throttle = feeds.throttle();
         boolean inBackground = routes.crossesWan(route) && isInBackground();
         CopyThrottle.Burst burst =
-                inBackground ? throttle.awaitOldEpochs(route.site(), readingPart()) : throttle.unlimited();
+                inBackground ? throttle.awaitOldEpochs(route.site(), want.readingPart()) : throttle.unlimited();
         try {
             follow(route, burst, inBackground);
         } catch (TercetException ended) {
@@ -124,13 +122,6 @@ final class Subscription {
 
     private boolean isInBackground() {
         return feeds.isLeftBehind(feed, cursor);
-    }
-
-    /** A replica reads all sections of its own part's changes and credits, and a tally its region's section of any duty's. */
-    private Part readingPart() {
-        return want.tags() == Sections.ALL
-                ? feed.part()
-                : new Part(Long.numberOfTrailingZeros(want.tags()), feed.index());
     }
 
     private void follow(Routes.Route route, CopyThrottle.Burst burst, boolean inBackground) {

@@ -1,5 +1,7 @@
 package dev.tercet.feed;
 
+import dev.tercet.model.Part;
+import dev.tercet.model.Sections;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,5 +21,14 @@ record Want(
     /** A gateway or relay fetches whole sections, since its readers want different shares of them. */
     static Want toServe(Pull pull) {
         return new Want(pull.feed(), pull.tags(), null, pull.role(), pull.fromSite(), false);
+    }
+
+    boolean isForTally() {
+        return feed.kind() == FeedId.Kind.CREDITS && tags != Sections.ALL;
+    }
+
+    /** A replica reads all sections of its own part's changes and credits, and a tally its region's section of any duty's. */
+    Part readingPart() {
+        return tags == Sections.ALL ? feed.part() : new Part(Long.numberOfTrailingZeros(tags), feed.index());
     }
 }

@@ -88,6 +88,10 @@ final class OtherTallies {
                         !first.node().equals(state.self()) && !first.report().follows() && !isFilling());
     }
 
+    boolean races() {
+        return peers.racesHere(part);
+    }
+
     /** The newest epoch that any replica has reported. */
     long furthest() {
         return peers.tallies(part).stream()

@@ -14,6 +14,8 @@ import java.util.function.Consumer;
  *
  * <p>It takes an entry only once the other site is known to have made the same. So a machine that miscounts still stands
  * alone against three.
+ *
+ * <p>Where the graph races, both replicas work for themselves, so that T waits for neither.
  */
 final class Twin {
     private final Scheduler scheduler;
@@ -36,6 +38,9 @@ final class Twin {
 
     /** Not soon after the last time, so that a twin which cannot help costs little. */
     boolean isWorthFollowing() {
+        if (others.races()) {
+            leftMillis = scheduler.monotonicMillis();
+        }
         return scheduler.monotonicMillis() - leftMillis >= tuning.aloneMillis
                 && keepingUp()
                         .filter(twin -> others.confirmedThrough(twin.report()) >= store.applied() - slackEpochs())
@@ -53,7 +58,7 @@ final class Twin {
                         .isPresent();
     }
 
-    /** Passes on the twin's entries, until it or the other site is late, or the two differ. */
+    /** Passes on the twin's entries, until it or the other site is late, the two differ, or the graph races. */
     void follow(Consumer<ReplicaCopy.Tail> receiver) {
         boolean isStranded = !isWorthFollowing();
         others.twin()
@@ -91,7 +96,8 @@ final class Twin {
     }
 
     private Optional<From<TallyReport>> keepingUp() {
-        return others.twin().filter(twin -> twin.report().applied() >= others.furthest() - slackEpochs());
+        return others.twin()
+                .filter(twin -> !others.races() && twin.report().applied() >= others.furthest() - slackEpochs());
     }
 
     private long slackEpochs() {
