@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -13,23 +14,28 @@ import java.util.stream.Stream;
 
 /**
  * Packs credits into {@link Sections}, one for each region. Each part of a duty {@link #split}s its credits by the
- * index of the subscribers' tallies, and the part with that index {@link #sum}s the shares that it is sent. The only
- * part's share is the sum already. Thread-safe.
+ * index of the subscribers' tallies, and the part with that index {@link #sum}s the shares that it is sent.
+ * Thread-safe.
  *
  * <pre>
  * body = version | erased | triangles | edges | bytes of arrivals | arrivals | departures
- * erased = count | number*        in version 3, which is used only if there are any
+ * erased = count | number*        in version 5, and in 3, which is 2 with these
  * </pre>
  *
  * The last two are {@link CreditRows}. The rest are varints, and the totals are zigzag-coded. Arrivals and departures
  * are kept apart, because surges count only the triangles that were closed.
  *
- * <p>Version 4 occurs only in shares. Its rows are loose words in any order, so that they are sorted only once.
+ * <p>Version 4 occurs only in shares. Its rows are loose words in any order, so that they are sorted only once. Version 5
+ * occurs only in sums, which cross between sites. It has {@link RiceRows}.
  */
 public final class CreditCodec {
     private static final int VERSION = 2;
     private static final int VERSION_WITH_ERASED = 3;
     private static final int VERSION_WITH_WORDS = 4;
+    private static final int VERSION_WITH_RICE_ROWS = 5;
+
+    /** From this format of the cluster on, sums have version 5. */
+    private static final int RICE_FORMAT = 11;
 
     /** For each region, which is 4 MB. Few epochs credit more subscribers in one part, and those pack their shares. */
     private static final int LOOSE_ROWS = 1 << 19;
@@ -93,11 +99,18 @@ public final class CreditCodec {
                 .toList();
     }
 
+    /** In the newest format. */
+    public byte[] sum(List<byte[]> shares) {
+        return sum(shares, RICE_FORMAT);
+    }
+
     /**
      * Adds up the shares for one index, one from each part of the duty. The bytes depend neither on the order of rows
      * or shares, nor on which part found which triangle.
+     *
+     * @param format that of the epoch's rules
      */
-    public byte[] sum(List<byte[]> shares) {
+    public byte[] sum(List<byte[]> shares, int format) {
         List<Sum> sums = Stream.generate(() -> new Sum(new Head(), new Received(), new Received()))
                 .limit(homes.regions())
                 .toList();
@@ -109,6 +122,9 @@ public final class CreditCodec {
                 Sum sum = sums.get(region);
                 PackedReader body = new PackedReader(bytes, offset, length);
                 long version = body.varint();
+                if (version == VERSION_WITH_RICE_ROWS) {
+                    throw unknownFormat();
+                }
                 boolean hasWords = version == VERSION_WITH_WORDS;
                 read(
                         hasWords ? VERSION : version,
@@ -119,20 +135,23 @@ public final class CreditCodec {
                         rows -> sum.departures.add(rows, hasWords));
             });
         }
-        return share(region -> sums.get(region).body());
+        return share(region -> sums.get(region).body(format));
     }
 
     /** Reads what is meant for one region's tally. The payload may join the credits of several duties. */
     public static void decode(byte[] payload, int region, Sink sink) {
         Sections.forEach(payload, 1L << region, (_, bytes, offset, length) -> {
             PackedReader body = new PackedReader(bytes, offset, length);
+            long version = body.varint();
+            BiConsumer<PackedReader, CreditRows.Visitor> unpack =
+                    version == VERSION_WITH_RICE_ROWS ? RiceRows::unpack : CreditRows::unpack;
             read(
-                    body.varint(),
+                    version,
                     body,
                     sink::erased,
                     sink::global,
-                    rows -> CreditRows.unpack(rows, (number, closed, gained) -> sink.row(number, closed, 0, gained)),
-                    rows -> CreditRows.unpack(rows, (number, opened, lost) -> sink.row(number, 0, opened, -lost)));
+                    rows -> unpack.accept(rows, (number, closed, gained) -> sink.row(number, closed, 0, gained)),
+                    rows -> unpack.accept(rows, (number, opened, lost) -> sink.row(number, 0, opened, -lost)));
         });
     }
 
@@ -143,8 +162,8 @@ public final class CreditCodec {
             Totals totals,
             Consumer<PackedReader> arrivals,
             Consumer<PackedReader> departures) {
-        if (version != VERSION && version != VERSION_WITH_ERASED) {
-            throw new TercetException(ErrorCode.CORRUPT, "credits are in an unknown format");
+        if (version != VERSION && version != VERSION_WITH_ERASED && version != VERSION_WITH_RICE_ROWS) {
+            throw unknownFormat();
         }
         for (long left = version == VERSION ? 0 : body.varint(); left > 0; left--) {
             long subscriber = body.varint();
@@ -156,6 +175,10 @@ public final class CreditCodec {
         totals.add(unzigzag(body.varint()), unzigzag(body.varint()));
         arrivals.accept(body.slice(body.varint()));
         departures.accept(body);
+    }
+
+    private static TercetException unknownFormat() {
+        return new TercetException(ErrorCode.CORRUPT, "credits are in an unknown format");
     }
 
     /** By {@link #tallyOf}. */
@@ -194,8 +217,13 @@ public final class CreditCodec {
     }
 
     private record Sum(Head head, Received arrivals, Received departures) {
-        byte[] body() {
-            return head.body(arrivals.sum(), departures.sum());
+        byte[] body(int format) {
+            return format >= RICE_FORMAT
+                    ? head.body(
+                            VERSION_WITH_RICE_ROWS,
+                            arrivals.sum(RiceRows.Writer::new),
+                            departures.sum(RiceRows.Writer::new))
+                    : head.body(arrivals.sum(CreditRows.Packer::new), departures.sum(CreditRows.Packer::new));
         }
     }
 
@@ -208,19 +236,27 @@ public final class CreditCodec {
             (areWords ? words : packed).add(rows);
         }
 
-        /** The last call. */
-        PackedWriter sum() {
+        /**
+         * The last call.
+         *
+         * @param encoderOfSize is given a guess of the bytes
+         */
+        PackedWriter sum(IntFunction<CreditRows.Encoder> encoderOfSize) {
+            int wordBytes = words.stream().mapToInt(PackedReader::remaining).sum();
+            CreditRows.Encoder out = encoderOfSize.apply(wordBytes / 2
+                    + packed.stream().mapToInt(PackedReader::remaining).sum());
             CreditRows loose = new CreditRows(LOOSE_ROWS);
-            loose.expect(words.stream().mapToLong(PackedReader::remaining).sum() / Long.BYTES);
+            loose.expect(wordBytes / Long.BYTES);
             words.forEach(loose::addWords);
-            PackedWriter sorted = loose.pack();
             if (packed.isEmpty()) {
-                return sorted;
+                loose.drain(out);
+            } else {
+                if (wordBytes > 0) {
+                    packed.add(loose.pack().reader());
+                }
+                CreditRows.sum(packed, out);
             }
-            if (sorted.size() > 0) {
-                packed.add(sorted.reader());
-            }
-            return CreditRows.sum(packed);
+            return out.finish();
         }
     }
 
@@ -246,7 +282,7 @@ public final class CreditCodec {
             }
             PackedWriter out = new PackedWriter(48 + Long.BYTES * erased.size() + gained.size() + lost.size());
             out.varint(version);
-            if (version == VERSION_WITH_ERASED) {
+            if (version == VERSION_WITH_ERASED || version == VERSION_WITH_RICE_ROWS) {
                 out.varint(erased.size());
                 erased.forEach(out::varint);
             }

@@ -77,11 +77,17 @@ public final class CreditRows {
 
     /** Returns all rows so far. */
     public PackedWriter pack() {
-        PackedWriter out = new PackedWriter(16 + packed.size() + 3 * size);
+        Packer out = new Packer(16 + packed.size() + 3 * size);
+        drain(out);
+        packed = out.bytes;
+        return packed;
+    }
+
+    /** Takes all rows out, and visits them in the order of their subscribers, with those of one subscriber summed. */
+    public void drain(Visitor visitor) {
         long[] words = KeyOrder.sortAbove(loose, size, AMOUNT_BITS);
         Cursor older = new Cursor(packed.reader());
         older.advance();
-        long previous = 0;
         for (int i = 0; i < size || older.subscriber != Cursor.END; ) {
             long subscriber = i < size ? Math.min(subscriberOf(words[i]), older.subscriber) : older.subscriber;
             long triangles = 0;
@@ -95,12 +101,10 @@ public final class CreditRows {
                 triangles += trianglesOf(words[i]);
                 contacts += contactsOf(words[i]);
             }
-            packRow(out, subscriber - previous, triangles, contacts);
-            previous = subscriber;
+            visitor.row(subscriber, triangles, contacts);
         }
         size = 0;
-        packed = out;
-        return out;
+        packed = new PackedWriter(0);
     }
 
     /** How many words {@link #words} would give, or the largest int if some rows are packed. */
@@ -125,7 +129,7 @@ public final class CreditRows {
         }
     }
 
-    private static TercetException outOfRange() {
+    static TercetException outOfRange() {
         return new TercetException(ErrorCode.CORRUPT, "a credit is out of range");
     }
 
@@ -135,14 +139,13 @@ public final class CreditRows {
         }
     }
 
-    /** Adds up some lists of packed rows. They are in order already, so they are merged, two at a time. */
-    static PackedWriter sum(List<PackedReader> lists) {
+    /** Like {@link #drain}, for some lists of packed rows. They are in order already, so they are merged, two at a time. */
+    static void sum(List<PackedReader> lists, Visitor visitor) {
         Cursor first = new Cursor(asOne(lists.subList(0, lists.size() / 2)));
         Cursor second = new Cursor(asOne(lists.subList(lists.size() / 2, lists.size())));
-        PackedWriter out = new PackedWriter(16 + first.in.remaining() + second.in.remaining());
         first.advance();
         second.advance();
-        for (long previous = 0, next; (next = Math.min(first.subscriber, second.subscriber)) != Cursor.END; ) {
+        for (long next; (next = Math.min(first.subscriber, second.subscriber)) != Cursor.END; ) {
             long triangles = 0;
             long contacts = 0;
             do {
@@ -151,18 +154,18 @@ public final class CreditRows {
                 contacts += least.contacts;
                 least.advance();
             } while (second.subscriber == next);
-            packRow(out, next - previous, triangles, contacts);
-            previous = next;
+            visitor.row(next, triangles, contacts);
         }
-        return out;
     }
 
     private static PackedReader asOne(List<PackedReader> lists) {
-        return switch (lists.size()) {
-            case 0 -> new PackedReader(new byte[0]);
-            case 1 -> lists.getFirst();
-            default -> sum(lists).reader();
-        };
+        if (lists.size() <= 1) {
+            return lists.isEmpty() ? new PackedReader(new byte[0]) : lists.getFirst();
+        }
+        Packer out =
+                new Packer(16 + lists.stream().mapToInt(PackedReader::remaining).sum());
+        sum(lists, out);
+        return out.bytes.reader();
     }
 
     /** Adds each row to the list that the function names for its subscriber. */
@@ -225,15 +228,38 @@ public final class CreditRows {
         return place < 0 || place >= DIGITS ? 0 : (amount & (1 << DIGIT_BITS) - 1) << DIGIT_BITS * place;
     }
 
-    private static void packRow(PackedWriter out, long gap, long triangles, long contacts) {
-        int gapBytes = PackedWriter.widthOf(gap);
-        long head = gapBytes | Math.min(triangles, MANY_TRIANGLES) << 3 | Math.min(contacts, MANY_CONTACTS) << 6;
-        out.fixed(head | gap << 8, 1 + gapBytes);
-        if (triangles >= MANY_TRIANGLES) {
-            out.varint(triangles - MANY_TRIANGLES);
+    /** Takes each subscriber once, in ascending order. */
+    public interface Encoder extends Visitor {
+        /** The last call. */
+        PackedWriter finish();
+    }
+
+    static final class Packer implements Encoder {
+        private final PackedWriter bytes;
+        private long previous;
+
+        Packer(int bytesGuessed) {
+            bytes = new PackedWriter(bytesGuessed);
         }
-        if (contacts >= MANY_CONTACTS) {
-            out.varint(contacts - MANY_CONTACTS);
+
+        @Override
+        public void row(long subscriber, long triangles, long contacts) {
+            long gap = subscriber - previous;
+            int gapBytes = PackedWriter.widthOf(gap);
+            long head = gapBytes | Math.min(triangles, MANY_TRIANGLES) << 3 | Math.min(contacts, MANY_CONTACTS) << 6;
+            bytes.fixed(head | gap << 8, 1 + gapBytes);
+            if (triangles >= MANY_TRIANGLES) {
+                bytes.varint(triangles - MANY_TRIANGLES);
+            }
+            if (contacts >= MANY_CONTACTS) {
+                bytes.varint(contacts - MANY_CONTACTS);
+            }
+            previous = subscriber;
+        }
+
+        @Override
+        public PackedWriter finish() {
+            return bytes;
         }
     }
 

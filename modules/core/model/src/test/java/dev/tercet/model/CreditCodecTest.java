@@ -24,7 +24,10 @@ class CreditCodecTest {
     private final CreditCodec onePart = new CreditCodec(homes, SEED, 1);
 
     @Property(tries = 50)
-    void eachTallyGetsItsOwnRowsAndTheTotals(@ForAll long seed, @ForAll @IntRange(max = 3000) int size) {
+    void eachTallyGetsItsOwnRowsAndTheTotals(
+            @ForAll long seed,
+            @ForAll @IntRange(max = 3000) int size,
+            @ForAll @IntRange(min = 10, max = 11) int format) {
         // The same seed gives the same subscribers, so that rows of different parts meet.
         List<Columns> arrivals = List.of(random(seed, size, 1), random(seed, size / 2, 1));
         List<Columns> departures = List.of(random(seed, size / 3, -1), random(seed + 1, size, -1));
@@ -34,7 +37,7 @@ class CreditCodecTest {
                 .toList();
         for (int index = 0; index < PARTS; index++) {
             byte[] sum =
-                    codec.sum(List.of(shares.get(0).get(index), shares.get(1).get(index)));
+                    codec.sum(List.of(shares.get(0).get(index), shares.get(1).get(index)), format);
             for (int region = 0; region < homes.regions(); region++) {
                 Sums expected = new Sums();
                 for (int part = 0; part < 2; part++) {
@@ -55,7 +58,8 @@ class CreditCodecTest {
         byte[] rest = share(Credits.of(2, 0, new long[] {9}, new long[] {2}, new int[] {0}));
         assertThat(onePart.sum(List.of(some, new byte[0], rest)))
                 .isEqualTo(onePart.sum(List.of(rest, some)))
-                .isEqualTo(whole);
+                .isEqualTo(onePart.sum(List.of(whole)));
+        assertThat(onePart.sum(List.of(some, rest), 10)).isEqualTo(whole);
     }
 
     @Test
@@ -89,6 +93,23 @@ class CreditCodecTest {
         assertThat(HexFormat.of().formatHex(onePart.split(arrivals, departures).getFirst()))
                 .isEqualTo("00000000120201d604060d01166bf10a7d01166bf10a03010000000d0201d60408bd02d48eea07c101"
                         + "02000000050201d6040003000000050201d6040004000000080201d60403c10506");
+        assertThat(HexFormat.of().formatHex(onePart.sum(onePart.split(arrivals, departures), 11)))
+                .isEqualTo(
+                        "0000000015050001d60407000960b116af03000960b116afc201010000000f050001d60409c01840eda87e032601"
+                                + "0200000006050001d604000300000006050001d60400040000000a050001d6040409000015");
+    }
+
+    /** Such rows hold 17.3 bits: 15.9 for a gap, and 1.4 for which of three amounts they have. */
+    @Test
+    void aSumIsWithinAnEighthOfWhatItsRowsHold() {
+        SplittableRandom random = new SplittableRandom(1);
+        CreditRows rows = new CreditRows(1 << 20);
+        for (int i = 0; i < 45_000; i++) {
+            int kind = random.nextInt(10);
+            rows.add(47_000_000_000L + random.nextInt(1_000_000_000), kind < 8 ? 1 + kind / 6 : 0, kind / 8);
+        }
+        byte[] sum = onePart.sum(List.of(share(new Credits(1, 1, 1, List.of(rows)))));
+        assertThat(Byte.SIZE * sum.length / 45_000.0).isLessThan(17.3 * 9 / 8);
     }
 
     @Test
@@ -99,10 +120,11 @@ class CreditCodecTest {
     }
 
     @Property
-    void damageIsNeverWorseThanCorrupt(@ForAll long seed) {
-        byte[] payload = onePart.split(
+    void damageIsNeverWorseThanCorrupt(@ForAll long seed, @ForAll boolean isSum) {
+        byte[] share = onePart.split(
                         random(seed, 20, 1).credits(), random(seed, 5, -1).credits())
                 .getFirst();
+        byte[] payload = isSum ? onePart.sum(List.of(share)) : share;
         SplittableRandom random = new SplittableRandom(seed);
         for (int i = 0; i < 3; i++) {
             payload[random.nextInt(payload.length)] = (byte) random.nextInt();

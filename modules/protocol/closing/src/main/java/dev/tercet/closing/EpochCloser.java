@@ -96,7 +96,7 @@ final class EpochCloser implements Forgetting.Team {
         Pass.Outcome arrivals =
                 shares.isEmpty() && !hasTransfer ? new Pass.Outcome(Credits.NONE, List.of()) : forgetting.arrive(dealt);
         long siftingMillis = millisOutsidePasses() - beforeArrivals;
-        Supplier<byte[]> credits = () -> sumOverParts(arrivals.credits(), departures, forgetting.erased());
+        Supplier<byte[]> credits = () -> sumOverParts(arrivals.credits(), departures, forgetting.erased(), format);
         List<byte[]> sections = new ArrayList<>();
         if (hasTransfer) {
             forgetting.finish(arrivals.changes());
@@ -158,10 +158,10 @@ final class EpochCloser implements Forgetting.Team {
     }
 
     /** Takes the epoch's last round. */
-    private byte[] sumOverParts(Credits arrivals, Credits departures, List<Long> erased) {
+    private byte[] sumOverParts(Credits arrivals, Credits departures, List<Long> erased, int format) {
         List<byte[]> own = scheduler.offload(() -> codec.split(arrivals, departures, erased));
         List<byte[]> all = exchange.swap(Round.lastOf(epoch), own);
-        return all.size() == 1 ? all.getFirst() : scheduler.offload(() -> codec.sum(all));
+        return scheduler.offload(() -> codec.sum(all, format));
     }
 
     /** A part's message to itself is never encoded. */
