@@ -2,6 +2,7 @@ package dev.tercet.feed;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Peers;
+import dev.tercet.model.Sections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -14,7 +15,7 @@ import java.util.List;
  */
 record TallyWays(ClusterState state, Peers peers, Want want) {
     boolean areApart() {
-        return want.isForTally() && peers.racesHere(want.readingPart());
+        return isForTally() && peers.racesHere(want.readingPart());
     }
 
     /** The nodes to try as gateways before any other, best first. */
@@ -29,11 +30,18 @@ record TallyWays(ClusterState state, Peers peers, Want want) {
 
     /** This site's replicas of the reading tally, the fitter first. The dead keep their place, so no living one's way changes. */
     private List<String> tallies() {
-        return want.isForTally()
+        return isForTally()
                 ? state.record().replicas(want.readingPart()).stream()
                         .filter(node -> state.record().topology().siteOf(node) == state.site())
                         .sorted(Comparator.comparing(peers::fitness))
                         .toList()
                 : List.of();
+    }
+
+    /** The credits' feed also has sections beyond the regions, with edges that are copied to other duties. */
+    private boolean isForTally() {
+        return want.feed().kind() == FeedId.Kind.CREDITS
+                && want.tags() != Sections.ALL
+                && want.readingPart().duty() < state.record().layout().duties();
     }
 }

@@ -23,10 +23,6 @@ record Want(
         return new Want(pull.feed(), pull.tags(), null, pull.role(), pull.fromSite(), false);
     }
 
-    boolean isForTally() {
-        return feed.kind() == FeedId.Kind.CREDITS && tags != Sections.ALL;
-    }
-
     /** A replica reads all sections of its own part's changes and credits, and a tally its region's section of any duty's. */
     Part readingPart() {
         return tags == Sections.ALL ? feed.part() : new Part(Long.numberOfTrailingZeros(tags), feed.index());
