@@ -23,7 +23,7 @@ STAGES = {
     "credits": r"Credit(Sums|Codec|Rows|Log|Files)|graph/Duty\.credit",
     "intersecting": r"graph/Intersector",
     "sorting, and the rest of the graph": r"tercet/graph/",
-    "tally: preparing": r"tally/(Table|Shard)\.(lambda\$)?prepare",
+    "tally: preparing": r"tally/(Table|Shard)\.(lambda\$)?(prepare|add)",
     "tally: committing": r"tally/(Table|Shard)\.(lambda\$)?commit|writeAndCommit\$",
     "questions": r"tally/(Lookup|Walk)|tercet/query/",
     "tally: the rest": r"tercet/tally/",
