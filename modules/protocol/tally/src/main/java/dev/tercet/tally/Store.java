@@ -180,7 +180,7 @@ final class Store implements AutoCloseable {
         tableWriter.run(() -> {
             changing = true;
             // Work that fails leaves the table half changed, so `changing` then stays set for good.
-            byte[] entry = scheduler.offload(work::get);
+            byte[] entry = scheduler.offload(work);
             changing = false;
             if (entry != null) {
                 log.add(Entry.decode(entry), entry);
