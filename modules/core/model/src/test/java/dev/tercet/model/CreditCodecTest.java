@@ -109,7 +109,7 @@ class CreditCodecTest {
             rows.add(47_000_000_000L + random.nextInt(1_000_000_000), kind < 8 ? 1 + kind / 6 : 0, kind / 8);
         }
         byte[] sum = onePart.sum(List.of(share(new Credits(1, 1, 1, List.of(rows)))));
-        assertThat(Byte.SIZE * sum.length / 45_000.0).isLessThan(17.3 * 9 / 8);
+        assertThat(sum.length / 45_000.0 * Byte.SIZE).isLessThan(17.3 * 9 / 8);
     }
 
     @Test
