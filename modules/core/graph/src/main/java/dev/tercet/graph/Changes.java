@@ -99,6 +99,45 @@ public final class Changes {
         values = ValueList.EMPTY;
     }
 
+    /** @param valuesOrAges as {@link #valuesOrAges} gives them */
+    static Changes of(
+            int shard,
+            HalfEpoch half,
+            Cause cause,
+            long duty,
+            long checksumBefore,
+            Entries entries,
+            long[] valuesOrAges) {
+        if (cause != Cause.AGES) {
+            ValueList values = ValueList.of(valuesOrAges, 0, entries.size());
+            return new Changes(shard, half, cause, duty, checksumBefore, entries, values);
+        }
+        byte[] ages = new byte[2 * entries.size()];
+        for (int i = 0; i < entries.size(); i++) {
+            ages[2 * i] = (byte) Value.date(valuesOrAges[i]);
+            ages[2 * i + 1] = (byte) Value.age(valuesOrAges[i]);
+        }
+        return new Changes(shard, half, cause, duty, checksumBefore, entries, ValueList.EMPTY, ages);
+    }
+
+    /** Each entry's value; or its new age, with the old one in the place of a date. These changes must be {@link #loose}. */
+    long[] valuesOrAges() {
+        long[] all = new long[size];
+        for (int i = 0; i < size; i++) {
+            all[i] = isOfAges() ? Value.of(ages[2 * i + 1] & Ages.MASK, ages[2 * i] & Ages.MASK) : values.get(i);
+        }
+        return all;
+    }
+
+    /** The checksums leave the dates out. These changes must be {@link #loose}. */
+    int hashOfValues() {
+        return values.hash();
+    }
+
+    Cause cause() {
+        return cause;
+    }
+
     /** In a loop so plain that the compiler takes several entries at once. */
     private long sumOfEntries() {
         long[] keys = entries.keys.values;

@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Dates;
+import java.util.Arrays;
 
 /**
  * The {@link Value}s of some entries, packed in as few bits as their range needs. The edges of one epoch usually have one
@@ -90,6 +91,10 @@ final class ValueList {
 
     int bytes() {
         return bits.length;
+    }
+
+    int hash() {
+        return 31 * (31 * Arrays.hashCode(bits) + leastAge) + leastDate;
     }
 
     long get(int index) {

@@ -85,6 +85,13 @@ final class Wire {
             return this;
         }
 
+        /** Seven bits to a byte, lowest first. It must not be negative. */
+        Writer varint(int value) {
+            return value < 0x80
+                    ? field(value, 1)
+                    : field(value & 0x7f | 0x80, 1).varint(value >>> 7);
+        }
+
         /** The reader must know the list's length. */
         Writer list(long[] numbers, int from, int to) {
             reserve(Long.BYTES * (to - from + 1));
@@ -225,6 +232,17 @@ final class Wire {
             Corrupt.unless(width <= end - at, "a message is cut short");
             at += width;
             return get(bytes, at - width, width);
+        }
+
+        int varint() {
+            long value = 0;
+            for (long shift = 0, next = 0x80; next >= 0x80; shift += 7) {
+                next = field(1);
+                value |= (next & 0x7f) << shift;
+                Corrupt.unless(
+                        shift < Integer.SIZE && value <= Integer.MAX_VALUE, "a number in a message is too large");
+            }
+            return (int) value;
         }
 
         /** The next bytes, followed by a word of zeros. */

@@ -155,6 +155,35 @@ public final class CreditCodec {
         });
     }
 
+    /** A hash of what the payload adds to each count of so many regions, whatever its bytes and the order of its rows. */
+    public static long fingerprint(byte[] payload, int regions, long salt) {
+        long[] sum = {0};
+        NavigableSet<Long> erased = new TreeSet<>();
+        Sink sink = new Sink() {
+            @Override
+            public void global(long triangles, long edges) {
+                row(0, triangles, 0, edges);
+            }
+
+            @Override
+            public void row(long subscriber, long closed, long opened, long contacts) {
+                sum[0] += closed * Numbers.hash(subscriber, salt)
+                        + opened * Numbers.hash(subscriber, ~salt)
+                        + contacts * Numbers.hash(~subscriber, -salt);
+            }
+
+            @Override
+            public void erased(long subscriber) {
+                erased.add(subscriber);
+            }
+        };
+        IntStream.range(0, regions).forEach(region -> decode(payload, region, sink));
+        return sum[0]
+                + erased.stream()
+                        .mapToLong(number -> Numbers.hash(-number, 3 * salt))
+                        .sum();
+    }
+
     private static void read(
             long version,
             PackedReader body,

@@ -10,10 +10,9 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 
 /** Copies credits from the part's other replicas, so that the tallies still find them if the leader dies. */
-record CreditFollower(Surroundings node, Part part, Scope scope, CreditLog credits, LongSupplier lastEpoch) {
+record CreditFollower(Surroundings node, Part part, Scope scope, CreditLog credits) {
     void run(BooleanSupplier goOn) {
         while (goOn.getAsBoolean()) {
             try {
@@ -30,24 +29,21 @@ record CreditFollower(Surroundings node, Part part, Scope scope, CreditLog credi
 
     private void copy(BooleanSupplier goOn) {
         Tuning tuning = node.platform().tuning();
-        credits.dropThrough(node.state().progress().archived());
-        try (Merge merge = node.feeds().merge(scope, credits.through())) {
+        credits.dropArchived();
+        long cursor = credits.through();
+        try (Merge merge = node.feeds().merge(scope, cursor)) {
             merge.addFromOtherReplicas(FeedId.credits(part), Sections.ALL);
             while (goOn.getAsBoolean()) {
-                long last = lastEpoch.getAsLong();
-                if (credits.through() >= last) {
-                    node.platform().scheduler().sleep(tuning.closing().reconnectMillis);
-                    continue;
-                }
                 long beganMillis = node.platform().scheduler().monotonicMillis();
-                Merge.Step step = merge.next(tuning.feed().chunkBytes, tuning.deadlines().pollMillis, last);
+                Merge.Step step = merge.next(tuning.feed().chunkBytes, tuning.deadlines().pollMillis);
                 Chunk chunk = new Chunk(
                         step.through(),
                         step.epochs().stream()
                                 .map(epoch -> new Chunk.Item(
                                         epoch.epoch(), epoch.payloads().getFirst()))
                                 .toList());
-                credits.append(chunk);
+                credits.append(cursor, chunk);
+                cursor = chunk.through();
                 node.copyThrottle().payIfFilling(part, chunk.through(), chunk.bytes(), beganMillis);
             }
         }

@@ -4,15 +4,24 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.EpochBuffer;
 import dev.tercet.feed.FeedSource;
+import dev.tercet.model.CreditCodec;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.ClosingTuning;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * A part's credits, until every tally has them on disk at two sites. Under a light load they are all in memory.
@@ -32,7 +41,18 @@ final class CreditLog implements FeedSource {
     private final EpochBuffer recent;
     private final CreditFiles older;
 
-    CreditLog(Platform platform, Scope scope, ClusterState state, CreditFiles older) {
+    private final int regions;
+    private final Scheduler scheduler;
+    private final Consumer<String> differs;
+    private final Signal freed;
+    private boolean isChanging;
+
+    /** @param differs is told of an epoch that has come twice, with other credits */
+    CreditLog(Platform platform, Scope scope, ClusterState state, CreditFiles older, Consumer<String> differs) {
+        this.scheduler = platform.scheduler();
+        this.regions = state.homes().regions();
+        this.differs = differs;
+        this.freed = new Signal(scheduler);
         this.heap = platform.heap().gauge(scope);
         this.state = state;
         this.tuning = platform.tuning().closing();
@@ -52,8 +72,75 @@ final class CreditLog implements FeedSource {
         return recent.through();
     }
 
-    /** Skips the epochs that the log already has. After DISK_FULL nothing has changed. */
-    void append(Chunk chunk) {
+    /**
+     * The epochs that the log already has are compared instead, so a replica may compute credits while it also copies
+     * them. After DISK_FULL nothing has changed.
+     *
+     * @param after the epoch that the chunk follows
+     */
+    void append(long after, Chunk chunk) {
+        long had = alone(() -> appendNew(chunk));
+        // Archived epochs may have been skipped.
+        long from = Math.max(after, state.progress().archived());
+        long to = Math.min(had, chunk.through());
+        if (from < to) {
+            compare(
+                    from,
+                    to,
+                    chunk.through(to).items().stream()
+                            .filter(item -> item.epoch() > from)
+                            .toList());
+        }
+    }
+
+    /** Lets the archived epochs go. They may lie beyond the end. */
+    void dropArchived() {
+        alone(() -> dropThrough(state.progress().archived()));
+    }
+
+    private long alone(LongSupplier change) {
+        freed.await(() -> !isChanging);
+        isChanging = true;
+        try {
+            return change.getAsLong();
+        } finally {
+            isChanging = false;
+            freed.fire();
+        }
+    }
+
+    private void compare(long after, long through, List<Chunk.Item> again) {
+        List<Chunk.Item> logged = new ArrayList<>();
+        try {
+            for (long cursor = after; cursor < through; ) {
+                Chunk chunk = read(cursor, Sections.ALL, NO_SITE).through(through);
+                logged.addAll(chunk.items());
+                cursor = chunk.through();
+            }
+        } catch (TercetException goneOrDamaged) {
+            return;
+        }
+        if (!haveSameBytes(logged, again) && scheduler.offload(() -> sumOf(logged) != sumOf(again))) {
+            differs.accept("it has had two kinds of credits after epoch " + after + " and through " + through);
+        }
+    }
+
+    private static boolean haveSameBytes(List<Chunk.Item> some, List<Chunk.Item> others) {
+        return some.size() == others.size()
+                && IntStream.range(0, some.size())
+                        .allMatch(i -> some.get(i).epoch() == others.get(i).epoch()
+                                && Arrays.equals(
+                                        some.get(i).payload(), others.get(i).payload()));
+    }
+
+    private long sumOf(List<Chunk.Item> items) {
+        return items.stream()
+                .mapToLong(item -> CreditCodec.fingerprint(item.payload(), regions, item.epoch()))
+                .sum();
+    }
+
+    /** Returns where the log ended before. */
+    private long appendNew(Chunk chunk) {
         dropThrough(state.progress().archived());
         long waitMillis = recent.bytes() > costlyBytes ? lateMillis : tuning.creditMemoryMillis;
         boolean haveWaited = through() - recent.start() > state.record().epochs(waitMillis);
@@ -67,12 +154,13 @@ final class CreditLog implements FeedSource {
                 chunk.items().stream().filter(item -> item.epoch() > had).toList()));
         heap.accept(recent.bytes());
         counters.hold(Holding.CREDITS, recent.bytes(), recent.bytes() - hadBytes);
+        return had;
     }
 
-    /** Lets the epochs through this one go. It may lie beyond the end. */
-    void dropThrough(long epoch) {
+    private long dropThrough(long epoch) {
         recent.dropThrough(epoch);
         older.dropThrough(epoch);
+        return epoch;
     }
 
     @Override

@@ -23,9 +23,6 @@ final class Election {
     private final ClosingTuning tuning;
     private final Standby standby;
 
-    /** Whether this replica would lead, if its site did not stand by. */
-    private boolean standsBy;
-
     Election(Platform platform, ClusterState state, Peers peers, Part part) {
         this.state = state;
         this.peers = peers;
@@ -35,11 +32,11 @@ final class Election {
     }
 
     /** To be called several times a second, with this replica's epoch. */
-    void review(long applied) {
+    void review(long logged) {
         List<From<GraphReport>> team = teamAt(state.site());
         int home = state.record().layout().plan().home(part.duty());
-        standby.review(applied, team, home == state.site() ? List.of() : teamAt(home));
-        standsBy = standby.standsBy() && team.get(part.index()).node().equals(state.self());
+        boolean isInTeam = !team.isEmpty() && team.get(part.index()).node().equals(state.self());
+        standby.review(logged, isInTeam, team, home == state.site() ? List.of() : teamAt(home));
     }
 
     /** The leaders of the duty's parts at this site, or nobody. */
@@ -49,13 +46,8 @@ final class Election {
                 : teamAt(state.site()).stream().map(From::node).toList();
     }
 
-    boolean standsBy() {
-        return standsBy;
-    }
-
-    /** How far this replica may copy from that epoch on. */
-    long lastToCopy(long applied) {
-        return standsBy ? standby.lastToCopy(applied) : Long.MAX_VALUE;
+    Standby standby() {
+        return standby;
     }
 
     boolean hasOtherReadyReplicaHere() {

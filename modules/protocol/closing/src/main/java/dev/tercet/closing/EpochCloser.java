@@ -31,7 +31,7 @@ final class EpochCloser implements Forgetting.Team {
      * @param entries how many this part has gained or lost with the edges that arrived or departed
      * @param siftingMillis the time for the records outside their passes. Under retention, that is what repeats cost.
      */
-    record Closed(byte[] credits, Agenda agenda, long entries, long records, long siftingMillis) {}
+    record Closed(byte[] credits, Agenda agenda, long entries, Shares dealt, long siftingMillis) {}
 
     /** What one step of a pass leaves: either messages to send, or the outcome. */
     private record Step(Pass pass, List<Message> messages, List<byte[]> encoded, Pass.@Nullable Outcome outcome) {}
@@ -108,8 +108,7 @@ final class EpochCloser implements Forgetting.Team {
             forgetting.finish(arrivals.changes());
             sections.add(stopwatch.during(Stage.CREDITING, () -> scheduler.await(sum)));
         }
-        return new Closed(
-                Sections.select(sections, Sections.ALL), forgetting.agenda(), entries, dealt.count(), siftingMillis);
+        return new Closed(Sections.select(sections, Sections.ALL), forgetting.agenda(), entries, dealt, siftingMillis);
     }
 
     /** A clock that stands still during passes. */

@@ -16,11 +16,9 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.Signal;
 import dev.tercet.store.PartStore;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,10 +51,13 @@ final class GraphReplica implements HostedParts.Replica {
     private final Leader leader;
     private final CostKeeper costKeeper;
     private final Election election;
+    private final Standby standby;
+    private final ChangeFollower changes;
     private final Readiness readiness;
     private final Waking waking;
     private final Standing standing;
     private final DiskLoad diskLoad;
+    private final Signal reviewed;
     private State reported = State.LOADING;
     private boolean isResting;
 
@@ -75,13 +76,16 @@ final class GraphReplica implements HostedParts.Replica {
         int salt = Long.hashCode(
                 Numbers.hash(~(part.duty() << 16 | part.index()), state.record().seed()));
         this.creditFiles = new CreditFiles(platform, scope, folder + "/credits", salt);
-        this.credits = new CreditLog(platform, scope, state, creditFiles);
+        this.credits = new CreditLog(platform, scope, state, creditFiles, store::noteDifference);
         this.leader = new Leader(node, part, scope, store, credits);
         this.costKeeper = new CostKeeper(node, part, folder, leader.cost());
         this.election = new Election(platform, state, node.peers(), part);
+        this.standby = election.standby();
+        this.changes = new ChangeFollower(node, part, scope, store, standby);
         this.waking = new Waking(node, part, store);
         this.readiness = new Readiness(scheduler, platform.tuning().closing());
         this.standing = new Standing(node);
+        this.reviewed = new Signal(scheduler);
         this.diskLoad = new DiskLoad(scheduler, platform.tuning().closing());
     }
 
@@ -89,12 +93,15 @@ final class GraphReplica implements HostedParts.Replica {
     public void run() {
         credits.open();
         node.feeds().offer(scope, FeedId.credits(part), credits);
+        node.feeds().offer(scope, FeedId.sketches(part), leader.sketcher());
+        Scope copying = scope.child();
+        copying.spawn("follow credits of " + folder, this::keepCopyingCredits);
         scope.spawn("role of " + folder, this::keepChoosingRole);
         scope.spawn("cost of " + folder, costKeeper::run);
         while (!creditFiles.isDamaged()) {
             try {
                 if (!waking.isAwake()) {
-                    follow(store::store, () -> !waking.isAwake());
+                    store.store(() -> !waking.isAwake() && !creditFiles.isDamaged());
                 } else if (!store.isWhole()) {
                     store.makeWhole();
                 } else {
@@ -104,6 +111,8 @@ final class GraphReplica implements HostedParts.Replica {
                 rest(e);
             }
         }
+        copying.close();
+        scheduler.await(copying.ended());
         creditFiles.delete();
         throw new TercetException(ErrorCode.CORRUPT, "its credits were damaged, and will be fetched or computed again");
     }
@@ -136,7 +145,9 @@ final class GraphReplica implements HostedParts.Replica {
     }
 
     private Lead lead() {
-        return team.isEmpty() ? Lead.NONE : leader.stopwatch().lead(role());
+        return team.isEmpty() || standby.samples()
+                ? Lead.NONE
+                : leader.stopwatch().lead(role());
     }
 
     private long applied() {
@@ -147,51 +158,38 @@ final class GraphReplica implements HostedParts.Replica {
         if (!standing.isAwaited()) {
             return Lead.Role.LAGGING;
         }
-        return diskLoad.isDiskBound() || leader.copyCost().isCheap() ? Lead.Role.BOTH_SITES : Lead.Role.OWN_SITE;
+        return asksToStandBy() ? Lead.Role.BOTH_SITES : Lead.Role.OWN_SITE;
+    }
+
+    private boolean asksToStandBy() {
+        return diskLoad.isDiskBound() || leader.copyCost().isCheap();
     }
 
     private void leadOrFollow() {
         costKeeper.noteNewRole();
         if (team.isEmpty()) {
-            follow(this::copyChanges, () -> team.isEmpty() && waking.isAwake());
+            changes.run(() -> team.isEmpty() && waking.isAwake() && !creditFiles.isDamaged());
         } else {
             platform.counters().increment(Counter.GRAPH_LEADER_STARTS);
             leader.run(team);
         }
     }
 
-    /** Copies the credits, and has the store copy the changes, for as long as the role lasts. */
-    private void follow(Consumer<BooleanSupplier> copyChanges, BooleanSupplier lasts) {
-        CompletableFuture<Void> failed = new CompletableFuture<>();
-        BooleanSupplier goOn = () -> lasts.getAsBoolean() && !failed.isDone() && !creditFiles.isDamaged();
-        CompletableFuture<Void> copied = new CompletableFuture<>();
-        scope.spawn("follow credits of " + folder, () -> {
+    private void keepCopyingCredits() {
+        while (true) {
             try {
-                new CreditFollower(node, part, scope, credits, () -> election.lastToCopy(applied())).run(goOn);
-                // The role may have changed back before the store has looked. Both end together all the same.
-                failed.complete(null);
+                new CreditFollower(node, part, scope, credits).run(this::copiesCredits);
+                reviewed.await(this::copiesCredits);
             } catch (TercetException e) {
-                failed.completeExceptionally(e);
+                rest(e);
             }
-            copied.complete(null);
-        });
-        try {
-            copyChanges.accept(goOn);
-        } finally {
-            // Only one task at a time may append credits, so this one must have ended before any other role begins.
-            failed.complete(null);
-            scheduler.await(copied);
         }
-        scheduler.await(failed);
     }
 
-    private void copyChanges(BooleanSupplier goOn) {
-        store.follow(() -> {
-            while (goOn.getAsBoolean() && store.logged() >= election.lastToCopy(applied())) {
-                scheduler.sleep(platform.tuning().closing().reconnectMillis);
-            }
-            return goOn.getAsBoolean();
-        });
+    private boolean copiesCredits() {
+        return (team.isEmpty() || standby.samples())
+                && (store.isWhole() || !waking.isAwake())
+                && !creditFiles.isDamaged();
     }
 
     /** Stands aside for a moment, so that another replica takes over from one whose disk is full or damaged. */
@@ -211,8 +209,8 @@ final class GraphReplica implements HostedParts.Replica {
             waking.review(reported, election.behindMillis(store.logged()));
             standing.observe(applied(), lead(), election.bestElsewhere());
             reported = currentState();
-            election.review(applied());
-            store.standBy(election.standsBy());
+            election.review(store.logged());
+            store.standBy(standby.standsBy());
             List<String> elected = reported == State.READY ? election.team() : List.of();
             boolean leads = !elected.isEmpty() && elected.get(part.index()).equals(state.self());
             List<String> next = leads ? elected : List.of();
@@ -228,21 +226,28 @@ final class GraphReplica implements HostedParts.Replica {
                 leader.stop();
             }
             diskLoad.observe(store.pagesRead(), leader.records(), leads && store.lacksCache());
-            leader.copyCost().review(scheduler.monotonicMillis(), leads ? loadToShadow() : 1);
+            leader.copyCost().review(scheduler.monotonicMillis(), leads ? linkToShadow() : CopyCost.Link.FULL);
+            leader.sketcher().review(leads && asksToStandBy());
+            changes.forgetOld();
+            reviewed.fire();
             leader.skipArchived();
             scheduler.sleep(platform.tuning().deadlines().pollMillis);
         }
     }
 
-    /** A link that is down or slow counts as full, and so does none: only the home site computes for another. */
-    private double loadToShadow() {
+    private CopyCost.Link linkToShadow() {
         Plan plan = state.record().layout().plan();
         int home = plan.home(part.duty());
         int shadow = plan.shadow(part.duty());
         LinkHealth links = node.links();
         boolean works =
                 home == state.site() && shadow != home && links.isLinkUp(home, shadow) && !links.isSlow(home, shadow);
-        return works ? links.load(home, shadow) : 1;
+        return works
+                ? new CopyCost.Link(
+                        links.load(home, shadow),
+                        state.record().topology().link(home, shadow).mbitS(),
+                        state.record().format() >= Sketcher.FORMAT)
+                : CopyCost.Link.FULL;
     }
 
     private State currentState() {

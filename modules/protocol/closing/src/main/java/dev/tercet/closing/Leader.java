@@ -5,20 +5,13 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Rules;
 import dev.tercet.cluster.RulesInForce;
 import dev.tercet.feed.Chunk;
-import dev.tercet.feed.FeedId;
-import dev.tercet.feed.Feeds;
 import dev.tercet.feed.Merge;
-import dev.tercet.feed.Share;
 import dev.tercet.graph.Agenda;
 import dev.tercet.graph.Calendar;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.CreditCodec;
-import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
-import dev.tercet.model.Regions;
-import dev.tercet.model.Settings;
-import dev.tercet.model.SmallHeap;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Milestone;
@@ -51,7 +44,6 @@ final class Leader {
     private final Platform platform;
     private final ClusterState state;
     private final Network network;
-    private final Feeds feeds;
     private final ClueBox clues;
     private final Part part;
     private final Scope scope;
@@ -62,6 +54,7 @@ final class Leader {
     private final Stopwatch stopwatch;
     private final CountingCost cost = new CountingCost();
     private final CopyCost copyCost;
+    private final Sketcher sketcher;
 
     /** Empty while this replica does not lead. */
     private List<String> team = List.of();
@@ -78,7 +71,6 @@ final class Leader {
         this.platform = node.platform();
         this.state = node.state();
         this.network = node.network();
-        this.feeds = node.feeds();
         this.clues = node.clues();
         this.part = part;
         this.scope = scope;
@@ -91,6 +83,7 @@ final class Leader {
                 platform.tuning().closing(),
                 record.settings().parts(),
                 platform.scheduler().monotonicMillis());
+        this.sketcher = new Sketcher(node, part, scope, store);
         this.started = new Signal(platform.scheduler());
         this.stopwatch = new Stopwatch(platform);
     }
@@ -158,6 +151,10 @@ final class Leader {
         return copyCost;
     }
 
+    Sketcher sketcher() {
+        return sketcher;
+    }
+
     Stopwatch stopwatch() {
         return stopwatch;
     }
@@ -217,7 +214,7 @@ final class Leader {
         Assignment assignment = rules.assignment();
         store.countBy(assignment);
         Calendar calendar = new Calendar(rules.retention(), state.record().settings(), store.grouping());
-        try (Merge lanes = readLanes(assignment.held(), rules.sites());
+        try (Merge lanes = Shares.read(node, scope, part, rules, store.position());
                 Transfers transfers = new Transfers(node, scope, part, opened, assignment, store.position())) {
             // The lanes read ahead again while a step is computed, so it should hold little more than one epoch.
             long stepBytes = platform.tuning().feed().chunkBytes;
@@ -297,45 +294,22 @@ final class Leader {
                         part.index(),
                         epoch)
                 .close(next.payloads(), agenda, stint.calendar, stint.transfers, stint.format);
-        copyCost.addRecords(closed.records(), closed.entries());
-        records += closed.records();
+        sketcher.remember(epoch, closed.dealt());
+        copyCost.addRecords(closed.dealt().count());
+        records += closed.dealt().count();
         agenda = closed.agenda();
-        Milestone.CLOSED.pass(epoch, part, closed.records(), stopwatch.ownMillis() - ownMillis);
+        Milestone.CLOSED.pass(epoch, part, closed.dealt().count(), stopwatch.ownMillis() - ownMillis);
         byte[] sum = closed.credits();
         commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
         cost.add(closed.entries(), platform.scheduler().monotonicMillis() - beganMillis - closed.siftingMillis());
-        work += next.payloads().stream().mapToLong(share -> share.length).sum();
+        work += closed.dealt().bytes();
     }
 
     /** The credits go first, because the tallies are waiting for them. */
     private void commit(Chunk epochCredits) {
         stopwatch.enter(Stage.LOGGING);
-        credits.append(epochCredits);
-        copyCost.addOutput(epochCredits.bytes() + store.commit(epochCredits.through()));
+        credits.append(store.position(), epochCredits);
+        copyCost.addOutput(epochCredits.bytes(), store.commit(epochCredits.through()));
         stopwatch.enter(Stage.IDLE);
-    }
-
-    /** Every reader at a site asks for the same classes, so that a lane crosses the link to that site only once. */
-    private Merge readLanes(List<Long> heldByDuty, int sites) {
-        ClusterRecord record = state.record();
-        Share share = new Share(heldByDuty.get(part.duty()), part.index());
-        long classes = share.classes() | classesOfSite(record, heldByDuty) | 1L << Erasure.TAG | 1L << SmallHeap.TAG;
-        Merge merge = feeds.merge(scope, store.position());
-        for (int site = 0; site < sites; site++) {
-            for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {
-                merge.addShare(FeedId.lane(site, lane), classes, share);
-            }
-        }
-        return merge;
-    }
-
-    private long classesOfSite(ClusterRecord record, List<Long> heldByDuty) {
-        if (record.settings().routing() == Settings.Routing.BROADCAST) {
-            return (1L << Regions.classes(record.layout().duties())) - 1;
-        }
-        return record.topology().nodeNames(state.site()).stream()
-                .flatMap(node -> record.partsOf(node).stream())
-                .mapToLong(held -> heldByDuty.get(held.duty()))
-                .reduce(0, (some, more) -> some | more);
     }
 }

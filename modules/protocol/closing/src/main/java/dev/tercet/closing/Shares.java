@@ -1,11 +1,21 @@
 package dev.tercet.closing;
 
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Rules;
+import dev.tercet.feed.FeedId;
+import dev.tercet.feed.Merge;
+import dev.tercet.feed.Share;
 import dev.tercet.graph.Arrivals;
 import dev.tercet.graph.Grouping;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.PackedReader;
+import dev.tercet.model.Part;
+import dev.tercet.model.Regions;
+import dev.tercet.model.Settings;
+import dev.tercet.model.SmallHeap;
+import dev.tercet.platform.Scope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +30,7 @@ final class Shares implements Arrivals {
     private final int format;
     private final int passes;
     private final long count;
+    private final long bytes;
 
     /**
      * @param stamp the epoch's. No call is later.
@@ -41,6 +52,51 @@ final class Shares implements Arrivals {
         runs.sort(Comparator.comparingInt(Run::date));
         passes = (int) Math.max(1, Math.ceilDiv(load, grouping.passRecords()));
         count = runs.stream().mapToLong(Run::count).sum();
+        bytes = shares.stream().mapToLong(share -> share.length).sum();
+    }
+
+    /**
+     * Reads a part's shares of the epochs after the given one, for as long as the rules last. Every reader at a site asks
+     * for the same classes, so that a lane crosses the link to that site only once.
+     */
+    static Merge read(Surroundings node, Scope scope, Part part, Rules rules, long after) {
+        ClusterRecord record = node.state().record();
+        List<Long> heldByDuty = rules.assignment().held();
+        Share share = new Share(heldByDuty.get(part.duty()), part.index());
+        long classes = share.classes()
+                | classesOfSite(record, node.state().site(), heldByDuty)
+                | 1L << Erasure.TAG
+                | 1L << SmallHeap.TAG;
+        Merge merge = node.feeds().merge(scope, after);
+        for (int site = 0; site < rules.sites(); site++) {
+            for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {
+                merge.addShare(FeedId.lane(site, lane), classes, share);
+            }
+        }
+        return merge;
+    }
+
+    private static long classesOfSite(ClusterRecord record, int site, List<Long> heldByDuty) {
+        if (record.settings().routing() == Settings.Routing.BROADCAST) {
+            return (1L << Regions.classes(record.layout().duties())) - 1;
+        }
+        return record.topology().nodeNames(site).stream()
+                .flatMap(node -> record.partsOf(node).stream())
+                .mapToLong(held -> heldByDuty.get(held.duty()))
+                .reduce(0, (some, more) -> some | more);
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    /** Those of all passes. */
+    Edges records() {
+        Edges records = new Edges((int) count);
+        for (int pass = 0; pass < passes; pass++) {
+            forEach(pass, (smaller, larger, _) -> records.add(smaller, larger));
+        }
+        return records;
     }
 
     long count() {

@@ -45,10 +45,29 @@ class StandbyTest {
     }
 
     @Test
-    void aGraphThatFitsInMemoryIsComputedAtBothSites() {
-        cluster.startAll().grow(50);
+    void aQuietDutyIsComputedAtBothSites() {
+        cluster.with(Tuning.SHIPPED).startAll().grow(50);
 
         assertThat(cluster.count(Counter.GRAPH_STANDBYS)).isZero();
+    }
+
+    @Test
+    void theShadowTracesAYoungGraphFromSketchesAndStillComputesSamples() {
+        cluster.startAll().grow(20);
+        long work = work();
+        long traced = countAtShadowOfB(Counter.GRAPH_TRACED_EPOCHS);
+        long samples = countAtShadowOfB(Counter.GRAPH_SAMPLES);
+        for (int batch = 0; batch < 40; batch++) {
+            cluster.grow(1);
+            world.runFor(400);
+        }
+        cluster.assertExact();
+
+        assertThat(countAtShadowOfB(Counter.GRAPH_SAMPLES)).isGreaterThan(samples);
+        assertThat(countAtShadowOfB(Counter.GRAPH_TRACED_EPOCHS) - traced).isGreaterThan(2 * 35);
+        assertThat(cluster.count(Counter.GRAPH_TRACE_FAILURES)).isZero();
+        assertThat((work() - work) / 40.0 / workOfABatchAtBothSites()).isBetween(0.5, 0.65);
+        cluster.assertDisksHoldEveryEdge();
     }
 
     @Test
@@ -61,16 +80,8 @@ class StandbyTest {
         int rounds = repeatFor(20_000);
         double whileCopying = (double) (work() - before) / (20 * rounds);
         assertThat(countAtShadowOfB(Counter.GRAPH_SAMPLES)).isPositive();
+        assertThat(whileCopying / workOfABatchAtBothSites()).isBetween(0.5, 0.65);
 
-        // New edges come faster than this cluster counts them, so the work is read only once both sites have caught up.
-        cluster.grow(60);
-        world.runFor(10_000);
-        before = work();
-        cluster.grow(30);
-        cluster.assertExact();
-        world.runFor(10_000);
-        assertThat(whileCopying / ((work() - before) / 30.0)).isBetween(0.5, 0.65);
-        cluster.assertExact();
         cluster.grow(90);
         // With the question's own wait, that makes the promised 15 s.
         world.runFor(10_000);
@@ -203,7 +214,20 @@ class StandbyTest {
         return rounds;
     }
 
+    /** With the shipped tuning, these few records are too few for a shadow to stand by. */
+    private static double workOfABatchAtBothSites() {
+        try (Cluster quiet = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS))) {
+            quiet.startAll().grow(10);
+            quiet.world.runFor(3_000);
+            return workOf(quiet) / 10.0;
+        }
+    }
+
     private long work() {
+        return workOf(cluster);
+    }
+
+    private static long workOf(Cluster cluster) {
         return cluster.status().nodes().stream().mapToLong(Status.Node::work).sum();
     }
 

@@ -39,6 +39,14 @@ public record Chunk(long through, List<Item> items) {
         return this;
     }
 
+    /** Without the epochs after the given one. */
+    public Chunk through(long last) {
+        return last >= through
+                ? this
+                : new Chunk(
+                        last, items.stream().filter(item -> item.epoch <= last).toList());
+    }
+
     public Chunk select(long tags) {
         List<Item> selected = new ArrayList<>(items.size());
         for (Item item : items) {

@@ -15,7 +15,11 @@ public record FeedId(Kind kind, int site, int index) {
     public enum Kind {
         LANE(FeedContent.RECORDS),
         CHANGES(FeedContent.CHANGES),
-        CREDITS(FeedContent.CREDITS);
+        CREDITS(FeedContent.CREDITS),
+        /** Changes for a site that stands by, without what it knows anyway. Their bytes depend on who serves them. */
+        SKETCHES(FeedContent.CHANGES),
+        /** What one part at such a site makes of its sketches for the others. It never leaves the site. */
+        SECOND_ENTRIES(FeedContent.CHANGES);
 
         final FeedContent content;
 
@@ -34,6 +38,14 @@ public record FeedId(Kind kind, int site, int index) {
 
     public static FeedId credits(Part part) {
         return new FeedId(Kind.CREDITS, part.duty(), part.index());
+    }
+
+    public static FeedId sketches(Part part) {
+        return new FeedId(Kind.SKETCHES, part.duty(), part.index());
+    }
+
+    public static FeedId secondEntries(Part part) {
+        return new FeedId(Kind.SECOND_ENTRIES, part.duty(), part.index());
     }
 
     public Part part() {

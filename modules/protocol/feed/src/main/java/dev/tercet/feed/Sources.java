@@ -175,6 +175,13 @@ final class Sources {
             case LANE -> lane(feed.site(), feed.index());
             case CHANGES -> replicas(GraphReport::logged);
             case CREDITS -> replicas(GraphReport::credited);
+            case SKETCHES ->
+                replicas(GraphReport::logged)
+                        .filter(source -> source.site != state.site() && source.role != Lead.Role.NONE);
+            case SECOND_ENTRIES ->
+                replicas(GraphReport::logged)
+                        .filter(source -> source.site == state.site())
+                        .limit(1);
         };
     }
 

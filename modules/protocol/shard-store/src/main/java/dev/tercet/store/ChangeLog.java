@@ -8,6 +8,7 @@ import dev.tercet.feed.Gap;
 import dev.tercet.feed.LogRepair;
 import dev.tercet.feed.Patch;
 import dev.tercet.model.Sections;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.StoreTuning;
@@ -136,9 +137,14 @@ final class ChangeLog implements FeedSource {
 
     @Override
     public Chunk read(long after, long tags, int referencesFor) {
-        return after >= recent.start()
-                ? recent.read(after, tags, referencesFor)
-                : using(() -> log.read(after, chunkBytes)).select(tags);
+        if (after >= recent.start()) {
+            try {
+                return recent.read(after, tags, referencesFor);
+            } catch (TercetException leftMemoryMeanwhile) {
+                // An epoch that is too large for the memory leaves it before the reader that waited for it wakes.
+            }
+        }
+        return using(() -> log.read(after, chunkBytes)).select(tags);
     }
 
     /** Visits the epochs in the range that hold something, oldest first. */

@@ -2,6 +2,7 @@ package dev.tercet.store;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.feed.Chunk;
+import dev.tercet.feed.FeedSource;
 import dev.tercet.feed.Patch;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.DamagedPageException;
@@ -12,6 +13,7 @@ import dev.tercet.graph.ShardGroup;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Read;
@@ -26,6 +28,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -264,6 +267,11 @@ public final class PartStore implements AutoCloseable {
 
     /** Seeks to the end of the log, and then copies and applies the epochs of other replicas for as long as it is told. */
     public void follow(BooleanSupplier goOn) {
+        follow(goOn, () -> Long.MAX_VALUE);
+    }
+
+    /** The same, but it also returns at the end of exactly the epoch that {@code last} gives at that time. */
+    public void follow(BooleanSupplier goOn, LongSupplier last) {
         seek(logged());
         Replica replica = whole();
         replica.followingSinceMillis = scheduler.monotonicMillis();
@@ -275,12 +283,34 @@ public final class PartStore implements AutoCloseable {
                     replica.skipTo(patch.after());
                     throw new TercetException(ErrorCode.CORRUPT, folder + " is too far behind, and needs new files");
                 }
-                if (!apply(replica, patch.chunk(), goOn)) {
+                long end = last.getAsLong();
+                if (end <= logged() || !apply(replica, patch.chunk().through(end), goOn) || end == logged()) {
                     return;
                 }
             }
         } finally {
             replica.followingSinceMillis = Long.MAX_VALUE;
+        }
+    }
+
+    /** The log's next epochs, as its feed has them. Any task may call this. */
+    public Chunk readLog(long after) {
+        Replica replica = opened();
+        if (replica == null) {
+            throw new TercetException(ErrorCode.NOT_READY, folder + " is not open");
+        }
+        return replica.readLog(after, Sections.ALL, FeedSource.NO_SITE);
+    }
+
+    /** The changes in one of those epochs. Any thread may call this. */
+    public List<Changes> decode(Chunk.Item logged) {
+        return ChangeCodec.decode(logged.payload(), shape.shards(), node.tuning.looseEntries);
+    }
+
+    /** Makes the replica {@linkplain #disagrees disagree}, for a difference that somebody else has found. */
+    public void noteDifference(String what) {
+        if (opened != null) {
+            opened.comparer.noteDifference(what);
         }
     }
 
@@ -391,8 +421,7 @@ public final class PartStore implements AutoCloseable {
     private boolean apply(Replica replica, Chunk chunk, BooleanSupplier goOn) {
         long beganMillis = scheduler.monotonicMillis();
         for (Chunk.Item item : chunk.items()) {
-            stage(scheduler.offload(
-                    () -> ChangeCodec.decode(item.payload(), shape.shards(), node.tuning.looseEntries)));
+            stage(scheduler.offload(() -> decode(item)));
             commit(replica, item.epoch(), item.payload());
             // One chunk may wait for many rewrites, and the role may have changed meanwhile.
             if (scheduler.monotonicMillis() - beganMillis > node.tuning.quietMillis && !goOn.getAsBoolean()) {

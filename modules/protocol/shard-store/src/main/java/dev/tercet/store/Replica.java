@@ -1,6 +1,7 @@
 package dev.tercet.store;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Gap;
 import dev.tercet.feed.Patch;
@@ -91,10 +92,7 @@ final class Replica {
         files.all().stream()
                 .filter(file -> file.isDamaged)
                 .forEach(file -> markDamaged(file, "its last pages cannot be read, or are of another file"));
-        node.feeds.offer(scope, FeedId.changes(shape.part()), (after, tags, site) -> {
-            requireUndisputed();
-            return log.read(after, tags, site);
-        });
+        node.feeds.offer(scope, FeedId.changes(shape.part()), this::readLog);
         scope.spawn("compare " + folder, comparer::run);
         scope.spawn("compare dates " + folder, dates::run);
         scope.spawn("rewrite " + folder, rewriter::run);
@@ -369,5 +367,10 @@ final class Replica {
                                 others.isRemote(other.node()) && other.report().durable() >= archived)
                         .flatMap(other -> node.membership.peers().report(other.node()).stream())
                         .anyMatch(report -> report.isVerified(folder));
+    }
+
+    Chunk readLog(long after, long tags, int referencesFor) {
+        requireUndisputed();
+        return log.read(after, tags, referencesFor);
     }
 }

@@ -41,11 +41,8 @@ public final class ClosingTuning extends DerivedSection {
     /** That time doubles up to this while the reads keep coming back. */
     public final long maxDiskBoundMillis = 10 * diskBoundMillis;
 
-    /** A shadow site copies while the edges that arrive or depart are at most this share of the records. */
-    public final double copiedChangeShare = 0.2;
-
-    /** And while changes and credits take at most this much for a record. More would cost the links as much as broadcasting. */
-    public final int copiedBytesPerRecord = 12;
+    /** A shadow site copies while that takes at most this much for a record. More would cost the links as much as broadcasting. */
+    public final int copiedBytesPerRecord = shrink(12, 500);
 
     /** A duty with fewer records costs a few hundredths of a core, which is worth less than a check of every epoch. */
     public final int leastCopiedRecordsPerS = shrink(20_000, 5);
@@ -53,8 +50,20 @@ public final class ClosingTuning extends DerivedSection {
     /** Both are measured over this long. */
     public final long copyReviewMillis = 5_000;
 
-    /** A site that stands by computes an epoch this often. Its tallies wait for that, which must stay out of the p99. */
+    /** A site that stands by computes an epoch this often, on a cold cache. Its change log waits for that. */
     public final long sampleMillis = shrink(60_000, 10_000);
+
+    /** A home site keeps an epoch's records this long for its sketch. */
+    public final long sketchedMillis = deadlines.lateMillis;
+
+    /** A letter between the parts of a shadow site is worth its cost once it spares the link this many entries. */
+    public final int leastLetterEntries = shrink(64, 1);
+
+    /** A replica that traces sketches waits this long for an epoch's records or letters. */
+    public final long tracePatienceMillis = deadlines.lateMillis;
+
+    /** It then copies whole changes for this long. Its team mates' patience outlasts that. */
+    public final long untracedMillis = tracePatienceMillis / 3;
 
     /** A site that stands by computes once its duty has lost this much ground, which outlasts a lane's failover. */
     public final long stalledMillis = deadlines.freshMillis / 3;
