@@ -52,8 +52,15 @@ def processors() -> dict[str, float]:
 def disks() -> dict[str, float]:
     rows = [row for row in map(str.split, Path("/proc/diskstats").read_text().splitlines())
             if re.fullmatch(r"[sv]d[a-z]|nvme\d+n\d+", row[2])]
-    columns = {"reads": (3, 1), "read_bytes": (5, 512), "read_ms": (6, 1), "written_bytes": (9, 512)}
+    columns = {"reads": (3, 1), "read_bytes": (5, 512), "read_ms": (6, 1), "written_bytes": (9, 512),
+               "disk_busy_ms": (12, 1)}
     return {name: unit * sum(int(row[column]) for row in rows) for name, (column, unit) in columns.items()}
+
+
+def network() -> dict[str, float]:
+    """Of the busiest device, since a tunnel's bytes are counted on two."""
+    return {"sent_bytes": max(int(path.read_text()) for path in Path("/sys/class/net").glob("*/statistics/tx_bytes")
+                              if path.parts[-3] != "lo")}
 
 
 def files() -> dict[str, float]:
@@ -76,7 +83,7 @@ last: dict[str, float] = {}
 while process.exists():
     began = time.time()
     now: dict[str, float] = {}
-    for read in (processors, disks, files, metrics):
+    for read in (processors, disks, network, files, metrics):
         with suppress(OSError):
             now |= read()
     print(json.dumps([began, {name: value for name, value in now.items() if last.get(name) != value}]), flush=True)

@@ -43,7 +43,7 @@ def figures(rise: Figures, last: Figures) -> dict[str, Figures]:
         "disk": {"kreads": rise["reads"] / 1e3, "ms": rise["read_ms"] / max(1, rise["reads"]),
                  "read": rise["read_bytes"] / 1e6, "written": rise["written_bytes"] / 1e6,
                  "rewritten": rise["rewritten_bytes"] / 1e6, "files_gb": last["file_bytes"] / 1e9,
-                 "free_gb": last["disk_free_bytes"] / 1e9},
+                 "free_gb": last["disk_free_bytes"] / 1e9, "busy": rise["disk_busy_ms"] / 10, "sent": rise["sent_bytes"] / 1e6},
         "stages": labelled(rise, "leader_seconds_total", 0.01),
         "stalls": labelled(rise, "stall_seconds_count", 1 / 3600),
         "stalled": labelled(rise, "stall_seconds_sum", 0.01),
