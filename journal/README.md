@@ -119,6 +119,7 @@ The testers, reviewers and developers in these pages were language models. The c
 - [settled](settled.md): a graph after months, at any size, and how its counts are checked while edges depart.
 - [settled-speed](settled-speed.md): what held the rate on a settled graph back, and what each cure gained.
 - [real-size](real-size.md): 900 million subscribers on 120 machines, and ten machines against forty.
+- [where-time-goes](where-time-goes.md): each step of an epoch on those machines, beside its limit, and who is last.
 - [past-runs](past-runs.md): every measured run up to `7af7dd32`, on one machine and on many.
 - [flink-peer](flink-peer.md): the counting core against a hand-written Flink job.
 - [one-machine](one-machine.md): where a local cluster's cores went, and how most of the loss was won back.
