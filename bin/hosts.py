@@ -27,6 +27,8 @@ LONGEST_STALL_S = 1.4
 
 STOPS, CONTINUES, DIES = 1, -1, 0
 TROUBLES = ("slow", "stalls", "death")
+# In place of those: one node in this many is slow, at every site. See journal/where-time-goes.md.
+CROWD, CROWDED_ONE_IN = "crowd", 4
 
 # Seconds from the beginning, the node's name, and what happens to it.
 Event = tuple[float, str, int]
@@ -34,7 +36,7 @@ Event = tuple[float, str, int]
 
 @dataclass(frozen=True)
 class Hosts:
-    # Some of TROUBLES.
+    # Some of TROUBLES, or CROWD.
     troubles: frozenset[str]
     slow_factor: float
     from_s: int
@@ -46,7 +48,10 @@ class Hosts:
     def events(self, sites: list[list[str]], until_s: float) -> list[Event]:
         """The last node of a site leads a lane. One in the middle has no role but its parts, like most at a large site."""
         seconds = until_s - self.from_s
+        dice = random.Random(f"crowd {self.seed}")
+        crowded = [node for site in sites for node in dice.sample(site, len(site) // CROWDED_ONE_IN)]
         streams = {
+            CROWD: (event for node in crowded for event in slices(dice, node, self.slow_factor, seconds)),
             "slow": slices(random.Random(f"slices {self.seed}"), sites[0][-1], self.slow_factor, seconds),
             "stalls": stalls(random.Random(f"stalls {self.seed}"), [node for site in sites for node in site], seconds),
             "death": iter([(self.death_s(until_s) - self.from_s, sites[1][(len(sites[1]) - 1) // 2], DIES)]),
