@@ -19,7 +19,7 @@ SPAN_S = 30
 
 def measure(variant: str, arguments: argparse.Namespace, suite_options: list[str]) -> str:
     name, checkout, java = variant.split(":", 2)
-    seconds = max(arguments.after) + SPAN_S + 5
+    seconds = max(arguments.after) + SPAN_S + 12
     lines = []
     with tempfile.TemporaryDirectory() as folder, subprocess.Popen(
             [BIN / "suite", "paced", "--rate", arguments.rate, "--seconds", str(seconds), "--checkout", checkout, *suite_options],
@@ -28,7 +28,11 @@ def measure(variant: str, arguments: argparse.Namespace, suite_options: list[str
         nodes = COST["await_load"](suite, Path(folder))
         began = time.time()
         for after in arguments.after:
-            first, last = (COST["read_at"](began + after + later, nodes) for later in (0, SPAN_S))
+            try:
+                first, last = (COST["read_at"](began + after + later, nodes) for later in (0, SPAN_S))
+            except OSError as gone:
+                lines.append(f"{name} has ended before {after + SPAN_S} s: {gone}")
+                break
             span = last.at - first.at
             cores: Counter[str] = Counter()
             switches = 0

@@ -12,4 +12,4 @@ TERCET_JAVA_OPTS="-Xms512m -Xmx1500m" experiments/fixed-cost/beside.py \
   "C1:.:-XX:TieredStopAtLevel=1" \
   "early:.:-XX:Tier4InvocationThreshold=600 -XX:Tier4MinInvocationThreshold=200 -XX:Tier4CompileThreshold=2000" \
   "mixed:.:-XX:+UnlockDiagnosticVMOptions -XX:-DisplayVMOutput -XX:CompilerDirectivesFile=$PWD/experiments/fixed-cost/first-tier-only.json $scaled" \
-  --after 60 140 220
+  --after 60 130 200
