@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ record Device(Path statistics) {
     private static final int[] FINISHED = {0, 4, 11, 15};
 
     private static final int IN_FLIGHT = 8;
+    private static final int MAX_BYTES = 512;
 
     record Requests(long finished, long inFlight) {
         static final Requests NONE = new Requests(0, 0);
@@ -31,15 +33,29 @@ record Device(Path statistics) {
 
     /** A device that cannot be looked at counts as idle, since a metric is no reason to stop a node. */
     Requests requests() {
-        try {
-            String[] fields = Files.readString(statistics).strip().split(" +", -1);
+        byte[] text = new byte[MAX_BYTES];
+        try (FileInputStream in = new FileInputStream(statistics.toFile())) {
+            long[] fields = numbersIn(text, in.read(text));
             long finished = 0;
             for (int place : FINISHED) {
-                finished += place < fields.length ? Long.parseLong(fields[place]) : 0;
+                finished += fields[place];
             }
-            return new Requests(finished, Long.parseLong(fields[IN_FLIGHT]));
+            return new Requests(finished, fields[IN_FLIGHT]);
         } catch (IOException unreadable) {
             return Requests.NONE;
         }
+    }
+
+    /** This runs many times a second, and a pattern and strings would cost more than reading the file does. */
+    private static long[] numbersIn(byte[] text, int length) {
+        long[] numbers = new long[FINISHED[FINISHED.length - 1] + 1];
+        for (int at = 0, place = 0; at < length && place < numbers.length; at++) {
+            if (text[at] >= '0') {
+                numbers[place] = 10 * numbers[place] + text[at] - '0';
+            } else if (at > 0 && text[at - 1] >= '0') {
+                place++;
+            }
+        }
+        return numbers;
     }
 }

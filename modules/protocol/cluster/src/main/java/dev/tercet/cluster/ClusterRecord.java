@@ -328,8 +328,10 @@ public record ClusterRecord(
 
     /** Whether the node's replica of the part is new, and has not yet been seen complete. */
     public boolean isFilling(Part part, String node) {
-        return pending.moves.stream()
-                .anyMatch(move -> move.part().equals(part) && move.filling().contains(node));
+        return !pending.moves.isEmpty()
+                && pending.moves.stream()
+                        .anyMatch(move ->
+                                move.part().equals(part) && move.filling().contains(node));
     }
 
     /** Why the site may not be retired now, if that is so. */

@@ -34,12 +34,17 @@ public record Frontier(ClusterState state, Peers peers) {
 
     private long waitingFor(int site, Part part, long lateMillis) {
         long lateEpochs = state.record().epochs(lateMillis);
-        List<From<TallyReport>> tallies = peers.tallies(part);
-        List<From<TallyReport>> settled = tallies.stream()
-                .filter(tally -> !state.record().isFilling(part, tally.node()))
-                .toList();
-        long there = bySite(settled, TallyReport::applied)[site];
-        long best = ranked(bySite(tallies, TallyReport::applied), 1);
+        long there = 0;
+        long best = 0;
+        for (From<TallyReport> tally : peers.tallies(part)) {
+            long applied = tally.report().applied();
+            best = Math.max(best, applied);
+            if (applied > there
+                    && peers.siteOf(tally.node()) == site
+                    && !state.record().isFilling(part, tally.node())) {
+                there = applied;
+            }
+        }
         boolean isRecent = there > 0 && there >= state.progress().watermark() - lateEpochs;
         return isRecent ? Math.max(there, best - 2 * lateEpochs) : best;
     }

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,7 +47,7 @@ final class Paths {
     private final ClusterState state;
     private final Peers peers;
     private final Pinger pinger;
-    private final Map<String, Path> paths = new TreeMap<>();
+    private final Map<String, Path> paths = new LinkedHashMap<>();
     private final int[] sampledNodes;
 
     Paths(Platform platform, ClusterState state, Peers peers, Pinger pinger) {
@@ -65,7 +64,10 @@ final class Paths {
     /** The relay to use, or null for the direct way. The path is watched for a while from now on. */
     @Nullable
     String relayTo(String node) {
-        return node.equals(state.self()) || state.record().topology().node(node).isEmpty() ? null : watch(node).relay;
+        boolean isPeer = !node.equals(state.self())
+                && (peers.report(node).isPresent()
+                        || state.record().topology().node(node).isPresent());
+        return isPeer ? watch(node).relay : null;
     }
 
     /** Notes a direct call. Its reply shows that the path works, and saves a ping. */

@@ -9,6 +9,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Deadlines;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * computed, so they stay true however old the report is.
  */
 public final class Peers {
-    private record Heard(PackedReport packed, Report report, int site, long atMillis) {}
+    record Heard(PackedReport packed, Report report, int site, long atMillis) {}
 
     private record HeardSummary(Report.SiteSummary summary, long atMillis) {}
 
@@ -43,8 +43,17 @@ public final class Peers {
     private final Promptness promptness;
     private final Set<String> crawling = new HashSet<>();
     private final Map<String, Heard> heard = new TreeMap<>();
-    private final Map<Integer, HeardSummary> summaries = new TreeMap<>();
+
+    /** The same for looking one up, and those that lead a lane. Searching all would grow with the cluster. */
+    private final Map<String, Heard> byName = new HashMap<>();
+
+    private final Map<String, Report> laneLeaders = new TreeMap<>();
+    private final Map<Part, Holders> holders = new HashMap<>();
+    private int holdersVersion;
+    private final Predicate<Heard> isAlive = this::isAlive;
+    private final Map<Integer, HeardSummary> summaries = new HashMap<>();
     private final Map<String, Fitness> unfit = new TreeMap<>();
+    private final Comparator<String> fitterFirst = Comparator.comparing(node -> unfit.getOrDefault(node, Fitness.FIT));
     private long listeningSinceMillis;
     private long lastTickMillis;
     private long sealedAtLastReturn;
@@ -59,8 +68,10 @@ public final class Peers {
         this.promptness = new Promptness(platform);
         this.listeningSinceMillis = scheduler.monotonicMillis();
         this.lastTickMillis = listeningSinceMillis;
-        state.onNewTopology(
-                () -> heard.keySet().retainAll(state.record().topology().nodeNames()));
+        state.onNewTopology(() -> {
+            Set<String> nodes = Set.copyOf(state.record().topology().nodeNames());
+            Stream.of(heard, byName, laneLeaders).forEach(map -> map.keySet().retainAll(nodes));
+        });
     }
 
     /** False for a moment after this node started or was paused, because the others' silence then proves nothing. */
@@ -97,7 +108,7 @@ public final class Peers {
 
     /** A neighbour is judged by its silence, and a node at another site by what that site's leader says. */
     public boolean isAlive(String node) {
-        Heard last = heard.get(node);
+        Heard last = byName.get(node);
         if (node.equals(state.self())) {
             return true;
         }
@@ -121,7 +132,7 @@ public final class Peers {
     /** Whether the node should do work that a neighbour could: none that is staying at its site is fitter. */
     public boolean isPreferred(String node) {
         Fitness own = fitness(node);
-        Heard last = heard.get(node);
+        Heard last = byName.get(node);
         return own == Fitness.FIT
                 || last == null
                 || liveNodes(last.site).stream()
@@ -131,7 +142,7 @@ public final class Peers {
 
     /** Whether the node's last report went by at least this version of the cluster record. */
     public boolean hasSeenRecord(String node, int version) {
-        Heard last = heard.get(node);
+        Heard last = byName.get(node);
         return last != null && last.packed.recordVersion() >= version;
     }
 
@@ -191,7 +202,7 @@ public final class Peers {
 
     /** The node's last report, however old. */
     public Optional<Report> report(String node) {
-        return Optional.ofNullable(heard.get(node)).map(Heard::report);
+        return Optional.ofNullable(byName.get(node)).map(Heard::report);
     }
 
     public List<Report> liveReports() {
@@ -208,12 +219,12 @@ public final class Peers {
     /** The report of the lane's leader with the highest term, even if that node has since fallen silent. */
     public Optional<From<LaneReport>> lane(int site, int index) {
         From<LaneReport> best = null;
-        for (Heard last : heard.values()) {
-            for (LaneReport lane : last.report.lanes()) {
+        for (Report report : laneLeaders.values()) {
+            for (LaneReport lane : report.lanes()) {
                 if (lane.site() == site
                         && lane.index() == index
                         && (best == null || lane.term() > best.report().term())) {
-                    best = new From<>(last.report.node(), lane);
+                    best = new From<>(report.node(), lane);
                 }
             }
         }
@@ -256,11 +267,7 @@ public final class Peers {
      * that only crawls keeps its place, since a twin with a cold cache may be slower still.
      */
     public List<From<GraphReport>> graphs(Part part) {
-        List<From<GraphReport>> graphs = fromReplicas(part, Report::graphs, GraphReport::part);
-        if (!unfit.isEmpty()) {
-            graphs.sort(Comparator.comparing(graph -> unfit.getOrDefault(graph.node(), Fitness.FIT)));
-        }
-        return graphs;
+        return holdersOf(part).graphs;
     }
 
     /** Whether both of this site's replicas compute the part's graph, so that T need not wait for either machine. */
@@ -273,12 +280,12 @@ public final class Peers {
 
     /** From the part's live replicas. */
     public List<From<TallyReport>> tallies(Part part) {
-        return fromReplicas(part, Report::tallies, TallyReport::part);
+        return holdersOf(part).tallies;
     }
 
     /** The site of a node that has just been returned by {@link #graphs} or {@link #tallies}, without a search. */
     int siteOf(String node) {
-        return Objects.requireNonNull(heard.get(node)).site;
+        return Objects.requireNonNull(byName.get(node)).site;
     }
 
     /** What the site's leader last said of it. Empty if the site is out of reach. */
@@ -287,8 +294,7 @@ public final class Peers {
         if (last == null) {
             return Optional.empty();
         }
-        boolean isHeard = !state.record().isRetired(site) && silenceMillis(last.atMillis) < deadlines.siteSilenceMillis;
-        return site == state.site() || isHeard ? Optional.of(last.summary) : Optional.empty();
+        return site == state.site() || isInReach(site, last) ? Optional.of(last.summary) : Optional.empty();
     }
 
     /** To be called in every round of gossip. A gap between calls shows that this process was paused. */
@@ -305,7 +311,7 @@ public final class Peers {
 
     /** Returns the report if it is newer than the node's last one. */
     Optional<Report> hear(PackedReport packed) {
-        Heard last = heard.get(packed.node());
+        Heard last = byName.get(packed.node());
         boolean isNews = last == null
                 ? state.record().topology().node(packed.node()).isPresent()
                 : packed.isNewerThan(last.packed);
@@ -314,7 +320,14 @@ public final class Peers {
         }
         Report report = packed.unpack();
         int site = last == null ? state.record().topology().siteOf(report.node()) : last.site;
-        heard.put(report.node(), new Heard(packed, report, site, scheduler.monotonicMillis()));
+        Heard now = new Heard(packed, report, site, scheduler.monotonicMillis());
+        heard.put(report.node(), now);
+        byName.put(report.node(), now);
+        laneLeaders.compute(report.node(), (_, _) -> report.lanes().isEmpty() ? null : report);
+        forgetHolders(report);
+        if (last != null) {
+            forgetHolders(last.report);
+        }
         unfit.compute(report.node(), (_, _) -> report.fitness().givesWorkAway() ? report.fitness() : null);
         if (report.pulse().crawls()) {
             crawling.add(report.node());
@@ -342,19 +355,29 @@ public final class Peers {
                 .toList();
     }
 
-    private <T> List<From<T>> fromReplicas(Part part, Function<Report, List<T>> roles, Function<T, Part> partOf) {
-        List<From<T>> found = new ArrayList<>(3);
-        for (String node : state.record().replicas(part)) {
-            Heard last = heard.get(node);
-            if (last != null && isAlive(last)) {
-                for (T role : roles.apply(last.report)) {
-                    if (partOf.apply(role).equals(part)) {
-                        found.add(new From<>(node, role));
-                    }
+    private Holders holdersOf(Part part) {
+        if (holdersVersion != state.record().version()) {
+            holdersVersion = state.record().version();
+            holders.clear();
+        }
+        Holders known = holders.get(part);
+        if (known == null || !known.hasSameLiveNodes(isAlive)) {
+            List<Heard> nodes = new ArrayList<>();
+            for (String node : state.record().replicas(part)) {
+                Heard last = byName.get(node);
+                if (last != null) {
+                    nodes.add(last);
                 }
             }
+            known = new Holders(part, nodes, isAlive, fitterFirst);
+            holders.put(part, known);
         }
-        return found;
+        return known;
+    }
+
+    private void forgetHolders(Report report) {
+        report.graphs().forEach(graph -> holders.remove(graph.part()));
+        report.tallies().forEach(tally -> holders.remove(tally.part()));
     }
 
     private boolean isAlive(Heard last) {
@@ -363,9 +386,14 @@ public final class Peers {
             return node.equals(state.self())
                     || (isRecent(last) && !state.record().isRetired(last.site));
         }
-        return summary(last.site)
-                .filter(summary -> !summary.downNodes().contains(node))
-                .isPresent();
+        HeardSummary ofSite = summaries.get(last.site);
+        return ofSite != null
+                && isInReach(last.site, ofSite)
+                && !ofSite.summary.downNodes().contains(node);
+    }
+
+    private boolean isInReach(int site, HeardSummary last) {
+        return !state.record().isRetired(site) && silenceMillis(last.atMillis) < deadlines.siteSilenceMillis;
     }
 
     private boolean wasPaused() {
