@@ -272,7 +272,7 @@ public final class Peers {
 
     /** Whether both of this site's replicas compute the part's graph, so that T need not wait for either machine. */
     public boolean racesHere(Part part) {
-        return fromReplicas(part, Report::graphs, GraphReport::part).stream()
+        return graphs(part).stream()
                         .filter(graph -> graph.report().lead().leads() && siteOf(graph.node()) == state.site())
                         .count()
                 > 1;
