@@ -14,6 +14,7 @@ import concurrent.futures
 import contextlib
 import copy
 import dataclasses
+import datetime
 import functools
 import http.client
 import itertools
@@ -57,6 +58,8 @@ _MOST_HELD_BYTES = 64 << 20
 _REMEMBERED_S = 3600
 # A batch that has been tried for this long is looked up first. It may have been saved an hour before its first attempt.
 _LOOK_UP_AFTER_S = 1800
+# The cost of these follows from their numbers, so asking again does not help if it is too high.
+_SEARCHES = ("/days", "/group", "/near")
 # After these, a change may have been made all the same.
 _MAY_HAVE_LANDED = {"in_doubt", "no_reply", "no_quorum", "internal", "corrupt", "fenced"}
 # As in files, an earlier time is a placeholder, and a later one is a mistake.
@@ -101,6 +104,9 @@ _ADDRESS = re.compile(r"(?i)(?:[^<>]*<)?(?:sips?|tel):(\+[0-9().-]+|[0-9]+(?!.*p
 _GROUPED = re.compile(r"\+[0-9][0-9 ()-]*")
 
 Json = typing.Dict[str, typing.Any]
+Numbers = typing.Union[int, str, typing.Iterable[typing.Union[int, str]]]
+# Milliseconds since 1970, or a time, which is in UTC unless it has a zone.
+Time = typing.Union[int, str, datetime.date]
 
 
 class TercetError(Exception):
@@ -121,10 +127,11 @@ class TercetError(Exception):
         self.through = through
         # After a restore from a backup without a list of batches, that holds only for one first sent after this stamp.
         self.unlisted_through = unlisted_through
+        self.is_final = False
 
     @property
     def temporary(self):
-        return self.status >= 500 or self.code == "too_late" or self.status == 429 and self.code != "quota_exceeded"
+        return not self.is_final and (self.status >= 500 or self.code == "too_late" or self.status == 429 and self.code != "quota_exceeded")
 
 
 class _TooLarge(Exception):
@@ -287,7 +294,7 @@ class Client:
     def subscribers(self, numbers, at=None):
         """A row for each number, in the order given, and all at one T. A lone number counts as a list of one."""
         numbers = _one_or_more(numbers)
-        at = self.count()["watermark"] if at is None else at
+        at = self.count()["watermark"] if at is None else _stamp(at)
 
         def look_up(client: Client, start: int) -> list[Json]:
             some = ",".join(map(str, numbers[start : start + _NUMBERS_PER_QUESTION]))
@@ -300,7 +307,7 @@ class Client:
             rows += itertools.chain.from_iterable(threads.map(lambda start: look_up(self._reader(), start), later))
         return _frame(rows, ["subscriber", "triangles", "contacts", "clustering"], at)
 
-    def surges(self, window_s=60, limit=20, max_contacts: int | None = None, at: int | None = None):
+    def surges(self, window_s=60, limit=20, max_contacts: int | None = None, at: Time | None = None):
         answer = self._ask("/v1/surges", window_s=window_s, limit=limit, max_contacts=max_contacts, at=at)
         frame = _frame(answer["subscribers"], ["subscriber", "closed"], answer["watermark"])
         frame.attrs["cut_short"] = answer.get("cut_short", False)
@@ -308,43 +315,69 @@ class Client:
             warnings.warn("the search for surges was cut short, so more subscribers may be within max_contacts; try a shorter window")
         return frame
 
-    def rings(self, window_s=60, limit=20, at: int | None = None):
+    def rings(self, window_s=60, limit=20, at: Time | None = None):
         answer = self._ask("/v1/rings", window_s=window_s, limit=limit, at=at)
         return _frame(answer["rings"], ["members", "closed"], answer["watermark"])
 
-    def export(self, table, at=None):
-        """All of "subscribers" or "edges" at one T, in one frame. It needs a service's or an operator's token."""
-        pages = list(self.export_pages(table, at))
+    def days(self, number: int | str, days: int = 30, at: Time | None = None) -> pd.DataFrame:
+        """A number's triangles and contacts at the end of each UTC day, by first calls, among the edges that are present."""
+        answer = self._ask(f"/v1/subscribers/{_number(number)}/days", days=days, at=at)
+        return _frame(answer["days"], ["day", "triangles", "contacts"], answer["watermark"])
+
+    def group(self, numbers: Numbers, on: datetime.date | str | None = None, at: Time | None = None) -> pd.DataFrame:
+        """The edges among some numbers, as far as they had begun by the end of a UTC day. attrs["triangles"] counts theirs."""
+        answer = self._ask("/v1/group", numbers=_joined(numbers), on=None if on is None else _day(on), at=at)
+        frame = _frame(answer["edges"], ["members", "first_seen"], answer["watermark"]).astype({"first_seen": "Int64"})
+        frame.attrs.update(watermark=answer["watermark"], triangles=answer["triangles"])
+        return frame
+
+    def near(
+        self, numbers: Numbers | None = None, alert: int | str | None = None, limit: int = 20, max_contacts: int = 1000, at: Time | None = None
+    ) -> pd.DataFrame:
+        """Those who call some numbers, or an alert's members (`direct`), or have contacts in common with them (`shared`)."""
+        given = None if numbers is None else _joined(numbers)
+        answer = self._ask("/v1/near", numbers=given, alert=alert, limit=limit, max_contacts=max_contacts, at=at)
+        return _frame(answer["subscribers"], ["subscriber", "direct", "shared"], answer["watermark"], "int64")
+
+    def export(self, table, at=None, dates: bool = False):
+        """All of "subscribers" or "edges" at one T, in one frame. It needs a service's or an operator's token.
+
+        With `dates`, each edge has its `first_seen`.
+        """
+        pages = list(self.export_pages(table, at, dates=dates))
         whole = pd.concat(pages, ignore_index=True)
         whole.attrs = pages[0].attrs
         return whole
 
-    def export_pages(self, table, at=None, limit=None):
+    def export_pages(self, table, at=None, limit=None, dates: bool = False):
         """As `export`, but yields one frame for each page, for a table that does not fit in memory."""
         cursor = None
         while True:
-            page = self._ask(f"/v1/export/{table}", at=at, limit=limit, cursor=cursor)
-            yield _frame(page["rows"], page["columns"], page["watermark"], "int64")
+            page = self._ask(f"/v1/export/{table}", at=at, limit=limit, cursor=cursor, dates="true" if dates else None)
+            frame = _frame(page["rows"], page["columns"], page["watermark"], "int64")
+            if dates:
+                frame["first_seen"] = frame["first_seen"].astype("Int64").mask(frame["first_seen"] == 0)
+            yield frame
             cursor = page["next"]
             if cursor is None:
                 return
 
-    def subscriber(self, number: int | str, at: int | None = None) -> Json:
+    def subscriber(self, number: int | str, at: Time | None = None) -> Json:
         """One number's counts as a dict, in a single request."""
         return self._ask(f"/v1/subscribers/{_number(number)}", at=at)
 
-    def contacts(self, number: int | str, at: int | None = None) -> pd.DataFrame:
+    def contacts(self, number: int | str, at: Time | None = None) -> pd.DataFrame:
         return self._listing(f"/v1/subscribers/{_number(number)}/contacts", "contacts", ["subscriber", "first_seen"], at)
 
-    def triangles(self, number: int | str, at: int | None = None) -> pd.DataFrame:
+    def triangles(self, number: int | str, at: Time | None = None) -> pd.DataFrame:
         return self._listing(f"/v1/subscribers/{_number(number)}/triangles", "triangles", ["members", "closed_at"], at)
 
-    def history(self, number: int | str | None = None, window_s: int = 60, points: int = 60, at: int | None = None) -> pd.DataFrame:
+    def history(self, number: int | str | None = None, window_s: int = 60, points: int = 60, at: Time | None = None) -> pd.DataFrame:
         """Evenly spaced past counts of a subscriber, or of the whole graph."""
         answer = self._ask("/v1/history", number=None if number is None else _number(number), window_s=window_s, points=points, at=at)
         return _frame(answer["points"], ["stamp", "triangles", "edges"], answer["watermark"])
 
-    def changes(self, since: str | int = 0, at: int | None = None) -> pd.DataFrame:
+    def changes(self, since: str | int = 0, at: Time | None = None) -> pd.DataFrame:
         """Everybody, or those who have changed since attrs["position"] of earlier changes. One who has left has zeros."""
         pages = list(_pages(lambda cursor: self._ask("/v1/changes", since=since, at=at, cursor=cursor)))
         rows = {row[0]: row for page in pages for row in page["rows"]}
@@ -354,7 +387,7 @@ class Client:
 
     def watch(self, numbers: typing.Iterable[int | str] | int = (), after: int | None = None) -> typing.Iterator[Json]:
         """Yields a dict for each advance of T, without gaps, also across nodes. `after` is the last watermark already seen."""
-        query = _given(numbers=",".join(map(str, _one_or_more(numbers))) or None, consistency="local")
+        query = _given(numbers=_joined(numbers) or None, consistency="local")
 
         def connect(url: str) -> typing.Any:
             headers = {**self._headers, **({"Last-Event-ID": str(after)} if after else {})}
@@ -389,6 +422,11 @@ class Client:
         body = {"edit_id": str(uuid.uuid4()), **edit}
         return self._change("PATCH", _path("/v1/alerts", alert_id), {}, body, is_repeatable=True)
 
+    def open_case(self, members: Numbers, note: str | None = None, key: str | None = None) -> Json:
+        """Opens an alert of your own, and returns it. A second call with the same `key` opens no other."""
+        body = _given(members=_one_or_more(members), note=note, edit_id=key or str(uuid.uuid4()))
+        return self._change("POST", "/v1/alerts", {}, body, is_repeatable=True)
+
     def alert_feed(self, after: str = "0") -> Json:
         """The next `alerts` in the order in which they were raised, and the `after` to go on with."""
         return self.call("GET", "/v1/alert-feed", after=after)
@@ -397,8 +435,13 @@ class Client:
         """The numbers on the list "allow" or "watch"."""
         return pd.DataFrame(self.call("GET", _path("/v1/lists", name))["numbers"], columns=["subscriber", "author", "stamp", "note", "threshold"])
 
-    def add_to_list(self, name: str, number: int | str, note: str | None = None, threshold: int | None = None) -> None:
-        self.call("PUT", _path("/v1/lists", name, _number(number)), _given(note=note, threshold=threshold))
+    def add_to_list(self, name: str, number: Numbers, note: str | None = None, threshold: int | None = None) -> None:
+        """Takes one number, or up to 10,000, of which it adds all or none."""
+        about = _given(note=note, threshold=threshold)
+        if pd.api.types.is_list_like(number):
+            self.call("POST", _path("/v1/lists", name), {"numbers": [{"subscriber": one, **about} for one in _one_or_more(number)]})
+        else:
+            self.call("PUT", _path("/v1/lists", name, *_one_or_more(number)), about)
 
     def remove_from_list(self, name: str, number: int | str) -> None:
         self.call("DELETE", _path("/v1/lists", name, _number(number)))
@@ -484,7 +527,7 @@ class Client:
         request = urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", data, headers, method=method)
         return self._while_live(url, lambda: self._load(request, _REQUEST_TIMEOUT_S), lambda: method != "GET")
 
-    def _listing(self, path: str, field: str, columns: list[str], at: int | None) -> pd.DataFrame:
+    def _listing(self, path: str, field: str, columns: list[str], at: Time | None) -> pd.DataFrame:
         pages = list(_pages(lambda cursor: self._ask(path, limit=_NUMBERS_PER_QUESTION, at=at, cursor=cursor)))
         frame = _frame([row for page in pages for row in page[field]], columns, pages[0]["watermark"])
         frame[columns[-1]] = frame[columns[-1]].astype("Int64")
@@ -643,7 +686,7 @@ class Client:
         return stamp
 
     def _ask(self, path, **query):
-        query = {name: value for name, value in query.items() if value is not None}
+        query = {name: _stamp(value) if name == "at" else value for name, value in _given(**query).items()}
         if "at" not in query and "cursor" not in query:
             query["min_watermark"] = self.watermark
         if self._local:
@@ -653,6 +696,7 @@ class Client:
             try:
                 return self._request(url + path, query)
             except TercetError as error:
+                error.is_final = error.code == "too_costly" and path.endswith(_SEARCHES)
                 if error.code != "no_quorum":
                     raise
             # It may be only this node that has lost the others.
@@ -790,7 +834,10 @@ def _path(start: str, *segments: int | str) -> str:
 
 def _number(number: int | str) -> int:
     """For a question, which may be about any id. A + says that it is a telephone number."""
-    text = _id(_text(number))
+    text = _text(number)
+    if _GROUPED.fullmatch(text) and not text[1:].isdigit():
+        return int(_respelt(_id(re.sub("[ ()-]", "", text))[1:]))
+    text = _id(text)
     if text[0] == "+" and (saved := _respelt(text[1:])) != text[1:]:
         raise ValueError(f"{text} has a national prefix after its country code, or is an old form; it is saved as +{saved}")
     return int(text)
@@ -798,6 +845,25 @@ def _number(number: int | str) -> int:
 
 def _one_or_more(numbers: typing.Any) -> list[int]:
     return [_number(number) for number in (numbers if pd.api.types.is_list_like(numbers) else [numbers])]
+
+
+def _joined(numbers: typing.Any) -> str:
+    return ",".join(map(str, _one_or_more(numbers)))
+
+
+def _in_utc(time: typing.Any) -> pd.Timestamp:
+    """Text must begin with the year, since 01/02/2027 has two readings."""
+    if isinstance(time, str) and not re.match(r"\d{4}-\d\d-\d\d", time) or pd.api.types.is_number(time):
+        raise ValueError(f"{time} is not a day or a time such as 2027-01-04 or 2027-01-04 12:00")
+    return pd.to_datetime(time, utc=True)
+
+
+def _stamp(time: typing.Any) -> int:
+    return int(time) if pd.api.types.is_number(time) or str(time).isdigit() else _in_utc(time).value // 1_000_000
+
+
+def _day(day: datetime.date | str) -> str:
+    return _in_utc(day).date().isoformat()
 
 
 def _unless_given_up(body, claim):

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * TercetException. A change is saved at two sites before it returns. Making it twice does no harm, if an edit has an id.
  */
 public interface Alerts {
+    int MAX_MEMBERS = 100;
+    int MAX_LISTED = 10_000;
+
     enum State {
         NEW,
         OPEN,
@@ -36,8 +39,9 @@ public interface Alerts {
     }
 
     /**
-     * @param formed the stamp of the edge that made the group a ring
+     * @param formed the stamp of the edge that made the group a ring, or the watermark at which a case was opened
      * @param updated when it last grew or was edited
+     * @param score 0 for a case in which no scan has found a ring
      * @param closed the triangles that its sudden edges closed among the members
      * @param watched those members who are on the watch-list now
      * @param partOf the id of the alert that has taken this one in, once the two turned out to be one ring
@@ -213,6 +217,22 @@ public interface Alerts {
         }
     }
 
+    /**
+     * An alert that an analyst opens.
+     *
+     * @param editId as in {@link Edit}. A resend with the same one gets the case that was opened first
+     */
+    record Case(
+            List<Long> members,
+            @Nullable String note,
+            @Nullable String editId) {}
+
+    /** A number to be listed. What is null stays as it is. */
+    record Addition(
+            long subscriber,
+            @Nullable String note,
+            @Nullable Integer threshold) {}
+
     /** @param threshold on the watch-list, how many of its triangles within an hour raise an alert; null for the default */
     record Listed(
             long subscriber,
@@ -257,14 +277,17 @@ public interface Alerts {
 
     Details edit(long id, Edit edit, String author);
 
+    /** The case belongs to its author, and its evidence is the edges that its members have among them now. */
+    Details open(Case given, String author);
+
     Numbers numbers(ListName list);
 
-    /**
-     * A number that is listed already keeps what others wrote about it, and this note is added to theirs.
-     *
-     * @param threshold see {@link Listed}; null leaves it as it is
-     */
-    Numbers add(ListName list, long number, String note, @Nullable Integer threshold, String author);
+    /** Adds all or none. A number that is listed already keeps what others wrote about it, and the note is added to theirs. */
+    Numbers addAll(ListName list, List<Addition> additions, String author);
+
+    default Numbers add(ListName list, long number, String note, @Nullable Integer threshold, String author) {
+        return addAll(list, List.of(new Addition(number, note, threshold)), author);
+    }
 
     default Numbers add(ListName list, long number, String note, String author) {
         return add(list, number, note, null, author);

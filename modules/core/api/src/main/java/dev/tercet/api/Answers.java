@@ -1,8 +1,11 @@
 package dev.tercet.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tercet.model.Dates;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The questions that analysts ask. Calls block, and fail with a TercetException. */
@@ -15,6 +18,11 @@ public interface Answers {
     int MAX_RANKED = 10_000;
 
     int MAX_EXPORT_ROWS = 100_000;
+
+    int MAX_DAYS = Dates.DAYS_KNOWN;
+
+    /** Unless the asker says otherwise, a number with more contacts ties nobody to anybody. */
+    int USUAL_MAX_CONTACTS = 1_000;
 
     /** What every answer has. */
     interface Answer {
@@ -85,6 +93,37 @@ public interface Answers {
     record History(long watermark, List<Point> points) implements Answer {}
 
     /**
+     * Of the edges that are present at the watermark, what had begun by the end of a UTC day.
+     *
+     * @param day as in 2027-01-04
+     */
+    record Day(String day, long triangles, long contacts) {}
+
+    /** @param days oldest first, and ending with the watermark's */
+    record Days(long watermark, List<Day> days) implements Answer {}
+
+    /**
+     * @param members in ascending order
+     * @param firstSeen as in {@link Contact}
+     */
+    record GroupEdge(
+            List<Long> members,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            Long firstSeen) {}
+
+    /** @param edges in the order of their members */
+    record Group(long watermark, List<GroupEdge> edges, long triangles) implements Answer {}
+
+    /**
+     * @param direct how many of the given numbers are its contacts
+     * @param shared how many of its other contacts are contacts of a given number, and no hubs
+     */
+    record Neighbour(long subscriber, long direct, long shared) {}
+
+    record Near(long watermark, List<Neighbour> subscribers) implements Answer {}
+
+    /**
      * Rows in no particular order. A page may be short, or even empty.
      *
      * @param next the cursor of the next page, which is at the same watermark; null after the last
@@ -123,12 +162,42 @@ public interface Answers {
     /** Evenly spaced past values, ending at the watermark, for one subscriber or (number 0) the whole graph. */
     History history(long number, int windowS, int points, Moment moment);
 
+    /** A subscriber's last days, by first calls. One of unknown date counts on every day. A large hub is TOO_COSTLY. */
+    Days days(long number, int days, Moment moment);
+
+    /**
+     * The edges and triangles among some numbers.
+     *
+     * @param on leaves out the edges whose first call was after this UTC day, which must be one of the last 90
+     */
+    Group group(List<Long> numbers, @Nullable LocalDate on, Moment moment);
+
+    /**
+     * Those who are closest to some numbers, by direct plus shared, and then by the smaller number.
+     *
+     * @param maxContacts a number with more is a hub, which is neither listed nor shared
+     */
+    Near near(List<Long> numbers, int limit, int maxContacts, Moment moment);
+
     /**
      * Fails with HISTORY_GONE once the first page's watermark is older than the cluster's history.
      *
      * @param cursor null for the first page
      */
     ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment);
+
+    /**
+     * An export of edges with the {@code first_seen} of each, which is 0 if it is not known. When such an export moves on, a
+     * lowered date shows as the edge's departure with the old one, and its arrival with the new one.
+     */
+    default ExportPage exportDatedEdges(int limit, @Nullable String cursor, Moment moment) {
+        ExportPage ages = export(ExportTable.AGES, limit, cursor, moment);
+        long[][] rows = Stream.of(ages.rows())
+                .filter(row -> row[3] != ExportTable.NONE)
+                .map(row -> new long[] {row[0], row[1], row[3]})
+                .toArray(long[][]::new);
+        return new ExportPage(ages.watermark(), ExportTable.DATED_EDGES, rows, ages.next());
+    }
 
     /**
      * Like an export of subscribers, but only of those whose counts have changed after a position, even if they have changed

@@ -21,6 +21,9 @@ public enum ExportTable {
      */
     public static final String MARK_LIVE = ".live";
 
+    /** The columns of {@link Answers#exportDatedEdges}. */
+    public static final List<String> DATED_EDGES = List.of("a", "b", "first_seen");
+
     private final List<String> columns;
 
     ExportTable(String... columns) {

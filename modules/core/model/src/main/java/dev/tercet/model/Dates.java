@@ -1,5 +1,6 @@
 package dev.tercet.model;
 
+import java.time.LocalDate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,11 @@ public record Dates(int minutesFrom, int daysFrom) {
     /** The first minute of the date's day. */
     public static int dayOf(int date) {
         return date - date % DAY;
+    }
+
+    /** In UTC. That of {@link #NONE} is before any other. */
+    public static LocalDate calendarDayOf(int date) {
+        return LocalDate.ofEpochDay(date / DAY);
     }
 
     public int fade(int date) {

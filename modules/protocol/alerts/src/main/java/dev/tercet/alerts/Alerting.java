@@ -43,8 +43,7 @@ public final class Alerting {
 
         CountedGraph graph = new CountedGraph(platform, membership, answerer, store);
         scanner = new Scanner(platform, membership, graph, store, lifecycle);
-        inbox = new Inbox(
-                platform, membership, store, lifecycle, deliveries, answerer::watermark, scanner::scannedThrough);
+        inbox = new Inbox(platform, membership, store, lifecycle, deliveries, answerer, scanner::scannedThrough);
         platform.scope().spawn("alert handover", handover::run);
     }
 

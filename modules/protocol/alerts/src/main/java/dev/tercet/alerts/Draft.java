@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -62,8 +63,11 @@ final class Draft {
     }
 
     StoredAlert add(Ring ring) {
-        StoredAlert alert =
-                StoredAlert.raise(++lastId, ring).with(List.of(new Change(++lastPosition, Alerts.Happening.RAISED)));
+        return add(id -> StoredAlert.raise(id, ring));
+    }
+
+    StoredAlert add(LongFunction<StoredAlert> withId) {
+        StoredAlert alert = withId.apply(++lastId).with(List.of(new Change(++lastPosition, Alerts.Happening.RAISED)));
         rewrite(PageName.pageOf(lastId, alertsPerPage), alerts -> Stream.concat(alerts, Stream.of(alert)));
         return alert;
     }

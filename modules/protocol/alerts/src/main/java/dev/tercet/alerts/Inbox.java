@@ -1,6 +1,8 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.Dates;
 import dev.tercet.model.ErrorCode;
@@ -8,18 +10,19 @@ import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.query.Answerer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class Inbox implements Alerts {
     private static final int MAX_REMEMBERED_EDITS = 200;
     private static final int MAX_NOTE_LENGTH = 2_000;
-    private static final int MAX_LISTED = 10_000;
     private static final int MAX_LABEL_LENGTH = 200;
 
     /** Every event is kept for the readers that are behind. A ring's own growth makes at most two for each member. */
@@ -40,7 +42,7 @@ final class Inbox implements Alerts {
     private final Lifecycle lifecycle;
 
     private final Deliveries deliveries;
-    private final LongSupplier confirmedWatermark;
+    private final Answerer answerer;
     private final LongSupplier scannedThrough;
 
     Inbox(
@@ -49,7 +51,7 @@ final class Inbox implements Alerts {
             AlertStore store,
             Lifecycle lifecycle,
             Deliveries deliveries,
-            LongSupplier confirmedWatermark,
+            Answerer answerer,
             LongSupplier scannedThrough) {
         this.scheduler = platform.scheduler();
         this.stampErrorMillis = platform.tuning().alerts().stampErrorMillis;
@@ -58,14 +60,14 @@ final class Inbox implements Alerts {
         this.lifecycle = lifecycle;
 
         this.deliveries = deliveries;
-        this.confirmedWatermark = confirmedWatermark;
+        this.answerer = answerer;
         this.scannedThrough = scannedThrough;
     }
 
     @Override
     public Alerts.Page list(Filter filter, int limit, @Nullable String cursor) {
         Predicate<Summary> follows = cursor == null ? _ -> true : after(cursor);
-        long watermark = confirmedWatermark.getAsLong();
+        long watermark = answerer.watermark();
         return store.read(draft -> {
             Index index = draft.base();
             var found = index.highest(
@@ -121,7 +123,7 @@ final class Inbox implements Alerts {
 
     @Override
     public Details get(long id) {
-        long watermark = confirmedWatermark.getAsLong();
+        long watermark = answerer.watermark();
         return store.read(draft -> details(find(draft, id), draft, watermark));
     }
 
@@ -133,7 +135,7 @@ final class Inbox implements Alerts {
         // The store may work a change out again after a write whose reply was lost, so every edit needs a fingerprint.
         long fingerprint = edit.editId() == null ? scheduler.random().nextLong() : fingerprintOf(edit, author);
         long takenUpMillis = scheduler.monotonicMillis();
-        long watermark = confirmedWatermark.getAsLong();
+        long watermark = answerer.watermark();
         return store.change(draft -> {
             StoredAlert found = find(draft, id);
             if (!found.edits().contains(fingerprint) && (edit.note() != null || edit.owner() != null)) {
@@ -151,27 +153,60 @@ final class Inbox implements Alerts {
     }
 
     @Override
+    public Details open(Case given, String author) {
+        requireShort("a note", given.note(), MAX_NOTE_LENGTH);
+        requireShort("an idempotency key", given.editId(), MAX_LABEL_LENGTH);
+        if (membership.state().record().format() < Opening.FORMAT) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "cases need format " + Opening.FORMAT + "; run `tercet upgrade finalize` first");
+        }
+        long fingerprint = given.editId() == null ? scheduler.random().nextLong() : fingerprintOf(given, author);
+        Opening opening = new Opening(given.members(), given.note(), author, fingerprint);
+        long takenUpMillis = scheduler.monotonicMillis();
+        Answers.Group evidence =
+                answerer.group(opening.members(), null, Moment.atLeast(opening.earliestEvidence(store.index())));
+        return store.change(draft -> {
+            StoredAlert alert = opening.findIn(draft).orElseGet(() -> {
+                requireNoErasureMissed(draft, takenUpMillis);
+                if (evidence.watermark() < opening.earliestEvidence(draft.base())) {
+                    throw new TercetException(ErrorCode.NOT_READY, "a number was erased meanwhile; send this again");
+                }
+                return draft.add(
+                        id -> opening.opened(id, evidence, membership.clock().nowMillis()));
+            });
+            return details(alert, draft, evidence.watermark());
+        });
+    }
+
+    @Override
     public Numbers numbers(ListName list) {
         return new Numbers(store.index().lists().entries(list));
     }
 
     @Override
-    public Numbers add(ListName list, long number, String note, @Nullable Integer threshold, String author) {
-        requireShort("a note", note, MAX_LABEL_LENGTH);
-        Listed given = new Listed(number, author, membership.clock().nowMillis(), note, threshold);
+    public Numbers addAll(ListName list, List<Addition> additions, String author) {
+        additions.forEach(addition -> requireShort("a note", addition.note(), MAX_LABEL_LENGTH));
+        long now = membership.clock().nowMillis();
         long takenUpMillis = scheduler.monotonicMillis();
         return store.change(draft -> {
-            Listed entry = draft.lists().entries(list).stream()
-                    .filter(listed -> listed.subscriber() == number)
-                    .findAny()
-                    .map(listed ->
-                            withThreshold(merged(listed, given), threshold == null ? listed.threshold() : threshold))
-                    .orElse(given);
-            if (!draft.lists().entries(list).contains(entry)) {
+            List<Listed> before = draft.lists().entries(list);
+            Numbers after = changeList(draft, list, entries -> {
+                for (Addition one : additions) {
+                    String note = Objects.requireNonNullElse(one.note(), "");
+                    entries.merge(
+                            one.subscriber(),
+                            new Listed(one.subscriber(), author, now, note, one.threshold()),
+                            (listed, given) -> withThreshold(
+                                    merged(listed, given),
+                                    given.threshold() == null ? listed.threshold() : given.threshold()));
+                }
+            });
+            if (!after.numbers().equals(before)) {
                 requireNoErasureMissed(draft, takenUpMillis);
                 membership.peers().requireNotAbandoned(takenUpMillis);
             }
-            return changeList(draft, list, number, others -> Stream.concat(others, Stream.of(entry)));
+            return after;
         });
     }
 
@@ -182,7 +217,7 @@ final class Inbox implements Alerts {
             if (draft.lists().numbers(list).contains(number)) {
                 refusal.run();
             }
-            return changeList(draft, list, number, others -> others);
+            return changeList(draft, list, entries -> entries.remove(number));
         });
     }
 
@@ -307,7 +342,7 @@ final class Inbox implements Alerts {
     }
 
     /** It covers what the edit says, so that an id which is used again by mistake hides nothing. */
-    private static long fingerprintOf(Edit edit, String author) {
+    private static long fingerprintOf(Record edit, String author) {
         return PageName.hashOf(Json.write(List.of(author, edit)));
     }
 
@@ -326,8 +361,8 @@ final class Inbox implements Alerts {
         if (listed.note().length() + line.length() > MAX_LABEL_LENGTH) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
-                    listed.author() + " has listed this number already, and its notes hold at most " + MAX_LABEL_LENGTH
-                            + " characters together");
+                    listed.author() + " has listed " + listed.subscriber() + " already, and its notes hold at most "
+                            + MAX_LABEL_LENGTH + " characters together");
         }
         return listed.withNote(listed.note() + line);
     }
@@ -336,12 +371,11 @@ final class Inbox implements Alerts {
         return new Listed(entry.subscriber(), entry.author(), entry.stamp(), entry.note(), threshold);
     }
 
-    /** @param change is given the entries of all other numbers */
-    private static Numbers changeList(Draft draft, ListName list, long number, UnaryOperator<Stream<Listed>> change) {
-        List<Listed> entries = change.apply(
-                        draft.lists().entries(list).stream().filter(entry -> entry.subscriber() != number))
-                .sorted(Comparator.comparingLong(Listed::subscriber))
-                .toList();
+    private static Numbers changeList(Draft draft, ListName list, Consumer<Map<Long, Listed>> change) {
+        NavigableMap<Long, Listed> byNumber = new TreeMap<>();
+        draft.lists().entries(list).forEach(entry -> byNumber.put(entry.subscriber(), entry));
+        change.accept(byNumber);
+        List<Listed> entries = List.copyOf(byNumber.values());
         if (entries.size() > MAX_LISTED) {
             throw new TercetException(ErrorCode.CONFLICT, "a list holds at most " + MAX_LISTED + " numbers");
         }

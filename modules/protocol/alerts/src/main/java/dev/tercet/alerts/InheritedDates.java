@@ -47,6 +47,7 @@ final class InheritedDates {
                 .visit(
                         page -> page.ids().first() < end && Dates.of(page.updated()) >= kept.minutesFrom(),
                         (_, page) -> page.alerts().stream()
+                                .filter(alert -> alert.opening() == null && !alert.hasNoScore())
                                 .filter(alert -> alert.id() < end && Dates.of(alert.updated()) >= kept.minutesFrom())
                                 .forEach(recent::add));
         if (recent.isEmpty()) {

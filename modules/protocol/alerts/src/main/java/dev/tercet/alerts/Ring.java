@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.model.Dates;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 record Ring(
         List<Long> members, List<Link> links, List<Link> ties, long formed, double score, long closed, String reason) {
     /** This bounds the size of an alert. Of a larger group, only the lowest numbers are shown. */
-    static final int MAX_MEMBERS = 100;
+    static final int MAX_MEMBERS = Alerts.MAX_MEMBERS;
 
     /** Whether the two share most of the smaller one's members. */
     boolean isPartOf(Summary alert) {

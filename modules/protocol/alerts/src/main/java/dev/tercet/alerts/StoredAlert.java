@@ -181,7 +181,8 @@ record StoredAlert(
                         ring.closed() >= summary.closed() ? ring.reason() : summary.reason(),
                         open.summary.state(),
                         open.summary.owner(),
-                        summary.partOf()),
+                        summary.partOf(),
+                        summary.opening()),
                 List.copyOf(all.values()),
                 notes,
                 open.history,
@@ -199,7 +200,7 @@ record StoredAlert(
             return this;
         }
         return new StoredAlert(
-                summary.retold(Retelling.of(summary, all), stamp),
+                summary.hasNoScore() ? summary : summary.retold(Retelling.of(summary, all), stamp),
                 all,
                 notes,
                 history,

@@ -7,7 +7,11 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An alert without its evidence and notes. */
+/**
+ * An alert without its evidence and notes.
+ *
+ * @param opening of a case, the fingerprint of the request that opened it, by which a resend is known
+ */
 record Summary(
         long id,
         List<Long> members,
@@ -18,10 +22,30 @@ record Summary(
         String reason,
         Alerts.State state,
         @Nullable String owner,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long partOf) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long partOf,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long opening) {
     static final Comparator<Summary> HIGHEST_FIRST = Comparator.comparingDouble(Summary::score)
             .thenComparingLong(Summary::id)
             .reversed();
+
+    Summary(
+            long id,
+            List<Long> members,
+            long formed,
+            long updated,
+            double score,
+            long closed,
+            String reason,
+            Alerts.State state,
+            @Nullable String owner,
+            @Nullable Long partOf) {
+        this(id, members, formed, updated, score, closed, reason, state, owner, partOf, null);
+    }
+
+    /** Whether an analyst opened it, and no scan has found a ring in it since. */
+    boolean hasNoScore() {
+        return score == 0;
+    }
 
     Alerts.Alert shown(Set<Long> watched) {
         return new Alerts.Alert(
@@ -48,7 +72,7 @@ record Summary(
     }
 
     Summary asPartOf(long whole) {
-        return new Summary(id, members, formed, updated, score, closed, reason, state, owner, whole);
+        return new Summary(id, members, formed, updated, score, closed, reason, state, owner, whole, opening);
     }
 
     Summary retold(Retelling told, long stamp) {
@@ -62,7 +86,8 @@ record Summary(
                 told.reason(),
                 state,
                 owner,
-                partOf);
+                partOf,
+                opening);
     }
 
     boolean isClosed() {
@@ -70,11 +95,21 @@ record Summary(
     }
 
     Summary with(List<Long> others, @Nullable String newOwner) {
-        return new Summary(id, others, formed, updated, score, closed, reason, state, newOwner, partOf);
+        return new Summary(id, others, formed, updated, score, closed, reason, state, newOwner, partOf, opening);
     }
 
     Summary edited(Alerts.State newState, @Nullable String newOwner, long stamp) {
         return new Summary(
-                id, members, formed, Math.max(updated, stamp), score, closed, reason, newState, newOwner, partOf);
+                id,
+                members,
+                formed,
+                Math.max(updated, stamp),
+                score,
+                closed,
+                reason,
+                newState,
+                newOwner,
+                partOf,
+                opening);
     }
 }

@@ -124,7 +124,7 @@ public final class GraphReads {
             if (room < 0) {
                 throw new TercetException(
                         ErrorCode.TOO_COSTLY,
-                        "those who surged are too densely linked to be searched in this node's heap");
+                        "these numbers are too densely linked to be searched in this node's heap");
             }
         }
         return rows;

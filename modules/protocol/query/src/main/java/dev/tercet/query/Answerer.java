@@ -20,6 +20,7 @@ import dev.tercet.tally.Counts;
 import dev.tercet.tally.Rank;
 import dev.tercet.tally.Retention;
 import dev.tercet.tally.TallyCalls.Epochs;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,6 +44,9 @@ public final class Answerer implements Answers {
     private final RingFinder ringFinder;
     private final Contacts contacts;
     private final Exporter exporter;
+    private final DayCounter dayCounter;
+    private final GroupLister groupLister;
+    private final NearSearch nearSearch;
 
     public Answerer(Platform platform, Membership membership) {
         this.state = membership.state();
@@ -57,6 +61,9 @@ public final class Answerer implements Answers {
         this.lister = new TriangleLister(platform, state, watermarks, fanOut, graphs);
         this.exporter = new Exporter(platform, membership, watermarks, new PartScan(platform, state, tallies, graphs));
         this.contacts = new Contacts(platform, membership.readBudget(), state, watermarks, graphs);
+        this.dayCounter = new DayCounter(platform, membership.readBudget(), contacts, lister);
+        this.groupLister = new GroupLister(platform, membership.readBudget(), contacts);
+        this.nearSearch = new NearSearch(platform, membership.readBudget(), contacts);
         this.ringFinder = new RingFinder(
                 platform,
                 membership.readBudget(),
@@ -75,8 +82,7 @@ public final class Answerer implements Answers {
 
     @Override
     public Subscribers subscribers(List<Long> numbers, Moment moment) {
-        requireWithin("the number of subscribers", numbers.size(), 0, MAX_SUBSCRIBERS);
-        numbers.forEach(number -> requireWithin("a subscriber", number, 1, Numbers.MAX));
+        requireSubscribers(numbers);
         requireHistory(moment);
         return freshness.lookUp(moment, () -> manySubscribers(numbers, moment), Subscribers::watermark);
     }
@@ -153,6 +159,53 @@ public final class Answerer implements Answers {
         requireWithin("limit", limit, 1, MAX_LIMIT);
         Supplier<ContactPage> page = () -> new ContactLister(watermarks, contacts).page(number, limit, cursor, moment);
         return cursor == null ? freshness.search(moment, page, ContactPage::watermark) : page.get();
+    }
+
+    @Override
+    public Days days(long number, int days, Moment moment) {
+        requireSubscribers(List.of(number));
+        requireWithin("days", days, 1, MAX_DAYS);
+        requireHistory(moment);
+        return freshness.search(moment, () -> countDays(number, days, moment), Days::watermark);
+    }
+
+    /** The look-up runs while T is being confirmed, so a hub is refused without any wait or read. */
+    private Days countDays(long number, int days, Moment moment) {
+        Subscribers counts = manySubscribers(List.of(number), moment);
+        return dayCounter.count(counts.subscribers().getFirst(), days, markOf(counts));
+    }
+
+    @Override
+    public Group group(List<Long> numbers, @Nullable LocalDate on, Moment moment) {
+        requireSubscribers(numbers);
+        requireHistory(moment);
+        return freshness.search(
+                moment, () -> groupLister.list(numbers, on, watermarks.resolve(moment)), Group::watermark);
+    }
+
+    @Override
+    public Near near(List<Long> numbers, int limit, int maxContacts, Moment moment) {
+        requireSubscribers(numbers);
+        requireWithin("limit", limit, 1, MAX_LIMIT);
+        requireWithin("max_contacts", maxContacts, 1, Integer.MAX_VALUE);
+        requireHistory(moment);
+        return freshness.search(moment, () -> searchNear(numbers, limit, maxContacts, moment), Near::watermark);
+    }
+
+    private Near searchNear(List<Long> numbers, int limit, int maxContacts, Moment moment) {
+        Subscribers given = manySubscribers(numbers.stream().distinct().toList(), moment);
+        Moment same = new Moment(moment.local(), 0, given.watermark(), moment.timeoutMs());
+        var question = new NearSearch.Question(
+                given.subscribers(),
+                limit,
+                maxContacts,
+                markOf(given).epoch(),
+                others -> manySubscribers(others, same).subscribers());
+        return new Near(given.watermark(), nearSearch.run(question));
+    }
+
+    private Mark markOf(Answer answer) {
+        return new Mark(settings().epochAt(answer.watermark()), answer.watermark());
     }
 
     /** T as a default answer would have it now, also while the tallies disagree. Fails with NO_QUORUM. */
@@ -285,6 +338,11 @@ public final class Answerer implements Answers {
         long contacts = counts.edges();
         double clustering = contacts < 2 ? 0 : 2.0 * counts.triangles() / ((double) contacts * (contacts - 1));
         return new Subscriber(number, counts.triangles(), contacts, clustering);
+    }
+
+    private static void requireSubscribers(List<Long> numbers) {
+        requireWithin("the number of subscribers", numbers.size(), 0, MAX_SUBSCRIBERS);
+        numbers.forEach(number -> requireWithin("a subscriber", number, 1, Numbers.MAX));
     }
 
     private static void requireWithin(String what, long value, long least, long most) {

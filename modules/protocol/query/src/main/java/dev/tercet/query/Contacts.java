@@ -9,16 +9,19 @@ import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -76,12 +79,17 @@ public final class Contacts {
 
     /** The edges among a few hundred ascending numbers. */
     public Edges among(long[] numbers, long epoch) {
+        Plan plan = state.planAt(epoch);
+        int[] regions =
+                Arrays.stream(numbers).mapToInt(state.homes()::of).distinct().toArray();
+        List<Integer> duties = Arrays.stream(regions)
+                .flatMap(one -> Arrays.stream(regions).map(other -> plan.edgeCounter(one, other)))
+                .distinct()
+                .sorted()
+                .boxed()
+                .toList();
         Edges edges = new Edges(0);
-        fanOut.each(
-                        IntStream.range(0, state.record().layout().duties())
-                                .boxed()
-                                .toList(),
-                        duty -> graphs.edges(new GraphCalls.ListEdges(duty, epoch, epoch, numbers)))
+        fanOut.each(duties, duty -> graphs.edges(new GraphCalls.ListEdges(duty, epoch, epoch, numbers)))
                 .forEach(list -> list.edges().forEach(edge -> edges.add(edge.low(), edge.high())));
         return edges;
     }
@@ -121,15 +129,49 @@ public final class Contacts {
         return list(numbers, epoch, sinceEpoch, 0, limit, false);
     }
 
+    /** For each number, its contacts in no order: all of them, or at least {@code limit}. It makes no object for each. */
+    long[][] rows(long[] numbers, long epoch, int limit, Read read) {
+        Map<Integer, List<Integer>> byDuty = indexesByDuty(numbers, epoch);
+        List<GraphCalls.ContactLists> replies = ask(
+                numbers,
+                byDuty,
+                (duty, asked) -> new GraphCalls.ListContacts(duty, epoch, epoch, asked, 0, limit, false));
+        return read.offload(() -> {
+            long[][] rows = new long[numbers.length][0];
+            Iterator<long[]> lists =
+                    replies.stream().flatMap(reply -> reply.contacts().stream()).iterator();
+            byDuty.values().stream().flatMap(List::stream).forEachOrdered(i -> rows[i] = joined(rows[i], lists.next()));
+            return rows;
+        });
+    }
+
+    private static long[] joined(long[] row, long[] pairs) {
+        long[] longer = Arrays.copyOf(row, row.length + pairs.length / 2);
+        for (int at = 0; at < pairs.length; at += 2) {
+            longer[row.length + at / 2] = pairs[at];
+        }
+        return longer;
+    }
+
+    private List<GraphCalls.ContactLists> ask(
+            long[] numbers,
+            Map<Integer, List<Integer>> byDuty,
+            BiFunction<Integer, long[], GraphCalls.ListContacts> question) {
+        watermarks.requireAgreement();
+        return fanOut.each(
+                byDuty.entrySet(),
+                duty -> graphs.contacts(question.apply(
+                        duty.getKey(),
+                        duty.getValue().stream().mapToLong(i -> numbers[i]).toArray())));
+    }
+
     private List<Contact[]> list(
             long[] numbers, long epoch, long sinceEpoch, long after, int limit, boolean withDates) {
-        watermarks.requireAgreement();
         Map<Integer, List<Integer>> byDuty = indexesByDuty(numbers, epoch);
-        List<GraphCalls.ContactLists> replies = fanOut.each(byDuty.entrySet(), duty -> {
-            long[] asked = duty.getValue().stream().mapToLong(i -> numbers[i]).toArray();
-            return graphs.contacts(
-                    new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit, withDates));
-        });
+        List<GraphCalls.ContactLists> replies = ask(
+                numbers,
+                byDuty,
+                (duty, asked) -> new GraphCalls.ListContacts(duty, sinceEpoch, epoch, asked, after, limit, withDates));
         return budget.begin(timeoutMillis).offload(() -> {
             List<List<Contact>> found = Stream.<List<Contact>>generate(ArrayList::new)
                     .limit(numbers.length)

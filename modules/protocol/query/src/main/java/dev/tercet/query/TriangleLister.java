@@ -10,11 +10,13 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphCalls.Corners;
 import dev.tercet.reads.GraphClient;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -98,15 +100,38 @@ final class TriangleLister {
                         : new TriangleCursor(mark.stamp(), place.low(), place.high(), watermarks.clusterTag()).text());
     }
 
+    /** The latest date of the edges of each of a subscriber's triangles. It has yet to fade. */
+    int[] closingDates(long number, long epoch, int atOnce, Read read) {
+        return fanOut
+                .each(owners(number, epoch), duty -> {
+                    IntStream.Builder dates = IntStream.builder();
+                    for (Corners place = Corners.START; !place.equals(Corners.END); ) {
+                        read.requireAwaited(true);
+                        GraphCalls.Triangles found =
+                                graphs.triangles(new GraphCalls.ListTriangles(duty, epoch, number, place, atOnce));
+                        Arrays.stream(found.dates()).forEach(dates);
+                        place = found.through();
+                    }
+                    return dates.build();
+                })
+                .stream()
+                .flatMapToInt(dates -> dates)
+                .toArray();
+    }
+
     private List<GraphCalls.Triangles> ask(long number, long epoch, Corners after, int limit) {
+        return fanOut.each(
+                owners(number, epoch),
+                duty -> graphs.triangles(new GraphCalls.ListTriangles(duty, epoch, number, after, limit)));
+    }
+
+    private List<Integer> owners(long number, long epoch) {
         int home = state.homes().of(number);
         Plan plan = state.planAt(epoch);
-        List<Integer> owners = IntStream.range(0, plan.regions())
+        return IntStream.range(0, plan.regions())
                 .flatMap(a -> IntStream.rangeClosed(0, a).map(b -> plan.owner(home, a, b)))
                 .distinct()
                 .boxed()
                 .toList();
-        return fanOut.each(
-                owners, duty -> graphs.triangles(new GraphCalls.ListTriangles(duty, epoch, number, after, limit)));
     }
 }

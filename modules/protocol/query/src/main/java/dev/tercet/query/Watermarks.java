@@ -120,7 +120,9 @@ final class Watermarks {
         Settings settings = state.record().settings();
         if (stamp < state.watermarkMillis() - settings.historyS() * 1000L) {
             throw new TercetException(
-                    ErrorCode.HISTORY_GONE, "subscribers' counts are kept for " + settings.historyS() + " seconds");
+                    ErrorCode.HISTORY_GONE,
+                    "subscribers' counts are kept for " + settings.historyS()
+                            + " seconds; ask for a number's days to look further back");
         }
     }
 

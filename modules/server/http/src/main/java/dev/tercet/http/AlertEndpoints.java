@@ -1,12 +1,14 @@
 package dev.tercet.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Alerts.ListName;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Role;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class AlertEndpoints {
     private static final int PAGE = 50;
     private static final int MAX_BODY_BYTES = 16 << 10;
+
+    /** A whole list, with a note of 200 characters for each number. */
+    private static final int MAX_LIST_BYTES = 3 << 20;
 
     /** A turn lasts until the reply is written, because that may be a list of 12 MB, even after a change. */
     private static final int TURNS_PER_ANALYST = 4;
@@ -64,15 +68,17 @@ final class AlertEndpoints {
         List<Route> routes = new ArrayList<>(List.of(
                 route("GET", "/v1/alerts", this::list, Role.ANALYST)
                         .taking("since", "state", "owner", "number", "limit", "cursor"),
+                route("POST", "/v1/alerts", this::open, Role.ANALYST),
                 route("GET", "/v1/alert-feed", this::feed, Role.ANALYST).taking("after", "limit"),
                 route("GET", "/v1/alert-events", this::events, Role.ANALYST).taking("after", "limit"),
-                route("GET", ALERT, (exchange, given) -> shown(exchange, alerts.get(id(given))), Role.ANALYST),
+                route("GET", ALERT, (exchange, given) -> shown(exchange, alerts.get(given.alert("id"))), Role.ANALYST),
                 route("PATCH", ALERT, this::edit, Role.ANALYST),
                 route("GET", WEBHOOK, (_, _) -> alerts.webhook()),
                 route("PUT", WEBHOOK, this::setWebhook)));
         for (ListName list : ListName.values()) {
             String path = "/v1/lists/" + id(list);
             routes.add(route("GET", path, (exchange, _) -> shown(exchange, alerts.numbers(list)), Role.ANALYST));
+            routes.add(route("POST", path, (exchange, _) -> addAll(exchange, list), Role.ANALYST));
             routes.add(route("PUT", path + "/{number}", (exchange, _) -> add(exchange, list), Role.ANALYST));
             routes.add(route("DELETE", path + "/{number}", (exchange, _) -> remove(exchange, list), Role.ANALYST));
         }
@@ -129,9 +135,15 @@ final class AlertEndpoints {
     }
 
     private Object edit(Exchange exchange, Parameters given) throws IOException {
-        long id = id(given);
+        long id = given.alert("id");
+        JsonNode body = body(exchange, MAX_BODY_BYTES);
+        if (body instanceof ObjectNode object && object.path("if_members").isArray()) {
+            object.put(
+                    "if_members",
+                    object.get("if_members").valueStream().map(String::valueOf).collect(Collectors.joining(",")));
+        }
         Map<String, String> fields =
-                fields(exchange, "state", "owner", "note", "if_owner", "if_state", IF_EDGES, "if_members", "edit_id");
+                fields(body, "state", "owner", "note", "if_owner", "if_state", IF_EDGES, "if_members", "edit_id");
         String state = fields.get("state");
         String ifState = fields.get("if_state");
         String ifEdges = fields.get(IF_EDGES);
@@ -155,21 +167,52 @@ final class AlertEndpoints {
         return shown(exchange, alerts.edit(id, edit, exchange.token().name()));
     }
 
-    private Object add(Exchange exchange, ListName list) throws IOException {
-        long number = exchange.parameters().subscriber("number");
-        Map<String, String> fields =
-                list == ListName.WATCH ? fields(exchange, "note", THRESHOLD) : fields(exchange, "note");
-        String text = fields.get(THRESHOLD);
-        Integer threshold = text == null ? null : (int) Parameters.parse(THRESHOLD, text, 1, Integer.MAX_VALUE);
-        audit.recordWithinQuota(exchange.token(), exchange.client(), "add to " + id(list), List.of(number));
+    private Object open(Exchange exchange, Parameters given) throws IOException {
+        JsonNode body = body(exchange, MAX_BODY_BYTES);
+        List<Long> members =
+                take(body, "members").stream().map(AlertEndpoints::subscriber).toList();
+        Map<String, String> fields = fields(body, "members", "note", "edit_id");
+        String key = emptyAsNull(fields.getOrDefault("edit_id", exchange.header("Idempotency-Key")));
+        audit.recordWithinQuota(exchange.token(), exchange.client(), "open case", members);
         return shown(
                 exchange,
-                alerts.add(
-                        list,
-                        number,
-                        fields.getOrDefault("note", ""),
-                        threshold,
+                alerts.open(
+                        new Alerts.Case(members, fields.get("note"), key),
                         exchange.token().name()));
+    }
+
+    private Object add(Exchange exchange, ListName list) throws IOException {
+        long number = exchange.parameters().subscriber("number");
+        return add(exchange, list, List.of(addition(list, number, body(exchange, MAX_BODY_BYTES))));
+    }
+
+    private Object addAll(Exchange exchange, ListName list) throws IOException {
+        JsonNode body = body(exchange, MAX_LIST_BYTES);
+        List<JsonNode> entries = take(body, "numbers");
+        if (!body.isEmpty() || entries.size() > Alerts.MAX_LISTED) {
+            throw Parameters.bad("the body must have only numbers, and at most " + Alerts.MAX_LISTED);
+        }
+        return add(
+                exchange,
+                list,
+                entries.stream()
+                        .map(entry -> entry instanceof ObjectNode object
+                                ? addition(list, subscriber(object.remove("subscriber")), object)
+                                : new Alerts.Addition(subscriber(entry), null, null))
+                        .toList());
+    }
+
+    private Object add(Exchange exchange, ListName list, List<Alerts.Addition> additions) {
+        List<Long> numbers = additions.stream().map(Alerts.Addition::subscriber).toList();
+        audit.recordWithinQuota(exchange.token(), exchange.client(), "add to " + id(list), numbers);
+        return shown(exchange, alerts.addAll(list, additions, exchange.token().name()));
+    }
+
+    private static Alerts.Addition addition(ListName list, long number, JsonNode about) {
+        Map<String, String> fields = list == ListName.WATCH ? fields(about, "note", THRESHOLD) : fields(about, "note");
+        String text = fields.get(THRESHOLD);
+        Integer threshold = text == null ? null : (int) Parameters.parse(THRESHOLD, text, 1, Integer.MAX_VALUE);
+        return new Alerts.Addition(number, fields.get("note"), threshold);
     }
 
     private Object remove(Exchange exchange, ListName list) {
@@ -220,18 +263,42 @@ final class AlertEndpoints {
         }
     }
 
-    /** Reads a JSON object of strings, in which null stands for the empty string. A misspelt name is refused. */
-    private static Map<String, String> fields(Exchange exchange, String... known) throws IOException {
-        byte[] json = exchange.body().readNBytes(MAX_BODY_BYTES + 1);
-        if (json.length > MAX_BODY_BYTES) {
-            throw new TercetException(ErrorCode.TOO_LARGE, "this body holds at most " + MAX_BODY_BYTES + " bytes");
+    private static JsonNode body(Exchange exchange, int maxBytes) throws IOException {
+        byte[] json = exchange.body().readNBytes(maxBytes + 1);
+        if (json.length > maxBytes) {
+            throw new TercetException(ErrorCode.TOO_LARGE, "this body holds at most " + maxBytes + " bytes");
         }
-        JsonNode object;
         try {
-            object = json.length == 0 ? Json.MAPPER.createObjectNode() : Json.MAPPER.readTree(json);
+            return json.length == 0 ? Json.MAPPER.createObjectNode() : Json.MAPPER.readTree(json);
         } catch (IOException e) {
             throw Parameters.bad("the body is not JSON");
         }
+    }
+
+    /** Takes an array out of an object. */
+    private static List<JsonNode> take(JsonNode body, String name) {
+        if (!(body instanceof ObjectNode object)
+                || !object.path(name).isArray()
+                || object.path(name).isEmpty()) {
+            throw Parameters.bad("the body must be an object with " + name + ", as an array that is not empty");
+        }
+        return object.remove(name).valueStream().toList();
+    }
+
+    /** An integer is taken as it is, and a text as people write a telephone number. */
+    private static long subscriber(@Nullable JsonNode value) {
+        if (value == null || !value.isTextual()) {
+            return Parameters.parse("each subscriber", String.valueOf(value), 1, Numbers.MAX);
+        }
+        return WrittenNumber.readWithoutDoubt(value.asText());
+    }
+
+    private static Map<String, String> fields(Exchange exchange, String... known) throws IOException {
+        return fields(body(exchange, MAX_BODY_BYTES), known);
+    }
+
+    /** Reads a JSON object of strings, in which null stands for the empty string. A misspelt name is refused. */
+    private static Map<String, String> fields(JsonNode object, String... known) {
         Map<String, String> fields = new HashMap<>();
         object.properties().stream()
                 .filter(field -> List.of(known).contains(field.getKey()))
@@ -262,15 +329,6 @@ final class AlertEndpoints {
                 .filter(state -> state.id().equals(text))
                 .findFirst()
                 .orElseThrow(() -> Parameters.bad("state must be new, open, fraud or benign"));
-    }
-
-    /** Ids are opaque to clients, so one of another shape is not found rather than malformed. */
-    private static long id(Parameters given) {
-        String text = Objects.requireNonNull(given.text("id"));
-        if (!text.matches("[1-9]\\d{0,17}")) {
-            throw new TercetException(ErrorCode.NOT_FOUND, "there is no such alert");
-        }
-        return Long.parseLong(text);
     }
 
     private static String id(ListName list) {

@@ -1,6 +1,7 @@
 package dev.tercet.http;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.FeedPosition;
@@ -9,6 +10,7 @@ import dev.tercet.api.Role;
 import dev.tercet.api.TriangleCursor;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -21,6 +23,7 @@ final class AnswerEndpoints {
     private static final int RANKED = 20;
     private static final int PAGE = 100;
     private static final int POINTS = 60;
+    private static final int DAYS = 30;
 
     static final int SEARCHES_PER_ANALYST = 4;
 
@@ -37,6 +40,7 @@ final class AnswerEndpoints {
     }
 
     private final Answers answers;
+    private final Alerts alerts;
     private final Floors floors;
     private final ReadAudit audit;
     private final Quota questions;
@@ -45,8 +49,9 @@ final class AnswerEndpoints {
     private final TurnQuota lookUps;
     private final SharedLookUps shared;
 
-    AnswerEndpoints(Answers answers, Floors floors, ReadAudit audit, Metrics metrics, Limits limits) {
-        this.answers = answers;
+    AnswerEndpoints(Backend backend, Floors floors, ReadAudit audit, Metrics metrics, Limits limits) {
+        this.answers = backend.answers();
+        this.alerts = backend.alerts();
         this.floors = floors;
         this.audit = audit;
         this.shared = new SharedLookUps(answers::placeOf, answers::subscribers, SharedLookUps::pause);
@@ -65,12 +70,15 @@ final class AnswerEndpoints {
                         .taking("limit", "cursor"),
                 route("/v1/subscribers/{number}/contacts", search(this::contacts))
                         .taking("limit", "cursor"),
+                route("/v1/subscribers/{number}/days", search(this::days)).taking("days"),
+                route("/v1/group", search(this::group)).taking("numbers", "on"),
+                route("/v1/near", search(this::near), Role.ANALYST).taking("numbers", "alert", "limit", "max_contacts"),
                 route("/v1/surges", search(this::surges), Role.ANALYST).taking("window_s", "limit", "max_contacts"),
                 route("/v1/rings", search(this::rings), Role.ANALYST).taking("window_s", "limit"),
                 route("/v1/history", this::history).taking("number", "window_s", "points"),
                 route("/v1/changes", search(this::changes), Role.SERVICE).taking("since", "limit", "cursor"),
                 export(ExportTable.SUBSCRIBERS, Role.SERVICE),
-                export(ExportTable.EDGES, Role.SERVICE),
+                export(ExportTable.EDGES, Role.SERVICE).taking("dates"),
                 export(ExportTable.AGES));
     }
 
@@ -88,7 +96,9 @@ final class AnswerEndpoints {
         Question page = (exchange, given, moment) -> {
             int limit = given.count("limit", Answers.MAX_EXPORT_ROWS, Answers.MAX_EXPORT_ROWS);
             audit.exportPage(exchange, table.id());
-            return answers(exchange).export(table, limit, given.text("cursor"), moment);
+            return given.flag("dates")
+                    ? answers(exchange).exportDatedEdges(limit, given.text("cursor"), moment)
+                    : answers(exchange).export(table, limit, given.text("cursor"), moment);
         };
         return route("/v1/export/" + table.id(), search(page), roles).taking("limit", "cursor");
     }
@@ -122,12 +132,17 @@ final class AnswerEndpoints {
     }
 
     private Answers.Answer subscribers(Exchange exchange, Parameters given, Moment moment) {
+        List<Long> numbers = numbers(given);
+        record(exchange, "subscribers", numbers);
+        return lookUp(exchange, numbers, moment);
+    }
+
+    private static List<Long> numbers(Parameters given) {
         List<Long> numbers = given.subscribers("numbers");
         if (numbers.isEmpty()) {
             throw Parameters.bad("numbers is missing");
         }
-        record(exchange, "subscribers", numbers);
-        return lookUp(exchange, numbers, moment);
+        return numbers;
     }
 
     private Answers.Answer subscriber(Exchange exchange, Parameters given, Moment moment) {
@@ -194,6 +209,37 @@ final class AnswerEndpoints {
                 "shown contacts",
                 page.contacts().stream().map(Answers.Contact::subscriber).toList());
         return page;
+    }
+
+    private Answers.Answer days(Exchange exchange, Parameters given, Moment moment) {
+        long number = given.subscriber("number");
+        int days = given.count("days", DAYS, Answers.MAX_DAYS);
+        record(exchange, "days", List.of(number));
+        return answers(exchange).days(number, days, moment);
+    }
+
+    private Answers.Answer group(Exchange exchange, Parameters given, Moment moment) {
+        List<Long> numbers = numbers(given);
+        LocalDate on = given.has("on") ? given.day("on") : null;
+        record(exchange, "group", numbers);
+        return answers(exchange).group(numbers, on, moment);
+    }
+
+    private Answers.Answer near(Exchange exchange, Parameters given, Moment moment) {
+        if (given.has("numbers") == given.has("alert")) {
+            throw Parameters.bad("give either numbers or alert");
+        }
+        int limit = given.count("limit", RANKED, Answers.MAX_LIMIT);
+        int maxContacts = given.count("max_contacts", Answers.USUAL_MAX_CONTACTS, Integer.MAX_VALUE);
+        List<Long> numbers =
+                given.has("alert") ? alerts.get(given.alert("alert")).alert().members() : numbers(given);
+        record(exchange, "near", numbers);
+        Answers.Near near = answers(exchange).near(numbers, limit, maxContacts, moment);
+        record(
+                exchange,
+                "shown near",
+                near.subscribers().stream().map(Answers.Neighbour::subscriber).toList());
+        return near;
     }
 
     private Answers.Answer surges(Exchange exchange, Parameters given, Moment moment) {

@@ -91,7 +91,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits).routes());
         ReadAudit reads = new ReadAudit(audit, auditCounts);
         Floors floors = new Floors();
-        routes.addAll(new AnswerEndpoints(backend.answers(), floors, reads, metrics, limits).routes());
+        routes.addAll(new AnswerEndpoints(backend, floors, reads, metrics, limits).routes());
         routes.add(new SignInEndpoint(gate).route());
         routes.add(WrittenNumber.route());
         routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());

@@ -5,6 +5,8 @@ import dev.tercet.api.Moment;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -94,6 +96,23 @@ final class Parameters {
         return Stream.of(numbers)
                 .map(number -> parseSubscriber("each of " + name, number))
                 .toList();
+    }
+
+    LocalDate day(String name) {
+        try {
+            return LocalDate.parse(required(name));
+        } catch (DateTimeParseException e) {
+            throw bad(name + " must be a day such as 2027-01-04");
+        }
+    }
+
+    /** Ids are opaque to clients, so one of another shape is not found rather than malformed. */
+    long alert(String name) {
+        String text = required(name);
+        if (!text.matches("[1-9]\\d{0,17}")) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "there is no such alert");
+        }
+        return Long.parseLong(text);
     }
 
     Moment moment() {

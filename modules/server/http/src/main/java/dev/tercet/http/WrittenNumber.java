@@ -5,6 +5,7 @@ import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
 import dev.tercet.api.Role;
 import dev.tercet.model.Numbers;
+import dev.tercet.model.TercetException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -36,6 +37,8 @@ record WrittenNumber(
 
     private static final Pattern OPTIONAL_ZERO = Pattern.compile("(?U)\\(\\s*0\\s*\\)");
 
+    private static final int QUOTED_LENGTH = 40;
+
     static Route route() {
         return Route.get(
                         "/v1/written-number",
@@ -64,6 +67,24 @@ record WrittenNumber(
                 planned.isPresent(),
                 prefixed || (unbroken && planned.isPresent() && subscriber == all),
                 unbroken && subscriber != all ? all : null);
+    }
+
+    /** For many numbers at once, where nobody can be asked about each. Bare digits are an id, as they are in a path. */
+    static long readWithoutDoubt(String text) {
+        if (text.matches("[1-9][0-9]{0,14}")) {
+            return Long.parseLong(text);
+        }
+        String quoted = "'" + text.substring(0, Math.min(text.length(), QUOTED_LENGTH)) + "'";
+        WrittenNumber read;
+        try {
+            read = read(text);
+        } catch (TercetException e) {
+            throw Parameters.bad("in place of " + quoted + ", " + e.getMessage());
+        }
+        if (!read.international) {
+            throw Parameters.bad(quoted + " may lack its country code; write it with a +");
+        }
+        return read.subscriber;
     }
 
     private static long digits(String written) {

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import dev.tercet.api.Alerts;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import jdk.jfr.Event;
@@ -16,6 +17,7 @@ final class FakeAlerts implements Alerts {
             new Details(4_000, ALERT, List.of(new Edge(List.of(71L, 72L), 1_000, null)), List.of(NOTE), List.of(NOTE));
 
     final List<Object> asked = new CopyOnWriteArrayList<>();
+    final List<Addition> added = new CopyOnWriteArrayList<>();
     final AtomicInteger listings = new AtomicInteger();
 
     volatile boolean quorum = true;
@@ -59,10 +61,15 @@ final class FakeAlerts implements Alerts {
     }
 
     @Override
-    public Numbers add(ListName list, long number, String note, Integer threshold, String author) {
-        if (threshold != null) {
-            asked.add(threshold);
-        }
+    public Details open(Case given, String author) {
+        asked.add(given);
+        return DETAILS;
+    }
+
+    @Override
+    public Numbers addAll(ListName list, List<Addition> additions, String author) {
+        added.addAll(additions);
+        additions.stream().map(Addition::threshold).filter(Objects::nonNull).forEach(asked::add);
         return numbers(list);
     }
 

@@ -14,6 +14,7 @@ import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -191,9 +192,27 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
+    public Days days(long number, int days, Moment moment) {
+        return new Days(resolve(moment), List.of(new Day("2027-01-04", number, days)));
+    }
+
+    @Override
+    public Group group(List<Long> numbers, LocalDate on, Moment moment) {
+        return new Group(
+                resolve(moment), List.of(new GroupEdge(List.of(71L, 72L), null)), on == null ? 0 : on.getDayOfMonth());
+    }
+
+    @Override
+    public Near near(List<Long> numbers, int limit, int maxContacts, Moment moment) {
+        return new Near(resolve(moment), List.of(new Neighbour(99, numbers.size(), maxContacts)));
+    }
+
+    @Override
     public ExportPage export(ExportTable table, int limit, String cursor, Moment moment) {
-        return new ExportPage(
-                resolve(moment), table.columns(), new long[][] {{71, limit}}, cursor == null ? "more" : null);
+        long[][] rows = table == ExportTable.AGES
+                ? new long[][] {{71, 72, 9, 60_000}, {71, 73, 9, ExportTable.NONE}, {71, 74, ExportTable.NONE, 0}}
+                : new long[][] {{71, limit}};
+        return new ExportPage(resolve(moment), table.columns(), rows, cursor == null ? "more" : null);
     }
 
     @Override

@@ -24,6 +24,11 @@ import org.junit.jupiter.api.Test;
 class OpenApiTest extends Served {
     private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
     private static final JsonNode DOCUMENT = document();
+    private static final Map<String, String> BODIES = Map.of(
+            "POST /v1/draft-keys/{folder}", "{\"key\":\"" + "7".repeat(64) + "\"}",
+            "POST /v1/alerts", "{\"members\": [7]}",
+            "POST /v1/lists/watch", "{\"numbers\": [7]}",
+            "POST /v1/lists/allow", "{\"numbers\": [7]}");
 
     @Test
     void listsExactlyTheRoutesAndTheErrorCodes() throws IOException {
@@ -121,10 +126,10 @@ class OpenApiTest extends Served {
                         .collect(Collectors.joining("&", "?", moreQuery));
         try (Wiretap wire = connect()) {
             String line = route.method() + " " + path;
-            String key = "{\"key\":\"" + "7".repeat(64) + "\"}";
+            String body = BODIES.get(route.method() + " " + route.template());
             wire.send(
-                    path.startsWith("/v1/draft-keys/")
-                            ? Wiretap.head(line, token, "Content-Length: " + key.length()) + key
+                    body != null
+                            ? Wiretap.head(line, token, "Content-Length: " + body.length()) + body
                             : Wiretap.head(line, token, "Content-Type: text/csv"));
             return wire.reply();
         }

@@ -32,13 +32,18 @@ record BridgedAlerts(Bridge bridge) implements Alerts {
     }
 
     @Override
+    public Details open(Case given, String author) {
+        return bridge.call(backend -> backend.alerts().open(given, author));
+    }
+
+    @Override
     public Numbers numbers(ListName list) {
         return bridge.call(backend -> backend.alerts().numbers(list));
     }
 
     @Override
-    public Numbers add(ListName list, long number, String note, @Nullable Integer threshold, String author) {
-        return bridge.call(backend -> backend.alerts().add(list, number, note, threshold, author));
+    public Numbers addAll(ListName list, List<Addition> additions, String author) {
+        return bridge.call(backend -> backend.alerts().addAll(list, additions, author));
     }
 
     @Override

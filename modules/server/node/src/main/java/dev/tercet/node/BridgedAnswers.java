@@ -4,6 +4,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.FeedPosition;
 import dev.tercet.api.Moment;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,21 @@ record BridgedAnswers(Bridge bridge, BooleanSupplier hasClientGone) implements A
     @Override
     public History history(long number, int windowS, int points, Moment moment) {
         return bridge.call(hasClientGone, backend -> backend.answers().history(number, windowS, points, moment));
+    }
+
+    @Override
+    public Days days(long number, int days, Moment moment) {
+        return bridge.call(hasClientGone, backend -> backend.answers().days(number, days, moment));
+    }
+
+    @Override
+    public Group group(List<Long> numbers, @Nullable LocalDate on, Moment moment) {
+        return bridge.call(hasClientGone, backend -> backend.answers().group(numbers, on, moment));
+    }
+
+    @Override
+    public Near near(List<Long> numbers, int limit, int maxContacts, Moment moment) {
+        return bridge.call(hasClientGone, backend -> backend.answers().near(numbers, limit, maxContacts, moment));
     }
 
     @Override

@@ -25,7 +25,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "alerts", description = "List the rings that the cluster has found, or follow new ones into Kafka.")
+@Command(
+        name = "alerts",
+        description = "List the rings that the cluster has found, work on them, or follow new ones into Kafka.",
+        subcommands = {CaseCommands.Open.class, CaseCommands.Edit.class})
 final class AlertsCommand implements Callable<Void> {
     private static final long POLL_MS = 1_000;
     private static final Duration FOR_EVER = Duration.ofDays(365_000);
@@ -173,7 +176,7 @@ final class AlertsCommand implements Callable<Void> {
         Table edges = new Table("FIRST CALL", "RECEIVED", "MEMBERS");
         details.edges()
                 .forEach(edge -> edges.row(
-                        edge.firstSeen() == null ? "unknown" : Instant.ofEpochMilli(edge.firstSeen()),
+                        Words.firstCall(edge.firstSeen()),
                         edge.stamp() == 0 ? "earlier" : Instant.ofEpochMilli(edge.stamp()),
                         Words.numbers(edge.members())));
         LongSummaryStatistics calls = details.edges().stream()
@@ -184,7 +187,8 @@ final class AlertsCommand implements Callable<Void> {
                 ? ""
                 : "The first calls were made from " + Instant.ofEpochMilli(calls.getMin()) + " to "
                         + Instant.ofEpochMilli(calls.getMax()) + ". ";
-        return headline(alert) + "\n" + made + "The ring's records had arrived by "
+        return headline(alert) + "\n" + made
+                + (alert.score() == 0 ? "Its evidence is that of " : "The ring's records had arrived by ")
                 + Instant.ofEpochMilli(alert.formed())
                 + ".\nState: " + alert.state().id() + ". Owner: "
                 + Words.printable(Objects.requireNonNullElse(alert.owner(), "nobody")) + ".\n\n" + edges

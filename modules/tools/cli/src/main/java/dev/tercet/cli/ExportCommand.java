@@ -6,12 +6,14 @@ import dev.tercet.backup.ClusterReader;
 import dev.tercet.backup.Progress;
 import dev.tercet.client.Shares;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +31,8 @@ final class ExportCommand implements Callable<Void> {
 
     private record Result(long watermark, long rows, String file) {}
 
+    private record Metadata(String file, long watermark, String time, long rows) {}
+
     @Parameters(
             paramLabel = "subscribers|edges",
             description = "Rows of subscriber,triangles,contacts, or of a,b with a < b. They are in no order.")
@@ -38,8 +42,14 @@ final class ExportCommand implements Callable<Void> {
             names = "--out",
             required = true,
             paramLabel = "FILE",
-            description = "Ends in .csv, .csv.gz or .parquet. It appears only once it is whole.")
+            description =
+                    "Ends in .csv, .csv.gz or .parquet. It appears only once it is whole. Parquet has its T inside, and CSV in FILE-metadata.json.")
     private Path out;
+
+    @Option(
+            names = "--dates",
+            description = "Give each edge its first_seen, in milliseconds since 1970, or nothing if that is not known.")
+    private boolean withDates;
 
     @Option(
             names = {"-q", "--quiet"},
@@ -59,6 +69,9 @@ final class ExportCommand implements Callable<Void> {
     public Void call() throws IOException {
         if (table == ExportTable.AGES) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "ages are not at one T, so only a backup reads them");
+        }
+        if (withDates && table != ExportTable.EDGES) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "--dates is for edges");
         }
         TableFile.Format format = TableFile.Format.of(out);
         Path folder = out.toAbsolutePath().resolveSibling("");
@@ -95,20 +108,40 @@ final class ExportCommand implements Callable<Void> {
         partial.toFile().deleteOnExit();
         Result result;
         try {
-            try (TableFile file = format.create(partial, table)) {
+            try (TableFile file =
+                    format.create(partial, table.id(), withDates ? ExportTable.DATED_EDGES : table.columns())) {
                 result = table == ExportTable.EDGES && when.moment().at() == null
                         ? copyAlongWithT(start, file, folder)
                         : copyAt(start, file);
+                file.isExactAt(result.watermark);
             }
-            Drafts.publish(partial, out);
+            publish(partial, format, result);
         } finally {
             Files.deleteIfExists(partial);
         }
         return result;
     }
 
+    /** CSV has no place for its T, so that goes into a file beside it, which never describes an earlier export. */
+    private void publish(Path partial, TableFile.Format format, Result result) throws IOException {
+        if (format == TableFile.Format.PARQUET) {
+            Drafts.publish(partial, out);
+            return;
+        }
+        Path beside = out.resolveSibling(out.getFileName() + "-metadata.json");
+        Files.deleteIfExists(beside);
+        Drafts.publish(partial, out);
+        Files.write(
+                beside,
+                Json.write(new Metadata(
+                        out.getFileName().toString(),
+                        result.watermark,
+                        Instant.ofEpochMilli(result.watermark).toString(),
+                        result.rows)));
+    }
+
     private Result copyAt(Answers.Count whole, TableFile file) {
-        TableCopy copy = new TableCopy(new Shares(target.clients(SHARES, TIMEOUT)), table, whole);
+        TableCopy copy = new TableCopy(new Shares(target.clients(SHARES, TIMEOUT)), table, withDates, whole);
         try (JobProgress shown = new JobProgress(output, copy::shareDone, () -> Words.number(copy.rows()) + " rows")) {
             if (!quiet) {
                 shown.start();
@@ -127,7 +160,9 @@ final class ExportCommand implements Callable<Void> {
             if (!quiet) {
                 shown.start();
             }
-            Answers.Count whole = reader.edgesInto((smaller, larger) -> add(file, smaller, larger), start, scratch);
+            Answers.Count whole = withDates
+                    ? reader.datedEdgesInto(row -> add(file, row), start, scratch)
+                    : reader.edgesInto((smaller, larger) -> add(file, smaller, larger), start, scratch);
             return new Result(whole.watermark(), whole.edges(), out.toString());
         }
     }

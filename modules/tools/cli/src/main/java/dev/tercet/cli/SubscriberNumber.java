@@ -8,23 +8,29 @@ final class SubscriberNumber implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
         long number = new AsWritten().convert(text);
-        long saved = text.startsWith("+") ? PhoneNumbers.validReading(number).orElse(number) : number;
-        if (saved != number) {
+        long saved = text.matches("\\d+")
+                ? number
+                : PhoneNumbers.validReading(number).orElse(number);
+        if (saved != number && text.matches("\\+\\d+")) {
             throw new TypeConversionException(text + " has a national prefix after its country code, which files and"
                     + " Kafka drop: give +" + saved + ", or leave out the + to mean exactly these digits");
         }
-        return number;
+        return saved;
     }
 
     /** For an erasure, which takes these digits first, and then looks for the number's other spelling. */
     static final class AsWritten implements ITypeConverter<Long> {
         @Override
         public Long convert(String text) {
-            if (!text.matches("\\+?[1-9][0-9]{0,14}")) {
+            String plain = Spelling.plain(text);
+            // Without its +, a number in groups is usually a national one.
+            String digits = plain.matches("\\(?\\+[0-9 ()-]+") ? plain.replaceAll("[ ()-]", "") : text;
+            if (!digits.matches("\\+?[1-9][0-9]{0,14}")) {
                 throw new TypeConversionException(
-                        text + " is not a subscriber: give up to 15 digits, beginning with the country code");
+                        text
+                                + " is not a subscriber: give up to 15 digits, beginning with the country code, as in +47 912 34 567");
             }
-            return Long.valueOf(text);
+            return Long.valueOf(digits);
         }
     }
 }

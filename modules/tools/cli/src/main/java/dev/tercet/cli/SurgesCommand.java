@@ -3,17 +3,24 @@ package dev.tercet.cli;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.client.TercetClient;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "surges", description = "Rank the subscribers who closed the most triangles lately.")
 final class SurgesCommand extends Question<Answers.Surges> {
     @Mixin
     private Window window;
 
+    @Option(names = "--max-contacts", paramLabel = "N", description = "Leave out the hubs, which have more contacts.")
+    private @Nullable Long maxContacts;
+
     @Override
     Answers.Surges ask(TercetClient client, Moment moment) {
-        return client.surges(window.seconds, window.limit, moment);
+        return maxContacts == null
+                ? client.surges(window.seconds, window.limit, moment)
+                : client.surges(window.seconds, window.limit, maxContacts, moment);
     }
 
     @Override
@@ -21,6 +28,7 @@ final class SurgesCommand extends Question<Answers.Surges> {
         Table table = new Table("SUBSCRIBER", ">CLOSED");
         answer.subscribers().forEach(surge -> table.row(surge.subscriber(), Words.number(surge.closed())));
         return (answer.subscribers().isEmpty() ? "No triangle closed " : table.toString())
-                + Window.describe(answer.since(), answer.watermark());
+                + Window.describe(answer.since(), answer.watermark())
+                + (answer.cutShort() ? "\nSo many hubs lead the ranking that the list ends early." : "");
     }
 }

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class TableCopy {
     private final Shares shares;
     private final ExportTable table;
+    private final boolean withDates;
     private final Answers.Count whole;
     private final AtomicLong rows = new AtomicLong();
     /** An edge has two ends, and a triangle has three corners. */
@@ -21,7 +22,8 @@ final class TableCopy {
 
     private long corners;
 
-    TableCopy(Shares shares, ExportTable table, Answers.Count whole) {
+    TableCopy(Shares shares, ExportTable table, boolean withDates, Answers.Count whole) {
+        this.withDates = withDates;
         this.shares = shares;
         this.table = table;
         this.whole = whole;
@@ -46,7 +48,10 @@ final class TableCopy {
 
     private Answers.ExportPage page(Answers cluster, String cursor) {
         try {
-            return cluster.export(table, Answers.MAX_EXPORT_ROWS, cursor, Moment.asOf(whole.watermark()));
+            Moment moment = Moment.asOf(whole.watermark());
+            return withDates
+                    ? cluster.exportDatedEdges(Answers.MAX_EXPORT_ROWS, cursor, moment)
+                    : cluster.export(table, Answers.MAX_EXPORT_ROWS, cursor, moment);
         } catch (TercetException e) {
             if (e.code() != ErrorCode.HISTORY_GONE || rows() == 0) {
                 throw e;

@@ -6,6 +6,7 @@ import dev.tercet.model.TercetException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** A file of rows of integers, which is written in bounded memory. */
@@ -29,10 +30,18 @@ interface TableFile extends Closeable {
                             ErrorCode.BAD_REQUEST, file + " must end in .csv, .csv.gz or .parquet"));
         }
 
-        TableFile create(Path file, ExportTable table) throws IOException {
-            return this == PARQUET ? new ParquetTable(file, table) : new CsvTable(file, table, this == GZIPPED_CSV);
+        TableFile create(Path file, String table, List<String> columns) throws IOException {
+            return this == PARQUET
+                    ? new ParquetTable(file, table, columns)
+                    : new CsvTable(file, columns, this == GZIPPED_CSV);
         }
     }
 
+    /** The column in which 0 stands for no value. */
+    String DATES = ExportTable.DATED_EDGES.getLast();
+
     void add(long[] row) throws IOException;
+
+    /** Is told the rows' watermark before it is closed, and records that if its format can. */
+    default void isExactAt(long watermark) {}
 }

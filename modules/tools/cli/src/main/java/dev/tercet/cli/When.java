@@ -1,8 +1,13 @@
 package dev.tercet.cli;
 
 import dev.tercet.api.Moment;
-import java.time.Instant;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -16,13 +21,37 @@ final class When {
             if (Span.hasUnits(text)) {
                 return System.currentTimeMillis() - Math.abs(new Span.Millis().convert(text));
             }
+            if (text.matches("\\d{1,18}")) {
+                return Long.valueOf(text);
+            }
             try {
-                return text.matches("\\d{1,18}")
-                        ? Long.parseLong(text)
-                        : Instant.parse(text).toEpochMilli();
+                String time = text.matches("\\d{4}-\\d\\d-\\d\\d") ? text + "T00:00" : text.replaceFirst(" ", "T");
+                return (time.matches(".*T[\\d:.]+")
+                                ? LocalDateTime.parse(time).toInstant(ZoneOffset.UTC)
+                                : OffsetDateTime.parse(time).toInstant())
+                        .toEpochMilli();
             } catch (DateTimeParseException e) {
                 throw new TypeConversionException(
                         "give milliseconds since 1970, a time like 2027-01-04T12:00:00Z, or an age like 5m");
+            }
+        }
+    }
+
+    /** A day in UTC. */
+    static final class Day implements ITypeConverter<LocalDate> {
+        @Override
+        public LocalDate convert(String text) {
+            LocalDate today = LocalDate.now(ZoneOffset.UTC);
+            try {
+                return switch (text.toLowerCase(Locale.ROOT)) {
+                    case "today" -> today;
+                    case "yesterday" -> today.minusDays(1);
+                    case String age when age.matches("\\d{1,4}d") -> today.minusDays(new Span.Days().convert(age));
+                    default -> CallDates.read(text, null);
+                };
+            } catch (Rejected | DateTimeException e) {
+                throw new TypeConversionException(
+                        "'" + text + "' is not clearly a day; give one like 2027-01-04, 4 Jan 2027, yesterday or 7d");
             }
         }
     }
@@ -31,7 +60,7 @@ final class When {
             names = "--at",
             paramLabel = "STAMP",
             converter = Stamp.class,
-            description = "Answer as of a past stamp or time, or of a span ago, such as 5m.")
+            description = "Answer as of a past stamp or time, in UTC unless it says, or of a span ago, such as 5m.")
     private @Nullable Long at;
 
     @Option(

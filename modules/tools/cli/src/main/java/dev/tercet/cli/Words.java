@@ -8,6 +8,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers and times as people read them. */
 final class Words {
@@ -41,6 +42,16 @@ final class Words {
 
     static String clock(long stamp) {
         return CLOCK.format(Instant.ofEpochMilli(stamp));
+    }
+
+    /** Only as exactly as it is known: to the minute, or to the day. */
+    static String firstCall(@Nullable Long stamp) {
+        return stamp == null
+                ? "unknown"
+                : Instant.ofEpochMilli(stamp)
+                        .toString()
+                        .replaceFirst("T00:00:00Z$", "")
+                        .replaceFirst(":00Z$", "Z");
     }
 
     static String watermark(long stamp) {

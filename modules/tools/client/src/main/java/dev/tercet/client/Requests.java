@@ -18,6 +18,7 @@ import dev.tercet.model.Json;
 import dev.tercet.model.Topology;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
 
     /** @param target a path with its own parameters, to which the moment's are added */
     abstract <T> T ask(String target, Moment moment, Class<T> type, ToLongFunction<T> watermark);
+
+    /** For a question whose cost follows from its numbers, so that it is not worth asking again if it is TOO_COSTLY. */
+    <T extends Answer> T search(String target, Moment moment, Class<T> type) {
+        return ask(target, moment, type, Answer::watermark);
+    }
 
     abstract <T> T get(String target, Class<T> type);
 
@@ -85,6 +91,12 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return ask("/v1/surges?window_s=" + windowS + "&limit=" + limit, moment, Surges.class, Surges::watermark);
     }
 
+    /** Leaves out those who have more contacts. See {@link Surges#cutShort}. */
+    public Surges surges(int windowS, int limit, long maxContacts, Moment moment) {
+        String target = "/v1/surges?window_s=" + windowS + "&limit=" + limit + "&max_contacts=" + maxContacts;
+        return ask(target, moment, Surges.class, Surges::watermark);
+    }
+
     @Override
     public Rings rings(int windowS, int limit, Moment moment) {
         return ask("/v1/rings?window_s=" + windowS + "&limit=" + limit, moment, Rings.class, Rings::watermark);
@@ -95,6 +107,37 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         String target =
                 "/v1/history?window_s=" + windowS + "&points=" + points + (number == 0 ? "" : "&number=" + number);
         return ask(target, moment, History.class, History::watermark);
+    }
+
+    @Override
+    public Days days(long number, int days, Moment moment) {
+        return search("/v1/subscribers/" + number + "/days?days=" + days, moment, Days.class);
+    }
+
+    @Override
+    public Group group(List<Long> numbers, @Nullable LocalDate on, Moment moment) {
+        return search("/v1/group?numbers=" + joined(numbers) + (on == null ? "" : "&on=" + on), moment, Group.class);
+    }
+
+    @Override
+    public Near near(List<Long> numbers, int limit, int maxContacts, Moment moment) {
+        return near("numbers=" + joined(numbers), limit, maxContacts, moment);
+    }
+
+    /** The same for an alert's members. */
+    public Near nearAlert(String id, int limit, int maxContacts, Moment moment) {
+        return near("alert=" + encoded(id), limit, maxContacts, moment);
+    }
+
+    private Near near(String whom, int limit, int maxContacts, Moment moment) {
+        return search("/v1/near?" + whom + "&limit=" + limit + "&max_contacts=" + maxContacts, moment, Near.class);
+    }
+
+    @Override
+    public ExportPage exportDatedEdges(int limit, @Nullable String cursor, Moment moment) {
+        String target =
+                "/v1/export/edges?dates=true&limit=" + limit + (cursor == null ? "" : "&cursor=" + encoded(cursor));
+        return ask(target, moment, ExportPage.class, ExportPage::watermark);
     }
 
     @Override
@@ -142,8 +185,33 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return Json.read(change("PATCH", "/v1/alerts/" + encoded(id), Json.write(named)), Alerts.Details.class);
     }
 
+    /** Opens a case that belongs to this client's token. The retries at other nodes open it only once. */
+    public Alerts.Details openCase(List<Long> members, @Nullable String note) {
+        return openCase(new Alerts.Case(members, note, UUID.randomUUID().toString()));
+    }
+
+    /** The same with the caller's own id, which also makes a later resend harmless. */
+    public Alerts.Details openCase(Alerts.Case given) {
+        return given.editId() == null
+                ? openCase(given.members(), given.note())
+                : Json.read(post("/v1/alerts", Json.write(given)), Alerts.Details.class);
+    }
+
     public Alerts.Numbers listed(Alerts.ListName list) {
-        return get("/v1/lists/" + list.name().toLowerCase(Locale.ROOT), Alerts.Numbers.class);
+        return get(pathOf(list), Alerts.Numbers.class);
+    }
+
+    /** See {@link Alerts#addAll}. */
+    public Alerts.Numbers addToList(Alerts.ListName list, List<Alerts.Addition> additions) {
+        return Json.read(post(pathOf(list), Json.write(Map.of("numbers", additions))), Alerts.Numbers.class);
+    }
+
+    public Alerts.Numbers removeFromList(Alerts.ListName list, long number) {
+        return Json.read(change("DELETE", pathOf(list) + "/" + number, new byte[0]), Alerts.Numbers.class);
+    }
+
+    private static String pathOf(Alerts.ListName list) {
+        return "/v1/lists/" + list.name().toLowerCase(Locale.ROOT);
     }
 
     public Alerts.WebhookStatus webhook() {

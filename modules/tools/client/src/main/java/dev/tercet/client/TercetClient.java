@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -385,11 +386,27 @@ public final class TercetClient extends Requests {
 
     @Override
     <T> T ask(String target, Moment moment, Class<T> type, ToLongFunction<T> watermark) {
+        return ask(target, moment, type, watermark, TercetClient::isTemporary);
+    }
+
+    @Override
+    <T extends Answer> T search(String target, Moment moment, Class<T> type) {
+        return ask(target, moment, type, Answer::watermark, e -> isTemporary(e) && e.code() != ErrorCode.TOO_COSTLY);
+    }
+
+    private <T> T ask(
+            String target,
+            Moment moment,
+            Class<T> type,
+            ToLongFunction<T> watermark,
+            Predicate<TercetException> mayPass) {
         long least = Math.max(moment.minWatermark(), LATER_PAGE.matcher(target).find() ? 0 : highest.get());
         Moment asked = new Moment(moment.local(), least, moment.at(), moment.timeoutMs());
         Moment local = new Moment(true, least, moment.at(), moment.timeoutMs());
         T answer = failingOver(
-                node -> node.ask(target, asked, type, watermark), node -> node.ask(target, local, type, watermark));
+                node -> node.ask(target, asked, type, watermark),
+                node -> node.ask(target, local, type, watermark),
+                mayPass);
         advanceTo(watermark.applyAsLong(answer));
         return answer;
     }
@@ -414,7 +431,7 @@ public final class TercetClient extends Requests {
     byte[] change(String method, String target, byte[] json) {
         // An abandoned attempt may be carried out later, and would then take later records or undo a later setting.
         boolean isErasure = target.startsWith("/v1/erasures?");
-        boolean isSetting = method.equals("PUT");
+        boolean isSetting = method.equals("PUT") || target.startsWith("/v1/lists/");
         return change(method, json, isErasure || isSetting, !isErasure, node -> {
             if (isSetting) {
                 requireQuorum(node);
@@ -475,8 +492,15 @@ public final class TercetClient extends Requests {
         }
     }
 
-    /** @param fallback is tried at the nodes that have no quorum, after all the others have failed */
     private <T> T failingOver(Function<NodeClient, T> call, @Nullable Function<NodeClient, T> fallback) {
+        return failingOver(call, fallback, TercetClient::isTemporary);
+    }
+
+    /** @param fallback is tried at the nodes that have no quorum, after all the others have failed */
+    private <T> T failingOver(
+            Function<NodeClient, T> call,
+            @Nullable Function<NodeClient, T> fallback,
+            Predicate<TercetException> mayPass) {
         Backoff backoff = new Backoff(timeout);
         TercetException failure = null;
         Set<NodeClient> asked = new HashSet<>();
@@ -498,7 +522,7 @@ public final class TercetClient extends Requests {
                     }
                     return answer;
                 } catch (TercetException e) {
-                    failure = moreInformative(failure, e);
+                    failure = moreInformative(failure, e, mayPass);
                     if (e.code() == ErrorCode.NO_QUORUM) {
                         cutOff.add(node);
                         // Its whole site may be cut off, or only this node. So the rest of its site comes last.
@@ -514,7 +538,7 @@ public final class TercetClient extends Requests {
                         return fallback.apply(node);
                     }
                 } catch (TercetException e) {
-                    failure = moreInformative(failure, e);
+                    failure = moreInformative(failure, e, mayPass);
                 }
             }
         } while (backoff.pause(Duration.ZERO));
@@ -522,8 +546,9 @@ public final class TercetClient extends Requests {
     }
 
     /** Throws a permanent failure at once. Of temporary ones, it prefers an error reply to a missing reply. */
-    private static TercetException moreInformative(@Nullable TercetException earlier, TercetException latest) {
-        if (!isTemporary(latest)) {
+    private static TercetException moreInformative(
+            @Nullable TercetException earlier, TercetException latest, Predicate<TercetException> mayPass) {
+        if (!mayPass.test(latest)) {
             throw latest;
         }
         return earlier != null && latest.code() == ErrorCode.NO_REPLY ? earlier : latest;

@@ -56,6 +56,26 @@ public final class QueryTuning extends DerivedSection {
     /** A page of an export that is moved on has at most so many changed edges. They take 6 MB of the heap. */
     public final int changesPerPage = entriesPerTurn;
 
+    /** A subscriber's days are refused if it has more contacts. Each costs a row's read at up to five duties. */
+    public final int datedContacts = 20_000;
+
+    /** The same for its triangles, and for the edges within a group. Each takes a look-up of its date. */
+    public final int datedRows = 200_000;
+
+    /** A duty dates this many of one subscriber's triangles for one call. */
+    public final int datedTrianglesAtOnce = shrink(10_000, 40);
+
+    /** A search for neighbours reads the contacts of at most this many numbers, which a ring of 100 people has. */
+    public final int nearRows = 30_000;
+
+    /** They may have this many contacts in all, if the heap has {@link #heapBytesPerNearEntry} for each. */
+    public final int nearEntries = 4_000_000;
+
+    public final long heapBytesPerNearEntry = 128;
+
+    /** It fetches about this many contacts at a time, which are 5 MB between sites. */
+    public final int nearEntriesAtOnce = shrink(500_000, 2_000);
+
     /** A change log is indexed in blocks of this many epochs, for readers who go back further than two of them. */
     public final long indexBlockEpochs = shrink(128L, 8L);
 

@@ -1,0 +1,143 @@
+package dev.tercet.query;
+
+import dev.tercet.api.Answers.Neighbour;
+import dev.tercet.api.Answers.Subscriber;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.HeapRoom;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
+import dev.tercet.platform.ReadBudget;
+import dev.tercet.platform.tuning.QueryTuning;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds who is within two steps of some numbers. It reads their contacts, then the contacts of those, and looks up the
+ * best of the {@link Ties} until it has enough who are no hubs. It knows the cost of each read before it begins it.
+ */
+record NearSearch(Platform platform, ReadBudget budget, Contacts contacts) {
+    /** An entry takes this much while it is on its way, and half of it afterwards. */
+    private static final int BYTES_PER_ENTRY = 32;
+
+    /** Voicemail and other hubs lead most rankings, so the first look-up has room for this many of them. */
+    private static final int USUAL_HUBS = 100;
+
+    /** The most numbers that are looked up, or whose contacts are read, in one call. */
+    private static final int NUMBERS_AT_ONCE = 4_000;
+
+    /**
+     * @param given distinct, with their counts
+     * @param lookUp gives the counts of other numbers at the epoch, in the order asked
+     */
+    record Question(
+            List<Subscriber> given,
+            int limit,
+            int maxContacts,
+            long epoch,
+            Function<List<Long>, List<Subscriber>> lookUp) {}
+
+    /** Numbers whose contacts are read together, and how many those are at most. */
+    private record Lot(List<Long> numbers, long entries) {}
+
+    List<Neighbour> run(Question question) {
+        QueryTuning tuning = platform.tuning().query();
+        requireAtMost(question.given.stream().mapToLong(Subscriber::contacts).sum(), tuning.nearRows, "have");
+        Read read = budget.begin(tuning.graphTimeoutMillis);
+        long[] given = question.given.stream()
+                .mapToLong(Subscriber::subscriber)
+                .sorted()
+                .toArray();
+        long[][] direct = contacts.rows(given, question.epoch, tuning.nearRows, read);
+        List<Long> between = read.offload(() -> Stream.of(direct)
+                .flatMapToLong(Arrays::stream)
+                .filter(contact -> Arrays.binarySearch(given, contact) < 0)
+                .sorted()
+                .distinct()
+                .boxed()
+                .toList());
+        List<Lot> lots = lotsOf(between, question, read);
+        long entries = lots.stream().mapToLong(Lot::entries).sum();
+        long most = Math.min(tuning.nearEntries, platform.heapBytes() / tuning.heapBytesPerNearEntry);
+        requireAtMost(entries, most, "have contacts with");
+        long bytes = (entries + Math.min(entries, tuning.nearEntriesAtOnce)) * BYTES_PER_ENTRY / 2;
+        return budget.heap().holding(HeapRoom.Level.ANSWER, bytes, read, () -> {
+            List<long[]> shared = new ArrayList<>();
+            for (Lot lot : lots) {
+                long[] numbers =
+                        lot.numbers.stream().mapToLong(number -> number).toArray();
+                int limit = (int) Math.min(question.maxContacts, most) + 1;
+                Stream.of(contacts.rows(numbers, question.epoch, limit, read))
+                        .filter(row -> row.length <= question.maxContacts)
+                        .forEach(shared::add);
+            }
+            return best(read.offload(() -> new Ties(given, List.of(direct), shared)), question, read);
+        });
+    }
+
+    /** If they fit into one lot whatever their contacts, that saves the round trip of a look-up. */
+    private List<Lot> lotsOf(List<Long> numbers, Question question, Read read) {
+        int atOnce = platform.tuning().query().nearEntriesAtOnce;
+        long worst = numbers.size() * (question.maxContacts + 1L);
+        if (worst <= atOnce && numbers.size() <= NUMBERS_AT_ONCE) {
+            return List.of(new Lot(numbers, worst));
+        }
+        List<Lot> lots = new ArrayList<>();
+        List<Long> lot = new ArrayList<>();
+        long entries = 0;
+        for (Subscriber counts : lookUp(numbers, question, read)) {
+            if (counts.contacts() > question.maxContacts) {
+                continue;
+            }
+            if (entries >= atOnce || lot.size() == NUMBERS_AT_ONCE) {
+                lots.add(new Lot(lot, entries));
+                lot = new ArrayList<>();
+                entries = 0;
+            }
+            lot.add(counts.subscriber());
+            entries += counts.contacts();
+        }
+        lots.add(new Lot(lot, entries));
+        return lots;
+    }
+
+    private static List<Neighbour> best(Ties ties, Question question, Read read) {
+        List<Neighbour> found = new ArrayList<>();
+        for (int wanted = question.limit + USUAL_HUBS; found.size() < question.limit; wanted *= 2) {
+            int count = wanted;
+            List<Neighbour> next = read.offload(() -> ties.next(count));
+            List<Subscriber> counts =
+                    lookUp(next.stream().map(Neighbour::subscriber).toList(), question, read);
+            IntStream.range(0, next.size())
+                    .filter(i -> counts.get(i).contacts() <= question.maxContacts)
+                    .forEach(i -> found.add(next.get(i)));
+            if (next.size() < wanted) {
+                break;
+            }
+        }
+        return found.stream().limit(question.limit).toList();
+    }
+
+    private static List<Subscriber> lookUp(List<Long> numbers, Question question, Read read) {
+        List<Subscriber> counts = new ArrayList<>();
+        for (int from = 0; from < numbers.size(); from += NUMBERS_AT_ONCE) {
+            read.requireAwaited(true);
+            counts.addAll(
+                    question.lookUp.apply(numbers.subList(from, Math.min(numbers.size(), from + NUMBERS_AT_ONCE))));
+        }
+        return counts;
+    }
+
+    private static void requireAtMost(long contacts, long most, String verb) {
+        if (contacts > most) {
+            throw new TercetException(
+                    ErrorCode.TOO_COSTLY,
+                    "these numbers " + verb + " " + contacts + " contacts in all, and the most is " + most
+                            + "; ask about fewer, leave out the hubs, or lower max_contacts");
+        }
+    }
+}

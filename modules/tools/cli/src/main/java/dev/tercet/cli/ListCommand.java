@@ -1,0 +1,124 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.client.TercetClient;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "list", description = "Show the watch-list or the allow-list, add numbers to it, or remove them.")
+final class ListCommand implements Callable<Void> {
+    @Parameters(index = "0", paramLabel = "watch|allow", description = "Which list.")
+    private Alerts.ListName list;
+
+    @Parameters(
+            index = "1..*",
+            split = ",",
+            paramLabel = "NUMBER",
+            converter = SubscriberNumber.class,
+            description = "Numbers to add.")
+    private List<Long> given = List.of();
+
+    @Option(
+            names = "--file",
+            paramLabel = "FILE",
+            description = "Add the numbers in a file, all or none: one on each line, or CSV. - is standard input.")
+    private @Nullable String file;
+
+    @Option(
+            names = "--column",
+            paramLabel = "NAME",
+            description = "The file's column of numbers. Default: a usual name, such as number or msisdn.")
+    private @Nullable String column;
+
+    @Mixin
+    private NumberOptions numbers;
+
+    @Option(
+            names = "--note",
+            paramLabel = "TEXT",
+            description = "Why. A file's column named note or reason comes first.")
+    private @Nullable String note;
+
+    @Option(
+            names = "--threshold",
+            paramLabel = "N",
+            description = "So many of a watched number's triangles within an hour raise an alert. Default: 10.")
+    private @Nullable Integer threshold;
+
+    @Option(names = "--remove", description = "Take the numbers off the list instead.")
+    private boolean remove;
+
+    @Mixin
+    private Target target;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Void call() throws IOException {
+        TercetClient client = target.client();
+        List<NumberFile.Row> rows = new ArrayList<>();
+        given.forEach(number -> rows.add(new NumberFile.Row(number, "")));
+        if (file != null) {
+            rows.addAll(new NumberFile(new InputFile(file), column, numbers.reader(() -> SiteCountries.of(client)))
+                    .read(Alerts.MAX_LISTED));
+        }
+        if (rows.isEmpty() && (remove || note != null || threshold != null)) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "give numbers or --file");
+        } else if (rows.isEmpty()) {
+            Alerts.Numbers listed = client.listed(list);
+            output.print(listed, () -> describe(listed));
+        } else {
+            Alerts.Numbers listed = remove ? removeAll(client, rows) : addAll(client, rows);
+            long count = rows.stream().map(NumberFile.Row::number).distinct().count();
+            output.print(
+                    listed,
+                    () -> (remove ? "Now off the list: " : "Now on the list: ") + Words.number(count) + ". It holds "
+                            + Words.number(listed.numbers().size()) + " in all.");
+        }
+        return null;
+    }
+
+    private Alerts.Numbers addAll(TercetClient client, List<NumberFile.Row> rows) {
+        return client.addToList(
+                list,
+                rows.stream()
+                        .map(row ->
+                                new Alerts.Addition(row.number(), row.note().isEmpty() ? note : row.note(), threshold))
+                        .toList());
+    }
+
+    private Alerts.Numbers removeAll(TercetClient client, List<NumberFile.Row> rows) {
+        Alerts.Numbers listed = client.listed(list);
+        Set<Long> present =
+                listed.numbers().stream().map(Alerts.Listed::subscriber).collect(Collectors.toSet());
+        for (NumberFile.Row row : rows) {
+            listed = present.contains(row.number()) ? client.removeFromList(list, row.number()) : listed;
+        }
+        return listed;
+    }
+
+    private static String describe(Alerts.Numbers listed) {
+        Table table = new Table("SUBSCRIBER", "ADDED", "BY", ">THRESHOLD", "NOTE");
+        listed.numbers()
+                .forEach(entry -> table.row(
+                        entry.subscriber(),
+                        Instant.ofEpochSecond(entry.stamp() / 1000),
+                        entry.author(),
+                        entry.threshold(),
+                        entry.note()));
+        return listed.numbers().isEmpty() ? "The list is empty." : table.toString();
+    }
+}
