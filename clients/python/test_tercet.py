@@ -464,6 +464,28 @@ class ClientTest(unittest.TestCase):
         self.token = cluster["token"]
         self.client = tercet.Client.from_cluster(CLUSTER, patience_s=PATIENCE_S)
 
+    def test_an_investigation_goes_from_days_to_a_case(self):
+        a, b, c, d = range(65_000_009_001, 65_000_009_005)
+        then = pd.Timestamp.now(tz="UTC").normalize() - pd.Timedelta(days=3)
+        self.client.ingest([(a, b), (b, c)], called_at=then)
+        self.client.ingest([(a, d)], backfill=True)
+        self.client.ingest([(a, c)], called_at=then + pd.Timedelta(days=1))
+        now = pd.Timestamp(self.client.count()["watermark"], unit="ms")
+
+        days = self.client.days("+65 000 009 001", days=7, at=now).set_index("day")
+        self.assertEqual(days.loc[str(then.date())].tolist(), [0, 2])
+        self.assertEqual(days.iloc[-1].tolist(), [1, 3])
+        group = self.client.group([a, b, c, d], on=then)
+        self.assertEqual((group["first_seen"].isna().tolist(), group.attrs["triangles"]), ([False, True, False], 0))
+        edges = self.client.export("edges", dates=True).set_index(["a", "b"])["first_seen"]
+        self.assertEqual((edges[a, b], pd.isna(edges[a, d])), (then.value // 10**6, True))
+
+        case = self.client.open_case([b, c], note="why", key="once")
+        self.assertEqual(self.client.open_case([b, c], note="why", key="once")["id"], case["id"])
+        self.assertEqual(self.client.near(alert=case["id"]).values.tolist(), [[a, 2, 0], [d, 0, 1]])
+        self.client.add_to_list("allow", [a, d])
+        self.assertLessEqual({a, d}, set(self.client.listed("allow")["subscriber"]))
+
     def test_frames_go_in_and_come_out(self):
         before = self.client.count()
         calls = pd.DataFrame(itertools.combinations(MEMBERS, 2), columns=["caller", "callee"]).assign(cell="x")

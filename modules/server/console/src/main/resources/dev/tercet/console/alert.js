@@ -17,8 +17,8 @@ import {Picture} from './picture.js';
 import {poll} from './poll.js';
 import {isMe, me} from './session.js';
 import {Timeline} from './timeline.js';
-import {linkTo, linkToAlert, linkToWatch} from './view.js';
-import {absorbed, dateTime, datedReason, earlierVerdict, explain, minute, notRefreshed, whole} from './words.js';
+import {linkTo, linkToAlert, linkToGroup, linkToWatch} from './view.js';
+import {absorbed, dateTime, datedReason, earlierVerdict, explain, kindOf, minute, notRefreshed, whole} from './words.js';
 
 const EVERY_MS = 3_000;
 
@@ -175,6 +175,7 @@ export class AlertPanel {
 
   #layOut() {
     const exports = element('div', {className: 'exports'},
+      button('Who is near', () => location.assign(linkToGroup(this.#alert.members)), {id: 'investigate', title: 'Its members as they are now, day by day, and who is close to them'}),
       button('Follow live', () => location.assign(linkToWatch(this.#alert.members)), {id: 'follow', title: 'See its members’ counts as they change'}),
       button('Share', () => copyLink(linkToAlert(this.id)), {title: 'Copy this alert’s address. It holds no token.'}),
       button('Report', () => saveReport(this.#alert, this.#readAt), {id: 'save-report', title: 'One file with the picture, every link, and the notes'}),
@@ -196,9 +197,9 @@ export class AlertPanel {
 
   #title({members, state, owner, score, formed, verdicts}) {
     return element('div', {className: 'title'},
-      element('div', {}, element('h1', {}, `Ring of ${members.length}`), stateBadge(state),
+      element('div', {}, element('h1', {}, kindOf({members, score})), stateBadge(state),
         earlierBadge(isVerdict(state) ? null : verdicts?.at(-1).state), owner ? person(owner) : ''),
-      element('p', {className: 'quiet'}, `Alert ${this.id} · score ${whole(score)} · found ${dateTime(formed)}`));
+      element('p', {className: 'quiet'}, `Alert ${this.id} · ${score ? `score ${whole(score)} · found` : 'opened'} ${dateTime(formed)}`));
   }
 
   #actions({state, owner, part_of: partOf}) {

@@ -3,17 +3,17 @@ import {brief, clock, whole} from './words.js';
 
 const AXIS = {stroke: '#8b98ab', font: '11px system-ui', ticks: {show: false}, grid: {stroke: '#ffffff0d', width: 1}};
 
-/** Lines over time, filling their box. A line is {label, colour, value(point)}; a point has a stamp. */
+/** Lines over time, filling their box. A line is {label, colour, value(point)}; a point has a stamp, which `time` writes. */
 export class Chart {
   #lines;
   #plot;
   #sizes;
 
-  constructor(box, lines) {
+  constructor(box, lines, time = clock) {
     const readout = element('div', {className: 'readout'});
     const read = ({cursor: {idx}, data}) => {
       readout.textContent = idx == null ? '' :
-        [clock(data[0][idx]), ...lines.map((line, i) => `${whole(data[i + 1][idx])} ${line.label}`)].join(' · ');
+        [time(data[0][idx]), ...lines.map((line, i) => `${whole(data[i + 1][idx])} ${line.label}`)].join(' · ');
     };
     box.append(readout);
     this.#lines = lines;
@@ -21,12 +21,13 @@ export class Chart {
       width: 0,
       height: 0,
       ms: 1,
+      tzDate: stamp => uPlot.tzDate(new Date(stamp), 'Etc/UTC'),
       padding: [8, 24, 0, 0],
       legend: {show: false},
       cursor: {y: false, drag: {x: false}},
       scales: {y: {range: (plot, least, most) => [0, Math.max(1, most * 1.1)]}},
       axes: [
-        {...AXIS, size: 22, space: 90, values: (plot, stamps) => stamps.map(clock)},
+        {...AXIS, size: 22, space: 90, values: (plot, stamps) => stamps.map(stamp => time(stamp))},
         {...AXIS, size: 44, space: 22, values: (plot, values) => values.map(brief)},
       ],
       series: [{}, ...lines.map(({colour}) => ({stroke: colour, fill: `${colour}1f`, width: 1.5, points: {show: false}}))],

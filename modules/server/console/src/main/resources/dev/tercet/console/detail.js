@@ -3,10 +3,11 @@
 import {MAX_LIMIT, ask, askAll} from './api.js';
 import {Chart} from './chart.js';
 import {button, byId, downloadCsv, element, placeholder, toast} from './dom.js';
-import {drawAround, drawRing} from './drawing.js';
+import {drawAround} from './drawing.js';
+import {caseButton, nearTable, showGroupByDay} from './group.js';
 import {listToggles} from './lists.js';
-import {numberLink} from './parts.js';
-import {byDate, casesOf} from './past.js';
+import {fact, numberLink} from './parts.js';
+import {byDate, casesOf, curveOf} from './past.js';
 import {poll} from './poll.js';
 import {Table, readable} from './table.js';
 import {currentView, linkTo} from './view.js';
@@ -14,9 +15,6 @@ import {began, clock, dateTime, explain, instant, percent, phone, plural, whole}
 
 const TRIANGLES_A_PAGE = 200;
 const COUNTS_EVERY_MS = 3_000;
-const MAX_MEMBERS_ASKED = 32;
-const TRIANGLES_A_MEMBER = 1_000;
-const MEMBERS_ASKED_AT_ONCE = 4;
 /** Subscribers' past is kept for 15 minutes. The margin allows for T moving on meanwhile. */
 const HISTORY_KEPT_S = 880;
 const HISTORY_SHOWN_S = 600;
@@ -29,14 +27,17 @@ export function showNothing() {
   replace(placeholder('empty', 'The first ring to close will be drawn here. Or look up a number, or choose a surge.'));
 }
 
-export const showRing = members => open(`Ring of ${members.length}`, panel => fillRing(panel, members));
+export const showRing = members => open(`Ring of ${members.length}`, panel => fillGroup(panel, members, {searchAtOnce: false}));
+
+/** Numbers that an analyst has chosen. */
+export const showGroup = members => open(`Group of ${members.length}`, panel => fillGroup(panel, members, {searchAtOnce: true}));
 
 export const showSubscriber = number => open(phone(number), panel => fillSubscriber(panel, number));
 
 function replace(...content) {
-  shown?.chart?.close();
+  shown?.charts?.forEach(chart => chart.close());
   shown?.stop?.();
-  shown = {};
+  shown = {charts: []};
   byId('detail').replaceChildren(...content);
   return shown;
 }
@@ -86,18 +87,14 @@ function tellOfChanges(panel, {subscriber, triangles, contacts}) {
   });
 }
 
-function addFacts(panel, facts) {
-  panel.facts.append(...Object.entries(facts).map(([name, value]) =>
-    element('div', {}, element('dt', {}, name), element('dd', {}, value))));
-}
-
 function addTable(panel, title, columns) {
   const section = Table.section(title);
   panel.below.append(section);
   return new Table(section, columns);
 }
 
-async function fillRing(panel, members) {
+async function fillGroup(panel, members, {searchAtOnce}) {
+  panel.actions.append(caseButton(members));
   const {watermark, subscribers} = await ask('/v1/subscribers', {numbers: members, at: currentView().at});
   fixWatermark(panel, watermark);
   addTable(panel, 'Members', [
@@ -106,49 +103,26 @@ async function fillRing(panel, members) {
     {title: 'Contacts', numeric: true, cell: row => whole(row.contacts)},
     {title: 'Clustering', numeric: true, cell: row => percent(row.clustering)},
   ]).show({rows: subscribers, name: 'ring', context: {watermark}});
-
-  const {triangles, complete} = await trianglesAmong(members, watermark);
-  const possible = (members.length * (members.length - 1) * (members.length - 2)) / 6;
-  const atLeast = complete ? '' : '≥ ';
-  addFacts(panel, {
-    'Members': whole(members.length),
-    'Triangles among them': atLeast + whole(triangles.length),
-    'Of those possible': atLeast + percent(triangles.length / Math.max(1, possible)),
-  });
-  panel.drawing.replaceChildren(drawRing(members, triangles));
-  panel.caption.textContent = complete
-    ? 'Every triangle among the members. Click one of them to look closer.'
-    : 'The ring is large or its members are busy, so some of its triangles may be missing from the drawing.';
-}
-
-async function trianglesAmong(members, at) {
-  const inside = new Set(members);
-  const asked = members.slice(0, MAX_MEMBERS_ASKED);
-  const pages = [];
-  for (let i = 0; i < asked.length; i += MEMBERS_ASKED_AT_ONCE) {
-    pages.push(...await Promise.all(asked.slice(i, i + MEMBERS_ASKED_AT_ONCE).map(member =>
-      ask(`/v1/subscribers/${member}/triangles`, {limit: TRIANGLES_A_MEMBER, at}))));
-  }
-  const among = pages.flatMap(page => page.triangles.map(triangle => triangle.members))
-    .filter(triangle => triangle.every(number => inside.has(number)));
-  // A triangle is missed only if none of its three members was listed to the end.
-  const unfinished = members.length - pages.filter(page => page.next === null).length;
-  return {triangles: [...new Map(among.map(triangle => [String(triangle), triangle])).values()], complete: unfinished < 3};
+  panel.below.append(nearTable(members, watermark, {searchAtOnce}));
+  await showGroupByDay(panel, members);
 }
 
 async function fillSubscriber(panel, number) {
-  panel.actions.append(...listToggles(number));
+  panel.actions.append(...listToggles(number), caseButton([number]));
   panel.snapshot.after(casesOf(number));
   const counts = await ask(`/v1/subscribers/${number}`, {at: currentView().at});
   fixWatermark(panel, counts.watermark);
   tellOfChanges(panel, counts);
-  addFacts(panel, {Triangles: whole(counts.triangles), Contacts: whole(counts.contacts), Clustering: percent(counts.clustering)});
+  panel.facts.append(fact('Triangles', whole(counts.triangles)), fact('Contacts', whole(counts.contacts)), fact('Clustering', percent(counts.clustering)));
   if (counts.contacts === 0) {
     panel.drawing.replaceChildren(placeholder('empty',
       'No call to or from this number is in the graph at this moment. A number needs its country code, as in +47 912 34 567.'));
     return;
   }
-  addDates(panel, counts);
+  addViews(panel, [
+    {id: 'by-date', label: 'By date', title: 'When its contacts and triangles began', make: () => [curveOf(counts, panel.charts), byDate(counts)]},
+    {id: 'near', label: 'Near', title: 'Who calls it, or shares contacts with it', make: () => [nearTable([number], counts.watermark, {searchAtOnce: true})]},
+  ]);
   addHistory(panel, number);
   addContacts(panel, counts);
   const table = addTable(panel, 'Triangles', [
@@ -159,16 +133,21 @@ async function fillSubscriber(panel, number) {
   await turnTo(panel, counts, table, {cursor: null, before: 0, previous: null});
 }
 
-/** The list by date takes the drawing's place while its button is pressed. */
-function addDates(panel, counts) {
-  let days = null;
-  const toggle = button('By date', () => {
-    if (days) days.hidden = !days.hidden;
-    else panel.below.before(days = byDate(counts));
-    toggle.ariaPressed = !days.hidden;
-    for (const part of [panel.facts, panel.drawing, panel.caption]) part.hidden = !days.hidden;
-  }, {id: 'by-date', ariaPressed: false, title: 'When its contacts and triangles began'});
-  panel.actions.append(toggle);
+/** A view takes the drawing's place while its button is pressed. It is made when it is first wanted. */
+function addViews(panel, views) {
+  const boxes = new Map();
+  const choose = chosen => {
+    if (chosen && !boxes.has(chosen)) {
+      boxes.set(chosen, element('div', {className: 'view'}, ...chosen.make()));
+      panel.below.before(boxes.get(chosen));
+    }
+    boxes.forEach((box, view) => (box.hidden = view !== chosen));
+    toggles.forEach((toggle, i) => (toggle.ariaPressed = views[i] === chosen));
+    for (const part of [panel.facts, panel.drawing, panel.caption]) part.hidden = Boolean(chosen);
+  };
+  const toggles = views.map(view =>
+    button(view.label, () => choose(boxes.get(view)?.hidden === false ? null : view), {id: view.id, ariaPressed: false, title: view.title}));
+  panel.actions.append(...toggles);
 }
 
 async function addHistory(panel, number) {
@@ -181,11 +160,12 @@ async function addHistory(panel, number) {
     const windowS = Math.max(1, Math.min(HISTORY_SHOWN_S, HISTORY_KEPT_S - ageS));
     const {points} = await ask('/v1/history', {number, window_s: windowS, points: 121, at: panel.watermark});
     if (panel !== shown) return;
-    panel.chart = new Chart(box, [
+    const chart = new Chart(box, [
       {label: 'triangles', colour: '#4fd1c5', value: point => point.triangles},
       {label: 'contacts', colour: '#8ea2ff', value: point => point.edges},
     ]);
-    panel.chart.show(points);
+    panel.charts.push(chart);
+    chart.show(points);
     save.disabled = false;
     save.onclick = () => downloadCsv(`counts-${number}-${panel.watermark}.csv`,
       points.toReversed().map(({stamp, triangles, edges}) => readable({subscriber: number, stamp, triangles, contacts: edges})));

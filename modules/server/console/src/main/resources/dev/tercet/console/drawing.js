@@ -5,13 +5,18 @@ import {lastDigits, phone} from './words.js';
 
 const RADIUS = 170;
 const MAX_LABELS = 24;
+const MAX_SHADED = 5_000;
 const LAYOUT_STEPS = 250;
 /** On a phone the drawing shrinks, so console.css enlarges its labels, and they must be short. */
 const NARROW = matchMedia('(max-width: 800px)');
 
-/** The members on a circle, joined by the edges of the triangles among them. */
-export function drawRing(members, triangles) {
-  return draw(onCircle(members.map(number => ({number, kind: 'member'}))), triangles);
+/** The members on a circle. Each pair has its smaller number first. Their triangles are shaded, unless there are too many. */
+export function drawGroup(members, pairs, triangleCount) {
+  const larger = d3.rollup(pairs, own => new Set(own.map(([, b]) => b)), ([a]) => a);
+  const triangles = triangleCount > MAX_SHADED ? []
+    : pairs.flatMap(([a, b]) => [...larger.get(b) ?? []].filter(c => larger.get(a).has(c)).map(c => [a, b, c]));
+  const people = onCircle(members.map(number => ({number, kind: 'member'})));
+  return draw(people, triangles, pairs.map(([source, target]) => ({source, target})));
 }
 
 /** One subscriber in the middle, with the circles of contacts who know each other falling into clumps. */
@@ -44,17 +49,17 @@ function edgesOf(triangles) {
   return [...new Map(pairs.map(([source, target]) => [`${source} ${target}`, {source, target}])).values()];
 }
 
-function draw(people, triangles) {
+function draw(people, triangles, links = edgesOf(triangles)) {
   const place = d3.index(people, person => person.number);
   const path = numbers => d3.line(number => place.get(number).x, number => place.get(number).y)(numbers);
   const crowded = people.length > MAX_LABELS;
   const svg = d3.create('svg').attr('viewBox', '-290 -195 580 390').classed('crowded', crowded)
-    .attr('aria-label', `${triangles.length} triangles among ${people.length} subscribers`);
+    .attr('aria-label', `${links.length} links among ${people.length} subscribers`);
   const canvas = svg.append('g');
   svg.call(d3.zoom().scaleExtent([0.5, 8]).on('zoom', event => canvas.attr('transform', event.transform)));
 
   canvas.append('g').attr('class', 'faces').selectAll().data(triangles).join('path').attr('d', path);
-  const edges = canvas.append('g').selectAll().data(edgesOf(triangles)).join('path')
+  const edges = canvas.append('g').selectAll().data(links).join('path')
     .attr('class', 'edge').attr('d', edge => path([edge.source, edge.target]));
   const light = number => edges.classed('lit', edge => edge.source === number || edge.target === number);
 

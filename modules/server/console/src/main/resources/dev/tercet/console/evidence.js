@@ -6,7 +6,7 @@ import {Formation} from './formation.js';
 import {now} from './freshness.js';
 import {drawAlert} from './picture.js';
 import {me} from './session.js';
-import {STATES, absorbed, datedReason, earlierVerdict, instant, iso, isoDate, longDate, phone, whole} from './words.js';
+import {STATES, absorbed, datedReason, earlierVerdict, instant, iso, isoDate, kindOf, longDate, phone, whole} from './words.js';
 
 const STYLE = `
   body { max-width: 760px; margin: 40px auto; padding: 0 16px; color: #17202e; font: 14px/1.5 system-ui, sans-serif; }
@@ -54,7 +54,7 @@ export function savePairs(alert, staleSince) {
 /** A page that needs no other file and no script, and prints to PDF. Built from elements, so no note can become markup. */
 export function saveReport(alert, readAt) {
   const formation = new Formation(alert);
-  const title = `Alert ${alert.id}: a ring of ${alert.members.length}`;
+  const title = `Alert ${alert.id}: a ${kindOf(alert).toLowerCase()}`;
   const facts = {
     State: STATES[alert.state],
     Owner: alert.owner ?? 'nobody',

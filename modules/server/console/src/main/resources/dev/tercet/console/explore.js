@@ -1,7 +1,7 @@
 // The page for the graph as it is now: totals, rings, surges, and any number.
 
 import {ask} from './api.js';
-import {detailWatermark, showNothing, showRing, showSubscriber} from './detail.js';
+import {detailWatermark, showGroup, showNothing, showRing, showSubscriber} from './detail.js';
 import {byId, copyLink, element} from './dom.js';
 import {poll} from './poll.js';
 import {RANKED, ringTable, showRings, showSurges, surgeTable} from './rankings.js';
@@ -30,9 +30,10 @@ export function follow(view) {
   showControls(view);
   if (polled?.at !== view.at || polled.window !== view.window) pollAnswers(view);
   drawnRing = null;
-  byId('explore').classList.toggle('chosen', Boolean(view.number || view.ring));
+  byId('explore').classList.toggle('chosen', Boolean(view.number || view.ring || view.group));
   byId('explore').scrollTo(0, 0);
   if (view.number) showSubscriber(view.number);
+  else if (view.group) showGroup(view.group);
   else if (view.ring) showRing(view.ring);
   else if (leadingRing) drawLeadingRing();
   else showNothing();
@@ -72,8 +73,8 @@ async function roundWatermark() {
 function showRingsAndLeader(answer) {
   showRings(answer);
   leadingRing = answer.rings[0] ?? null;
-  const {number, ring} = currentView();
-  if (!number && !ring && leadingRing) drawLeadingRing();
+  const {number, ring, group} = currentView();
+  if (!number && !ring && !group && leadingRing) drawLeadingRing();
 }
 
 function drawLeadingRing() {
@@ -92,8 +93,8 @@ function showControls({at, window: chosen}) {
 
 /** What the analyst chose to look at decides the T, so that the link shows the same drawing. */
 function pinnedLink() {
-  const {at, number, ring} = currentView();
-  return linkTo({at: at ?? (number || ring ? detailWatermark() : null) ?? countWatermark()});
+  const {at, number, ring, group} = currentView();
+  return linkTo({at: at ?? (number || ring || group ? detailWatermark() : null) ?? countWatermark()});
 }
 
 byId('pin').onclick = () => location.assign(currentView().at ? linkTo({at: null}) : pinnedLink());

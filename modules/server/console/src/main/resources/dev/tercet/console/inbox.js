@@ -11,7 +11,7 @@ import {earlierBadge, person} from './parts.js';
 import {poll} from './poll.js';
 import {me} from './session.js';
 import {currentView, linkTo} from './view.js';
-import {age, dateTime, notRefreshed, phone, plural, whole} from './words.js';
+import {age, dateTime, kindOf, notRefreshed, phone, plural, whole} from './words.js';
 
 const EVERY_MS = 3_000;
 const ROWS_A_PAGE = 100;
@@ -114,7 +114,7 @@ function matches({id, members, owner, watched}) {
   if (/^\d+$/.test(digits)) return id === digits || members.some(member => `00${member}`.startsWith(digits) || String(member).includes(digits));
   const earlier = listing.verdicts?.[id];
   const words = [watched.length && 'watched', ...(earlier ? ['reopened', `was ${earlier}`, earlier] : [])].filter(Boolean);
-  return text === `#${id}` || text === `ring of ${members.length}` || (owner ?? '').toLowerCase().includes(text) || words.some(word => word.startsWith(text));
+  return text === `#${id}` || text === kindOf(alert).toLowerCase() || (owner ?? '').toLowerCase().includes(text) || words.some(word => word.startsWith(text));
 }
 
 const matching = () => listing.alerts.filter(matches).sort(compare);
@@ -240,8 +240,8 @@ function row(alert) {
     else toggle([alert]);
   };
   return element('a', {href: linkTo({alert: id}), className: 'row', ariaCurrent: id === panel?.id},
-    element('span', {className: 'score', title: 'Score: higher is more surprising', style: `--heat: ${heat(score)}`}, whole(score)),
-    element('strong', {}, `Ring of ${members.length}`, earlierBadge(listing.verdicts?.[id]), watched.length ? element('span', {className: 'badge watch'}, 'Watched') : ''),
+    element('span', {className: 'score', title: 'Score: higher is more surprising', style: `--heat: ${heat(score)}`}, score ? whole(score) : '–'),
+    element('strong', {}, kindOf(alert), earlierBadge(listing.verdicts?.[id]), watched.length ? element('span', {className: 'badge watch'}, 'Watched') : ''),
     element('time', {title: dateTime(formed)}, ageMs < 120_000 ? 'just now' : `${age(ageMs)} ago`),
     element('span', {className: 'tick', role: 'checkbox', ariaChecked: isChosen(id), ariaLabel: `Tick alert ${id}`, onclick: tick}),
     element('span', {className: 'numbers'}, members.length ? `#${id} · ${phone(members[0])} and ${members.length - 1} more` : `#${id} · All members were erased`),

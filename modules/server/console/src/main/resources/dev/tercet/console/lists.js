@@ -4,11 +4,11 @@ import {get, send} from './api.js';
 import {agree, button, byId, element, heading, toast, update} from './dom.js';
 import {dropDraftIfSaved, keepDraft, tooLong} from './drafts.js';
 import {now} from './freshness.js';
-import {readNumber, refuse} from './numbers.js';
+import {readNumber, readNumberFile, refuse} from './numbers.js';
 import {numberLink, person} from './parts.js';
 import {poll} from './poll.js';
 import {me} from './session.js';
-import {dateTime, explain, explainChange, minute, notRefreshed, phone} from './words.js';
+import {dateTime, explain, explainChange, minute, notRefreshed, phone, plural, whole} from './words.js';
 
 const EVERY_MS = 10_000;
 const MAX_NOTE_LENGTH = 200;
@@ -107,7 +107,7 @@ async function remove(name, number, agreedNote = '') {
 async function change(name, method, number, body, done) {
   known[name].stop();
   try {
-    show(name, await send(method, `/v1/lists/${name}/${number}`, body));
+    show(name, await send(method, `/v1/lists/${name}${number ? `/${number}` : ''}`, body));
     toast(done);
     return true;
   } catch (problem) {
@@ -139,6 +139,26 @@ const row = (name, {subscriber, author, stamp, note, threshold}) => element('li'
   element('time', {title: dateTime(stamp)}, minute(stamp)),
   button('Remove', () => remove(name, subscriber), {ariaLabel: `Remove ${phone(subscriber)}`}));
 
+/** `about` gives the note and the threshold that have been typed. They apply to every number that has no reason of its own. */
+function fileButton(name, about) {
+  const file = element('input', {type: 'file', accept: '.csv,.tsv,.txt', hidden: true, ariaLabel: 'File of numbers'});
+  file.onchange = async () => {
+    const [chosen] = file.files;
+    const {numbers, problem} = await readNumberFile(chosen);
+    file.value = '';
+    if (problem) {
+      toast(`Nothing was added: ${problem}.`, 'problem');
+      return;
+    }
+    const bare = numbers.filter(({subscriber}) => /^[1-9]\d*$/.test(subscriber)).length;
+    const question = `Put ${plural(numbers.length, 'number')} from ${chosen.name} on the ${listTitle(name)}?`
+      + (bare ? ` ${whole(bare)} of them have no +, and must begin with their country code.` : '');
+    if (!await agree(question, {yes: 'Add them', no: 'Not now'})) return;
+    await change(name, 'POST', null, {numbers: numbers.map(entry => ({...about(), ...entry}))}, `The file’s numbers are on the ${listTitle(name)}.`);
+  };
+  return element('span', {}, file, button('File…', () => file.click(), {title: 'One number on each line, or CSV with a column named number'}));
+}
+
 function section(name) {
   const {title, verb, effect} = LISTS[name];
   const number = element('input', {name: 'number', type: 'tel', required: true, placeholder: '+47 912 34 567', ariaLabel: 'Number'});
@@ -146,7 +166,8 @@ function section(name) {
   keepDraft(number, `${name}-list number`);
   keepDraft(why, `${name}-list reason`);
   const threshold = element('input', {name: 'threshold', type: 'number', min: 1, max: 1e9, placeholder: '10 an hour', ariaLabel: 'Threshold: triangles in an hour'});
-  const form = element('form', {noValidate: true}, number, why, name === 'watch' ? threshold : '', element('button', {className: 'primary'}, verb));
+  const form = element('form', {noValidate: true}, number, why, name === 'watch' ? threshold : '', element('button', {className: 'primary'}, verb),
+    fileButton(name, () => ({note: why.value.trim() || undefined, threshold: threshold.valueAsNumber || undefined})));
   form.onsubmit = async event => {
     event.preventDefault();
     if (!threshold.reportValidity()) return;

@@ -11,13 +11,13 @@ import {showUnknownHealth} from './health.js';
 import * as inbox from './inbox.js';
 import {obeyKeys} from './keys.js';
 import {followLists} from './lists.js';
-import {readNumber} from './numbers.js';
+import {readNumbers} from './numbers.js';
 import {showOperations} from './operations.js';
 import {person} from './parts.js';
 import {poll} from './poll.js';
 import {keepToken, me, signOut, token, whySignedOut} from './session.js';
 import {showCount, showCountProblem} from './totals.js';
-import {currentView, linkToAlert, linkToNumber, takeToken} from './view.js';
+import {currentView, linkToAlert, linkToGroup, linkToNumber, takeToken} from './view.js';
 import * as watch from './watch.js';
 import {instant} from './words.js';
 
@@ -55,7 +55,7 @@ function follow() {
     link.ariaCurrent = link.dataset.page === view.page;
     byId(link.dataset.page).hidden = link.dataset.page !== view.page;
   }
-  byId('number').value = view.number ?? '';
+  byId('number').value = view.number ?? view.group?.join(', ') ?? '';
   byId('pinned').hidden = !view.at;
   byId('pinned').querySelector('strong').textContent = view.at ? `Held at ${instant(view.at)}` : '';
   if (counting?.at !== view.at) pollCount(view.at);
@@ -82,9 +82,9 @@ byId('search').onsubmit = async event => {
   event.preventDefault();
   const alert = byId('number').value.trim().match(/^#(\d+)$/)?.[1];
   if (alert) location.assign(linkToAlert(alert));
-  const given = !alert && await readNumber(byId('number'));
-  if (!given) return;
-  const link = linkToNumber(given.subscriber);
+  const numbers = !alert && await readNumbers(byId('number'));
+  if (!numbers) return;
+  const link = numbers.length > 1 ? linkToGroup(numbers) : linkToNumber(numbers[0]);
   if (link === location.href) follow();
   else location.assign(link);
 };

@@ -6,6 +6,10 @@ import {explain, phone} from './words.js';
 
 /** Longer than any number. It keeps a pasted page out of the request's address. */
 const MAX_LENGTH = 100;
+const MAX_NUMBERS = 100;
+const MAX_FILE_BYTES = 3e6;
+const NUMBER_COLUMN = /^(((tele)?phone[ _-]?)?numbers?|subscribers?|msisdns?|(tele)?phones?)$/i;
+const NOTE_COLUMN = /^(notes?|reasons?|comments?|why)$/i;
 
 /** Such numbers, like 112, have no country code. */
 const LARGEST_SHORT_CODE = 9_999;
@@ -13,8 +17,7 @@ const LARGEST_SHORT_CODE = 9_999;
 const isInGraph = async number => (await ask(`/v1/subscribers/${number}`).catch(() => ({}))).contacts > 0;
 
 /** The {subscriber, valid, international} in a field, or null after telling the analyst what is wrong with it. */
-export async function readNumber(field) {
-  const text = field.value.trim();
+export async function readNumber(field, text = field.value.trim()) {
   if (text.length > MAX_LENGTH) return refuse(field, 'Give one number.');
   try {
     const read = await get('/v1/written-number', {text});
@@ -25,11 +28,37 @@ export async function readNumber(field) {
   }
 }
 
+/** The subscribers in a field that has commas or semicolons between them, or null as above. A short part is no number, but thousands. */
+export async function readNumbers(field) {
+  const parts = field.value.split(/[,;]/).map(part => part.trim()).filter(Boolean);
+  if (parts.length > MAX_NUMBERS) return refuse(field, `Give up to ${MAX_NUMBERS} numbers.`);
+  const numbers = [];
+  for (const text of parts.length > 1 && parts.every(part => part.length > 4) ? parts : [field.value.trim()]) {
+    const read = await readNumber(field, text);
+    if (!read) return null;
+    numbers.push(read.subscriber);
+  }
+  return [...new Set(numbers)];
+}
+
 /** A number without its country code would seem to have no calls and no alerts. */
 async function isMeant({subscriber, international}, typed) {
   return international || subscriber <= LARGEST_SHORT_CODE || await isInGraph(subscriber)
     || agree(`Does “${typed}” begin with its country code? It would be taken for ${phone(subscriber)}, of which no call is known.`,
       {yes: `Use ${phone(subscriber)}`, no: 'Add the country code'});
+}
+
+/** The {numbers} of a file, each as {subscriber, note} in the text that it has, or its {problem}. The node reads the text. */
+export async function readNumberFile(file) {
+  if (file.size > MAX_FILE_BYTES) return {problem: 'the file is too large for a list'};
+  const text = (await file.text()).trim();
+  const delimiter = text.match(/^[^\r\n]*?([,;\t|])/)?.[1] ?? ',';
+  const rows = d3.dsvFormat(delimiter).parseRows(text).map(row => row.map(field => field.trim())).filter(row => row.some(Boolean));
+  const [numbers, notes] = [NUMBER_COLUMN, NOTE_COLUMN].map(name => rows[0]?.findIndex(field => name.test(field)) ?? -1);
+  if (numbers < 0 && rows.some(row => row.slice(1).some(Boolean))) return {problem: 'a file of several columns needs a header, with one named number'};
+  const found = numbers < 0 ? rows.map(([subscriber]) => ({subscriber}))
+    : rows.slice(1).map(row => ({subscriber: row[numbers] ?? '', ...(row[notes] && {note: row[notes]})}));
+  return found.length ? {numbers: found} : {problem: 'the file has no numbers'};
 }
 
 /** The field's form must be `novalidate`, or the message would also stop the next try. */

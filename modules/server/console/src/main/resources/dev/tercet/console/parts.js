@@ -6,6 +6,8 @@ import {STATES, phone} from './words.js';
 
 export const numberLink = number => element('a', {href: linkToNumber(number), className: 'number'}, phone(number));
 
+export const fact = (name, value) => element('div', {}, element('dt', {}, name), element('dd', {}, value));
+
 export const stateBadge = state => element('span', {className: `badge ${state}`}, STATES[state]);
 
 /** For an alert that was reopened. */

@@ -1,13 +1,17 @@
 // A subscriber's past: the alerts that it has been in, and when its contacts and triangles began.
 /* global d3 */
 
-import {askAll, get} from './api.js';
-import {element, placeholder} from './dom.js';
+import {ask, askAll, get} from './api.js';
+import {Chart} from './chart.js';
+import {button, downloadCsv, element, heading, placeholder} from './dom.js';
 import {earlierBadge, numberLink, stateBadge} from './parts.js';
+import {readable} from './table.js';
 import {linkToAlert} from './view.js';
-import {began, explain, minute, plural, whole} from './words.js';
+import {began, explain, kindOf, minute, plural, whole} from './words.js';
 
 const MAX_CASES = 50;
+const SPANS_DAYS = [7, 30, 90];
+const USUAL_DAYS = 30;
 const MAX_DATED_ROWS = 20_000;
 
 /** Fills itself in. */
@@ -21,9 +25,9 @@ export function casesOf(number) {
 async function readCases(number) {
   const {alerts, next, verdicts} = await get('/v1/alerts', {number, limit: MAX_CASES});
   const content = [alerts.length ? `In ${next ? 'over ' : ''}${plural(alerts.length, 'alert')}:` : 'It is in no alert of the last 90 days.'];
-  for (const {id, members, formed, state, owner} of d3.sort(alerts, alert => -alert.formed)) {
+  for (const {id, members, score, formed, state, owner} of d3.sort(alerts, alert => -alert.formed)) {
     content.push(element('a', {href: linkToAlert(id)}, stateBadge(state), verdicts[id] ? await earlierVerdictOn(number, id) : '',
-      `#${id}, ring of ${members.length}, ${minute(formed)}${owner ? `, ${owner}` : ''}`));
+      `#${id}, ${kindOf({members, score}).toLowerCase()}, ${minute(formed)}${owner ? `, ${owner}` : ''}`));
   }
   return content;
 }
@@ -33,6 +37,32 @@ async function earlierVerdictOn(number, id) {
   const {verdicts} = await get(`/v1/alerts/${id}`);
   return earlierBadge(verdicts.findLast(verdict => verdict.members.includes(number))?.state)
     || element('span', {className: 'badge'}, 'Joined after the verdict');
+}
+
+/** How many of its present contacts and triangles had begun by each day. Fills itself in, and adds its chart to `charts`. */
+export function curveOf({subscriber, watermark}, charts) {
+  const box = element('div', {className: 'chart'}, placeholder('loading', 'Loading…'));
+  const save = button('CSV', null, {id: 'save-days', disabled: true});
+  let show = () => {};
+  const spans = SPANS_DAYS.map(count => button(`${count} days`, () => show(count), {value: count, ariaPressed: count === USUAL_DAYS}));
+  ask(`/v1/subscribers/${subscriber}/days`, {days: SPANS_DAYS.at(-1), at: watermark}).then(({days}) => {
+    box.replaceChildren();
+    const chart = new Chart(box, [
+      {label: 'triangles', colour: '#4fd1c5', value: point => point.triangles},
+      {label: 'contacts', colour: '#8ea2ff', value: point => point.contacts},
+    ], d3.utcFormat('%-d %b'));
+    charts.push(chart);
+    show = count => {
+      const rows = days.slice(-count);
+      chart.show(rows.map(row => ({...row, stamp: Date.parse(row.day)})));
+      spans.forEach(span => (span.ariaPressed = Number(span.value) === count));
+      save.onclick = () => downloadCsv(`days-${subscriber}-${watermark}.csv`, rows.map(row => readable({subscriber, ...row, watermark})));
+    };
+    save.disabled = false;
+    show(USUAL_DAYS);
+  }, problem => box.replaceChildren(placeholder('problem', explain(problem))));
+  const key = element('span', {className: 'note key'}, element('i', {}, 'triangles'), element('i', {}, 'contacts'));
+  return element('div', {id: 'curve'}, heading('By the end of each day', key, ...spans, save), box);
 }
 
 /** Its present contacts and triangles, by the day on which each began. Fills itself in. */

@@ -13,7 +13,7 @@ const closed = {
   cell: (row, rows) => element('div', {className: 'bar', style: `--share: ${row.closed / rows[0].closed}`}, whole(row.closed)),
 };
 
-const ringLink = ({members}) => element('a', {href: linkTo({ring: members, number: null})},
+const ringLink = ({members}) => element('a', {href: linkTo({ring: members, number: null, group: null, on: null})},
   element('span', {className: 'number'}, phone(members[0])), ` and ${members.length - 1} more`);
 
 export const ringTable = new Table(byId('rings'), [{title: 'Members', cell: ringLink}, closed]);

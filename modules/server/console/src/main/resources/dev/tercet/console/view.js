@@ -12,8 +12,8 @@ export function currentView() {
   const given = new URLSearchParams(location.hash.slice(1));
   const number = name => (isNumber(given.get(name)) ? Number(given.get(name)) : null);
   const oneOf = (name, choices) => choices.find(choice => choice === given.get(name)) ?? DEFAULTS[name];
-  const ring = given.get('ring')?.split(',');
-  const page = given.has('number') || ring ? 'explore' : oneOf('page', PAGES);
+  const members = name => (given.get(name)?.split(',').every(isNumber) ? [...new Set(given.get(name).split(','))].map(Number) : null);
+  const page = given.has('number') || given.has('ring') || given.has('group') ? 'explore' : oneOf('page', PAGES);
   if (page === 'watch') {
     const numbers = [...new Set(given.get('numbers')?.split(',').filter(isNumber))].map(Number);
     return {page, numbers: numbers.length ? numbers : null, at: null};
@@ -25,7 +25,9 @@ export function currentView() {
   return {
     page,
     number: number('number'),
-    ring: ring?.every(isNumber) ? ring.map(Number) : null,
+    ring: members('ring'),
+    group: members('group'),
+    on: given.get('on')?.match(/^\d{4}-\d\d-\d\d$/)?.[0] ?? null,
     window: number('window') ?? DEFAULTS.window,
     at: number('at'),
   };
@@ -44,10 +46,12 @@ export function linkToNumber(number) {
   return link({page: 'explore', number, window, at});
 }
 
+export const linkToGroup = group => link({page: 'explore', group, at: currentView().at});
+
 export const linkToWatch = numbers => link({page: 'watch', numbers: numbers.length ? numbers : null});
 
-/** It names no moment and no folder, so it works for anybody for as long as the alert is kept. */
-export const linkToAlert = alert => link({alert});
+/** It names no moment, so it works for anybody for as long as the alert is kept. */
+export const linkToAlert = (alert, folder) => link({folder, alert});
 
 /** Returns the token that the address carried, if any, and takes it out of the address and the history. */
 export function takeToken() {

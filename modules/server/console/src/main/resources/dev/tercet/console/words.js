@@ -25,6 +25,9 @@ export function age(millis) {
 
 export const STATES = {new: 'New', open: 'In progress', fraud: 'Fraud', benign: 'Benign'};
 
+/** A case that an analyst has opened has no score, until a scan finds a ring in it. */
+export const kindOf = ({members, score}) => `${score ? 'Ring' : 'Case'} of ${members.length}`;
+
 export const cause = ({kind, name, detail}) => `${kind} ${name}: ${detail}`;
 
 export function explain(problem) {

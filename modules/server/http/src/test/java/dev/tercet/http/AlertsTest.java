@@ -62,6 +62,69 @@ class AlertsTest extends Served {
     }
 
     @Test
+    void aCaseTakesNumbersAsPeopleWriteThemAndItsKeyFromAHeader() throws IOException {
+        String json = "{\"members\": [71, \"72\", \"+44 (0)20 7946 0958\"], \"note\": \"why\"}";
+        try (Wiretap wire = connect()) {
+            wire.send(
+                    Wiretap.head("POST /v1/alerts", operator, "Idempotency-Key: k", "Content-Length: " + json.length())
+                            + json);
+            assertThat(wire.reply().field("id")).isEqualTo("7");
+        }
+        for (String body : List.of(
+                "{}",
+                "{\"members\": []}",
+                "{\"members\": [0]}",
+                "{\"members\": [71.5]}",
+                "{\"members\": [null]}",
+                "{\"members\": [\"912 34 567\"]}",
+                "{\"members\": [71], \"notes\": \"x\"}")) {
+            assertThat(send("POST /v1/alerts", body).status()).as(body).isEqualTo(400);
+        }
+        assertThat(cluster.alerts.asked).containsExactly(new Alerts.Case(List.of(71L, 72L, 442079460958L), "why", "k"));
+    }
+
+    @Test
+    void aListTakesManyNumbersOrNoneOfThem() throws IOException {
+        send("POST /v1/lists/watch", "{\"numbers\": [5, {\"subscriber\": 6, \"note\": \"x\", \"threshold\": 2}]}");
+        for (String last : List.of("\"six\"", "{\"note\": \"x\"}", "{\"subscriber\": 8, \"threshold\": 2}")) {
+            assertThat(send("POST /v1/lists/allow", "{\"numbers\": [7, " + last + "]}")
+                            .status())
+                    .as(last)
+                    .isEqualTo(400);
+        }
+        assertThat(cluster.alerts.added)
+                .containsExactly(new Alerts.Addition(5, null, null), new Alerts.Addition(6, "x", 2));
+    }
+
+    @Test
+    void anAlertStandsForItsMembersAndBadQuestionsAreRefused() throws IOException {
+        assertThat(get("/v1/near?alert=7").json().at("/subscribers/0/direct").asInt())
+                .isEqualTo(3);
+        assertThat(get("/v1/group?numbers=7&on=2027-01-04").field("triangles")).isEqualTo("4");
+        for (String path : List.of(
+                "near",
+                "near?alert=7&numbers=7",
+                "near?numbers=7&max_contacts=0",
+                "group",
+                "group?numbers=7&on=2027-02-30",
+                "subscribers/7/days?days=91")) {
+            assertThat(get("/v1/" + path).status()).as(path).isEqualTo(400);
+        }
+    }
+
+    @Test
+    void theMembersThatAVerdictRestsOnMayBeAnArray() throws IOException {
+        send("PATCH /v1/alerts/7", "{\"if_members\": [71, 72]}");
+        assertThat(cluster.alerts.asked)
+                .containsExactly(new Alerts.Edit(null, null, null, null, null, null, null, List.of(71L, 72L)));
+    }
+
+    @Test
+    void datedEdgesTellNothingOfLaterCalls() throws IOException {
+        assertThat(get("/v1/export/edges?dates=true").json().get("rows")).hasToString("[[71,72,60000],[71,74,0]]");
+    }
+
+    @Test
     void aBackfillIsSavedAsOne() throws IOException {
         String batch = "{\"edges\": [[1, 2]]}";
         assertThat(send("POST /v1/edges", batch).status()).isEqualTo(200);

@@ -283,6 +283,25 @@ class AuditTest extends Served {
         assertThat(act(entries("ola").getFirst())).isEqualTo("day9");
     }
 
+    @Test
+    void recordsWhomAnInvestigationAsksAboutAndFinds() throws IOException {
+        for (String path : List.of("subscribers/5/days", "group?numbers=6,7", "near?alert=7")) {
+            get("/v1/" + path);
+        }
+        post("/v1/alerts", Exchange.JSON, "{\"members\": [8, 9], \"note\": \"private\"}");
+        post("/v1/lists/watch", Exchange.JSON, "{\"numbers\": [10, 11]}");
+
+        assertThat(entries("kari"))
+                .map(AuditTest::act)
+                .containsSubsequence(
+                        "days[5]",
+                        "group[6,7]",
+                        "near[71,72,73]",
+                        "shown near[99]",
+                        "open case[8,9]",
+                        "add to watch[10,11]");
+    }
+
     private AuditLog log(long bytesPerDay) throws IOException {
         return new AuditLog(folder.resolve("audit"), new AuditQuota(bytesPerDay, () -> freeShareOfDisk), () -> now);
     }

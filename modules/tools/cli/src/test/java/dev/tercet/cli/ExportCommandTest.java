@@ -2,6 +2,7 @@ package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blue.strategic.parquet.ParquetReader;
 import com.sun.net.httpserver.HttpServer;
 import dev.tercet.client.ClusterFile;
 import java.io.IOException;
@@ -121,6 +122,27 @@ class ExportCommandTest {
         assertThat(out).hasContent("a,b\n1,3\n2,3\n");
     }
 
+    @Test
+    void aFileRecordsItsTAndAnUnknownDateIsEmpty() throws IOException {
+        Path csv = folder.resolve("edges.csv");
+        Run.tercet("export", "edges", "--dates", "-c", folder, "--out", csv);
+        assertThat(csv).hasContent("a,b,first_seen\n1,2,\n1,3,\n2,3,60000\n");
+        assertThat(folder.resolve("edges.csv-metadata.json")).content().contains("\"watermark\":7");
+
+        Path parquet = folder.resolve("edges.parquet");
+        Files.delete(folder.resolve("watermark"));
+        Run.tercet("export", "edges", "--dates", "-c", folder, "--out", parquet);
+        assertThat(ParquetReader.readMetadata(parquet.toFile())
+                        .getFileMetaData()
+                        .getKeyValueMetaData())
+                .containsEntry("watermark", "7");
+        assertThat(Run.tercet("count", parquet, "--columns", "a,b", "--json")
+                        .json()
+                        .get("triangles")
+                        .asLong())
+                .isOne();
+    }
+
     /** It has one part, so only the first share has rows. */
     private String subscriberPage(String target) {
         if (target.contains("cursor=0")) {
@@ -134,7 +156,9 @@ class ExportCommandTest {
 
     /** The edge 1,2 leaves between T = 7 and T = 8, and the cluster has T = 7 only for the first 150 pages. */
     private String edgePage(String target) {
-        if (target.contains("at=8")) {
+        if (target.contains("dates=true")) {
+            return "{'watermark': 7, 'rows': [[2, 3, 60000], [1, 2, 0], [1, 3, 0]], 'next': null}";
+        } else if (target.contains("at=8")) {
             return "{'watermark': 8, 'rows': [[1, 2], [2, 3]], 'next': null}";
         }
         int page = edgePages.incrementAndGet();

@@ -10,6 +10,7 @@ import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Edges;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,6 +53,8 @@ class ConsoleCasesTest {
             severalAreClosedOrGivenAwayAtOnce();
             aReopenedAlertAndItsMembersShowTheVerdict();
             aNumberIsFollowedLiveAndByDate();
+            aGroupIsSeenOnAPastDayAndBecomesACase();
+            aWatchListIsLoadedFromAFile();
             browser.click("#pages [data-page=operations]");
             browser.awaitCount("#health dd", 3);
             browser.awaitText("#health dl", "% of the time");
@@ -147,6 +150,31 @@ class ConsoleCasesTest {
                 "#detail .days summary",
                 DateTimeFormatter.ofPattern("EEEE d MMMM", Locale.UK).format(then.atOffset(ZoneOffset.UTC)),
                 "3 contacts · 3 triangles");
+        browser.awaitCount("#curve canvas", 1);
+    }
+
+    private void aGroupIsSeenOnAPastDayAndBecomesACase() {
+        long number = FIRST - 100;
+        browser.enter("#number", "+" + number + ", +" + (number + 1) + ", +" + (number + 2));
+        browser.awaitCount("#detail .edge", 3);
+        browser.awaitText("#near-table tbody", "+" + (number + 3));
+        browser.type("#day", Keys.HOME);
+        browser.awaitCount("#detail .edge", 0);
+
+        browser.click("#open-case");
+        browser.click("dialog .yes");
+        browser.awaitText("#alert .title", "Case of 3", "In progress");
+        browser.awaitCount("#picture .pair", 3);
+    }
+
+    private void aWatchListIsLoadedFromAFile() throws IOException {
+        Path file =
+                Files.writeString(folder.resolve("known.csv"), "msisdn;reason\n+47 912 34 567;a box\n4791234568;\n");
+        browser.click("#pages [data-page=lists]");
+        browser.run("document.querySelector('#watch-list [type=file]').hidden = false");
+        browser.type("#watch-list [type=file]", file.toString());
+        browser.click("dialog .yes");
+        browser.awaitText("#watch-list .rows", "+4791234567", "a box", "+4791234568");
     }
 
     private void judge(String id, String key) {

@@ -4,6 +4,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
 import dev.tercet.platform.Scope;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -87,7 +88,7 @@ final class Analysts {
     }
 
     List<Question> oneOfEachKind() {
-        return IntStream.range(0, 6).mapToObj(this::question).toList();
+        return IntStream.range(0, 9).mapToObj(this::question).toList();
     }
 
     /** The counts of the whole crowd, and a listing for someone in each region. */
@@ -101,7 +102,7 @@ final class Analysts {
     }
 
     private Question anyQuestion() {
-        return question(cluster.pick(List.of(0, 1, 1, 1, 1, 2, 3, 3, 4, 5)));
+        return question(cluster.pick(List.of(0, 1, 1, 1, 1, 2, 3, 3, 4, 5, 6, 7, 8)));
     }
 
     private Question question(int kind) {
@@ -110,20 +111,34 @@ final class Analysts {
                 cluster.topology().settings().historyS());
         return switch (kind) {
             case 0 -> new Question.Count();
-            case 1 ->
-                new Question.Subscribers(LongStream.generate(traffic::anyNumber)
-                        .limit(1 + cluster.random.nextInt(6))
-                        .boxed()
-                        .toList());
+            case 1 -> new Question.Subscribers(someNumbers(6));
             case 2 -> new Question.Triangles(traffic.anyNumber(), cluster.pick(List.of(7, 50, 1_000)));
             case 3 -> new Question.Surges(windowS, cluster.pick(List.of(1, 5, 100)));
             case 4 -> new Question.Rings(windowS, 5);
+            case 6 -> new Question.Days(traffic.anyNumber(), cluster.pick(List.of(1, 3, 30, 90)));
+            case 7 -> new Question.Group(someNumbers(60), cluster.oneIn(3) ? null : anyPastDay());
+            case 8 ->
+                new Question.Near(
+                        someNumbers(4), cluster.pick(List.of(1, 20, 1_000)), cluster.pick(List.of(3, 12, 40, 1_000)));
             default ->
                 new Question.Past(
                         cluster.oneIn(2) ? Recount.EVERYONE : traffic.anyNumber(),
                         windowS,
                         2 + cluster.random.nextInt(5));
         };
+    }
+
+    private List<Long> someNumbers(int most) {
+        return LongStream.generate(traffic::anyNumber)
+                .limit(1 + cluster.random.nextInt(most))
+                .boxed()
+                .toList();
+    }
+
+    /** One that is among the last 90 at every T that the run can have had. */
+    private LocalDate anyPastDay() {
+        return LocalDate.ofEpochDay((cluster.now() - cluster.world.elapsedMillis()) / 86_400_000)
+                .minusDays(cluster.pick(List.of(0, 1, 2, 7, 30)));
     }
 
     Moment anyMoment() {

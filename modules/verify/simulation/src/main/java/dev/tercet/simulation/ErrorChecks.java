@@ -54,7 +54,12 @@ final class ErrorChecks {
         Long at = failure.moment().at();
         return switch (failure.question()) {
             case Question.Count _ -> false;
-            case Question.Subscribers _, Question.Triangles _, Question.Contacts _ ->
+            case Question.Subscribers _,
+                    Question.Triangles _,
+                    Question.Contacts _,
+                    Question.Days _,
+                    Question.Group _,
+                    Question.Near _ ->
                 at == null || at < failure.receivedMillis() - keptMillis + BatchChecks.STAMP_ERROR_MILLIS;
             default -> true;
         };

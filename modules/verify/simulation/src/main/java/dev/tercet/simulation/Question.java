@@ -3,11 +3,17 @@ package dev.tercet.simulation;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -169,6 +175,107 @@ sealed interface Question {
             Map<Long, Long> triangles = timesNamed(truth.existing(at));
             return timesNamed(truth.existingEdges(at)).entrySet().stream()
                     .map(row -> List.of(row.getKey(), triangles.getOrDefault(row.getKey(), 0L), row.getValue()));
+        }
+    }
+
+    private static LocalDate dayOf(long stamp) {
+        return LocalDate.ofInstant(Instant.ofEpochMilli(stamp), ZoneOffset.UTC);
+    }
+
+    record Days(long number, int days) implements Question {
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            Answers.Days reply = answers.days(number, days, moment);
+            return new Result(reply.watermark(), reply.days());
+        }
+
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            long at = result.watermark();
+            List<LocalDate> closed = truth.existing(at)
+                    .filter(members -> members.contains(number))
+                    .map(members -> dayOf(truth.closedAt(members, at)))
+                    .toList();
+            List<LocalDate> begun = truth.existingEdges(at)
+                    .filter(ends -> ends.contains(number))
+                    .map(ends -> dayOf(truth.firstSeen(ends.getFirst(), ends.getLast(), at)))
+                    .toList();
+            return unlessEqual(
+                    dayOf(at)
+                            .minusDays(days - 1)
+                            .datesUntil(dayOf(at).plusDays(1))
+                            .map(day -> new Answers.Day(day.toString(), upTo(day, closed), upTo(day, begun)))
+                            .toList(),
+                    result.value());
+        }
+
+        private static long upTo(LocalDate day, List<LocalDate> dates) {
+            return dates.stream().filter(date -> !date.isAfter(day)).count();
+        }
+    }
+
+    record Group(List<Long> numbers, @Nullable LocalDate on) implements Question {
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            Answers.Group reply = answers.group(numbers, on, moment);
+            return new Result(reply.watermark(), reply);
+        }
+
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            long at = result.watermark();
+            List<Answers.GroupEdge> edges = new ArrayList<>();
+            truth.existingEdges(at).filter(numbers::containsAll).forEach(ends -> {
+                long firstSeen = truth.firstSeen(ends.getFirst(), ends.getLast(), at);
+                if (hasBegun(firstSeen)) {
+                    edges.add(new Answers.GroupEdge(ends, firstSeen == 0 ? null : firstSeen));
+                }
+            });
+            long triangles = truth.existing(at)
+                    .filter(members -> numbers.containsAll(members) && hasBegun(truth.closedAt(members, at)))
+                    .count();
+            return unlessEqual(new Answers.Group(at, edges, triangles), result.value());
+        }
+
+        private boolean hasBegun(long stamp) {
+            return on == null || !dayOf(stamp).isAfter(on);
+        }
+    }
+
+    record Near(List<Long> numbers, int limit, int maxContacts) implements Question {
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            Answers.Near reply = answers.near(numbers, limit, maxContacts, moment);
+            return new Result(reply.watermark(), reply.subscribers());
+        }
+
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            Map<Long, Set<Long>> contacts = new TreeMap<>();
+            truth.existingEdges(result.watermark())
+                    .flatMap(ends -> Stream.of(ends, ends.reversed()))
+                    .forEach(ends -> contacts.computeIfAbsent(ends.getFirst(), _ -> new TreeSet<>())
+                            .add(ends.getLast()));
+            Map<Long, Long> direct = new TreeMap<>();
+            contacts.forEach((number, own) -> {
+                if (!numbers.contains(number) && own.size() <= maxContacts) {
+                    direct.put(number, own.stream().filter(numbers::contains).count());
+                }
+            });
+            List<Answers.Neighbour> all = new ArrayList<>();
+            direct.forEach((number, given) -> all.add(new Answers.Neighbour(
+                    number,
+                    given,
+                    contacts.getOrDefault(number, Set.of()).stream()
+                            .filter(other -> direct.getOrDefault(other, 0L) > 0)
+                            .count())));
+            return unlessEqual(
+                    all.stream()
+                            .filter(one -> one.direct() + one.shared() > 0)
+                            .sorted(Comparator.comparingLong(one -> -one.direct() - one.shared()))
+                            .limit(limit)
+                            .toList(),
+                    result.value());
         }
     }
 
