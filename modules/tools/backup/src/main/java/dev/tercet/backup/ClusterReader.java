@@ -35,7 +35,7 @@ public record ClusterReader(Answers cluster, int pageRows, Progress progress) {
                 progress.advance(1);
             });
             if (withDates) {
-                DatedPairs.unpack(sorter.sorted(), Dates.shownAt(whole.watermark()), counting);
+                datedPairs(start).unpack(sorter.sorted(), Dates.shownAt(whole.watermark()), counting);
             } else {
                 sorter.sorted().forEach((smaller, larger) -> counting.accept(new long[] {smaller, larger}));
             }
@@ -46,18 +46,23 @@ public record ClusterReader(Answers cluster, int pageRows, Progress progress) {
         }
     }
 
+    private static DatedPairs datedPairs(Answers.Count start) {
+        return new DatedPairs(Dates.shownAt(start.watermark()).daysFrom());
+    }
+
     /** An edge comes again whenever it has arrived or left since it last came. */
     private Answers.Count toggleAll(Sorter sorter, boolean withDates, Answers.Count start) {
         progress.begin("reading edges", start.edges());
         ShareReader.Pages pages = withDates
                 ? (cursor, moment) -> cluster.exportDatedEdges(pageRows, cursor, moment)
                 : (cursor, moment) -> cluster.export(ExportTable.EDGES, pageRows, cursor, moment);
+        DatedPairs dated = datedPairs(start);
         String cursor = "0/1";
         for (Answers.Count whole = start; ; whole = cluster.count(Moment.atLeast(whole.watermark()))) {
             cursor = ShareReader.read(pages, cursor, whole.watermark(), ShareReader.PAGES_A_ROUND, page -> {
                 for (long[] row : page.rows()) {
                     if (withDates) {
-                        DatedPairs.pack(row, sorter);
+                        dated.pack(row, sorter);
                     } else {
                         sorter.add(row[0], row[1]);
                     }
