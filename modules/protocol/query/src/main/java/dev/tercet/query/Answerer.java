@@ -62,7 +62,7 @@ public final class Answerer implements Answers {
         this.exporter = new Exporter(platform, membership, watermarks, new PartScan(platform, state, tallies, graphs));
         this.contacts = new Contacts(platform, membership.readBudget(), state, watermarks, graphs);
         this.dayCounter = new DayCounter(platform, membership.readBudget(), contacts, lister);
-        this.groupLister = new GroupLister(platform, membership.readBudget(), contacts);
+        this.groupLister = new GroupLister(platform, membership.readBudget(), membership.clock(), contacts);
         this.nearSearch = new NearSearch(platform, membership.readBudget(), contacts);
         this.ringFinder = new RingFinder(
                 platform,

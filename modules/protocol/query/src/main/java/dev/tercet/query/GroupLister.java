@@ -1,6 +1,7 @@
 package dev.tercet.query;
 
 import dev.tercet.api.Answers;
+import dev.tercet.cluster.AgreedClock;
 import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
@@ -21,14 +22,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the edges among some numbers, as far as they had begun by a day, and counts their triangles. */
-record GroupLister(Platform platform, ReadBudget budget, Contacts contacts) {
+record GroupLister(Platform platform, ReadBudget budget, AgreedClock clock, Contacts contacts) {
     private static final Comparator<Answers.GroupEdge> BY_MEMBERS = Comparator.comparing(
                     (Answers.GroupEdge edge) -> edge.members().getFirst())
             .thenComparing(edge -> edge.members().getLast());
 
     Answers.Group list(List<Long> given, @Nullable LocalDate on, Mark mark) {
-        LocalDate today = Dates.calendarDayOf(Dates.of(mark.stamp()));
-        LocalDate first = today.minusDays(Answers.MAX_DAYS - 1);
+        LocalDate first = Dates.calendarDayOf(Dates.of(mark.stamp())).minusDays(Answers.MAX_DAYS - 1);
+        // It is not the asker's mistake if T has yet to reach today.
+        LocalDate today = Dates.calendarDayOf(Dates.of(Math.max(mark.stamp(), clock.nowMillis())));
         if (on != null && (on.isBefore(first) || on.isAfter(today))) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "on must be a day from " + first + " to " + today);
         }
