@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.Dates;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,9 +14,16 @@ import java.util.stream.Stream;
  * A new edge whose triangles may be young all round, as those of a ring are. It is only a hint: no count depends on it.
  *
  * @param thirds the third corners of some of its triangles
- * @param strength see {@link #strengthOf}
+ * @param strength see {@link #strengthOf}, or {@link #slowStrengthOf}
+ * @param isSlow whether its triangles are young by the measure of a ring that takes weeks
  */
-public record Clue(long epoch, long one, long other, long[] thirds, float strength) {
+public record Clue(
+        long epoch,
+        long one,
+        long other,
+        long[] thirds,
+        float strength,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isSlow) {
     private static final Comparator<Clue> STRONGEST_FIRST = (one, other) -> Float.compare(other.strength, one.strength);
 
     /** One young triangle is too common to be followed up, unless it is as strong as one of the last minutes is. */
@@ -30,6 +38,29 @@ public record Clue(long epoch, long one, long other, long[] thirds, float streng
     public static final int TURNOVER_DAYS = 10;
 
     private static final int YOUNG_DAYS = 2;
+
+    /** A slow ring forms within so many days before today. */
+    public static final int SLOW_DAYS = 14;
+
+    public Clue(long epoch, long one, long other, long[] thirds, float strength) {
+        this(epoch, one, other, thirds, strength, false);
+    }
+
+    /** The earliest of the {@link Dates} that a slow ring has if it ends at this one. */
+    public static int slowFrom(int date) {
+        return Dates.dayOf(date) - SLOW_DAYS * Dates.DAY;
+    }
+
+    /**
+     * A clue to a slow ring needs more than 0. Sides that are young by chance are common over two weeks, but an edge in a
+     * circle of friends has many triangles, and some of those are old.
+     *
+     * @param seen of how many triangles one side's date is known
+     * @param young how many of those are not before {@link #slowFrom}
+     */
+    public static float slowStrengthOf(int triangles, int seen, int young) {
+        return triangles < 2 ? 0 : young - 3 * (seen - young) - (triangles - seen) / 4f;
+    }
 
     public static boolean isEnough(int triangles, float strength) {
         return strength > (triangles == 1 ? LEAST_OF_ONE : 0);

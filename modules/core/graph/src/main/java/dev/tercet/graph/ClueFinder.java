@@ -15,10 +15,15 @@ final class ClueFinder {
 
     private long epoch;
     private int date;
+    private int earliest;
     int looksLeft;
 
-    /** @param usualDate of the pass's edges. Only live calls give clues */
-    void begin(long ofEpoch, int usualDate, int looks) {
+    /**
+     * @param usualDate of the pass's edges. Only live calls give clues
+     * @param earliestDate see {@link Pass#allowSlowClues}
+     */
+    void begin(long ofEpoch, int usualDate, int earliestDate, int looks) {
+        earliest = earliestDate;
         epoch = ofEpoch;
         date = usualDate;
         looksLeft = looks;
@@ -39,13 +44,27 @@ final class ClueFinder {
         long[] states = new long[size];
         rows.readStates(row, thirds.values, larger, size, true, states);
         float strength = 0;
+        int young = 0;
+        boolean spansDays = false;
         for (int i = larger; i < size; i++) {
             // One that the row lacks arrives in this pass.
-            strength += Clue.strengthOf(date, Value.isPresent(states[i]) ? Value.date(states[i]) : date);
+            int side = Value.isPresent(states[i]) ? Value.date(states[i]) : date;
+            strength += Clue.strengthOf(date, side);
+            if (side >= Clue.slowFrom(date)) {
+                young++;
+                spansDays |= Math.abs(date - (Value.isPresent(states[i]) ? side : earliest)) > Dates.DAY;
+            }
         }
         if (Clue.isEnough(size, strength)) {
-            found.add(new Clue(
-                    epoch, farEnd, nearEnd, Arrays.copyOf(thirds.values, Math.min(size, Clue.MAX_THIRDS)), strength));
+            found.add(new Clue(epoch, farEnd, nearEnd, firstOf(thirds), strength));
         }
+        float slowStrength = Clue.slowStrengthOf(size, size - larger, young);
+        if (slowStrength > 0 && spansDays && earliest != Dates.NONE) {
+            found.add(new Clue(epoch, farEnd, nearEnd, firstOf(thirds), slowStrength, true));
+        }
+    }
+
+    private static long[] firstOf(LongList thirds) {
+        return Arrays.copyOf(thirds.values, Math.min(thirds.size, Clue.MAX_THIRDS));
     }
 }

@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Credits;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Numbers;
 import java.util.List;
@@ -52,6 +53,7 @@ public final class Pass {
     private Due due = Due.RECORDS;
     private int round;
     private int looks;
+    private int earliestDate = Dates.NONE;
 
     Pass(ShardGroup group, HalfEpoch half, Valuation valuation) {
         this.valuation = valuation;
@@ -78,6 +80,7 @@ public final class Pass {
                 .forEach(strand -> strand.clues.begin(
                         half.epoch(),
                         valuation.usualDate(),
+                        earliestDate,
                         looks / strands.all().size()));
         deal(records);
         return hubs.isEmpty() ? offer() : send(Due.FORWARDED);
@@ -132,6 +135,16 @@ public final class Pass {
     /** Lets it look for {@link Clue}s at so many edges. Call it before the first step. */
     public void allowLooks(int edges) {
         looks = edges;
+    }
+
+    /**
+     * Lets those looks find clues to slow rings too. Such a clue is the only proof that an edge of some days ago came
+     * live, so the epoch must have no backfill.
+     *
+     * @param earliest the least date of the epoch's records
+     */
+    public void allowSlowClues(int earliest) {
+        earliestDate = earliest;
     }
 
     public int looksTaken() {

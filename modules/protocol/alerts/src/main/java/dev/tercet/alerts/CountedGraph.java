@@ -11,6 +11,7 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.query.Answerer;
@@ -109,6 +110,15 @@ final class CountedGraph implements Graph {
 
     @Override
     public List<Clue> clues(long after, long stamp, int limit) {
+        return clues(ClueBox.RPC, after, stamp, limit);
+    }
+
+    @Override
+    public List<Clue> slowClues(long after, long stamp, int limit) {
+        return clues(ClueBox.SLOW_RPC, after, stamp, limit);
+    }
+
+    private List<Clue> clues(Rpc<ClueBox.Ask, ClueBox.Found> kind, long after, long stamp, int limit) {
         Settings settings = state.record().settings();
         List<String> nodes = IntStream.range(
                         0, state.record().topology().sites().size())
@@ -121,7 +131,7 @@ final class CountedGraph implements Graph {
                 settings.epochAt(stamp),
                 Math.min(limit, 4 * limit / Math.max(1, nodes.size())));
         List<CompletableFuture<ClueBox.Found>> calls = nodes.stream()
-                .map(node -> membership.crossSite().call(node, ClueBox.RPC, ask, cluesTimeoutMillis))
+                .map(node -> membership.crossSite().call(node, kind, ask, cluesTimeoutMillis))
                 .toList();
         Map<Link.Ends, Clue> found = new LinkedHashMap<>();
         for (CompletableFuture<ClueBox.Found> call : calls) {

@@ -33,6 +33,9 @@ interface Graph {
     /** The strongest of those that are still known, among the edges that arrived between the two stamps. */
     List<Clue> clues(long after, long stamp, int limit);
 
+    /** The same for rings that take weeks. Each of their edges has come live. */
+    List<Clue> slowClues(long after, long stamp, int limit);
+
     /** The links from some random numbers to larger ones, without stamps or dates. */
     List<Link> sample(long stamp);
 

@@ -38,18 +38,20 @@ final class Lifecycle {
     /**
      * Adds each ring to the alert that it belongs to, or raises a new one. The two are told apart inside the change, so
      * a ring is raised once even if two nodes scan the same time, or one scans it again after a failover.
+     *
+     * @param quietMillis an alert that has been quiet for longer takes nothing in
      */
-    void raise(List<Ring> rings, long scannedAt) {
+    void raise(List<Ring> rings, long scannedAt, long quietMillis) {
         store.change(draft -> {
             requireNoErasureMissed(draft, rings, scannedAt);
 
-            NavigableMap<Long, Summary> known = overlapping(draft.base(), rings);
+            NavigableMap<Long, Summary> known = overlapping(draft.base(), rings, quietMillis);
             Set<Long> watched = draft.lists().numbers(Alerts.ListName.WATCH);
             for (Ring ring : rings) {
                 List<StoredAlert> related = known.values().stream()
                         .filter(alert -> Growth.belongsTo(ring, alert))
                         .flatMap(alert -> draft.get(alert.id()).stream())
-                        .filter(alert -> takesIn(alert, ring, watched))
+                        .filter(alert -> takesIn(alert, ring, watched, quietMillis))
                         .toList();
                 for (StoredAlert alert : related.isEmpty() ? List.of(draft.add(ring)) : Growth.of(related, ring)) {
                     draft.put(alert);
@@ -187,11 +189,11 @@ final class Lifecycle {
         }
     }
 
-    private NavigableMap<Long, Summary> overlapping(Index index, List<Ring> rings) {
+    private NavigableMap<Long, Summary> overlapping(Index index, List<Ring> rings, long quietMillis) {
         Set<Long> members = new HashSet<>();
         rings.stream().flatMap(Ring::reach).forEach(members::add);
         NavigableMap<Long, Summary> found = new TreeMap<>();
-        long activeSince = rings.stream().mapToLong(Ring::lastCall).min().orElse(0) - tuning.quietMillis;
+        long activeSince = rings.stream().mapToLong(Ring::lastCall).min().orElse(0) - quietMillis;
         index.visit(
                 page -> page.active() >= activeSince,
                 (_, page) -> page.alerts().stream()
@@ -204,7 +206,7 @@ final class Lifecycle {
      * An alert that has long been quiet, or is near its end, does not hide what its members do later. Nor does a closed
      * one hide members for whom it has no room, and no alert hides a watched one.
      */
-    private boolean takesIn(StoredAlert alert, Ring ring, Set<Long> watched) {
+    private boolean takesIn(StoredAlert alert, Ring ring, Set<Long> watched, long quietMillis) {
         Summary summary = alert.summary();
         long members = Stream.concat(summary.members().stream(), ring.members().stream())
                 .distinct()
@@ -213,7 +215,7 @@ final class Lifecycle {
                 || ring.members().stream()
                         .anyMatch(member ->
                                 watched.contains(member) && !summary.members().contains(member));
-        return alert.lastActive() >= ring.lastCall() - tuning.quietMillis
+        return alert.lastActive() >= ring.lastCall() - quietMillis
                 && summary.formed() >= ring.formed() - tuning.keepMillis / 2
                 && !(needsRoom && members > Ring.MAX_MEMBERS);
     }

@@ -24,6 +24,10 @@ record Retelling(long closed, String reason) {
                         ? "is too old to have a date."
                         : "began on " + LocalDate.ofInstant(Instant.ofEpochMilli(Dates.stampOf(oldest)), ZoneOffset.UTC)
                                 + ".");
+        if (SlowRings.gave(alert.reason())) {
+            return new Retelling(
+                    alert.closed(), SlowRings.reason(alert.members().size(), links) + ending);
+        }
         return hour.map(found -> new Retelling(found.triangles().size(), found.reason() + ending))
                 .orElseGet(() -> new Retelling(group.closed(), group.formation() + "." + ending));
     }

@@ -99,10 +99,11 @@ final class Scanner {
             Detector detector = new Detector(graph, tuning, timetable.windowS(), scheduler::offload, Double.MAX_VALUE);
             LateScans late = new LateScans(platform, membership, timetable);
             OpenAlerts open = new OpenAlerts(tuning, graph, store);
+            SlowScans slow = new SlowScans(platform, graph, store, lifecycle);
             while (isInCharge.getAsBoolean()) {
                 try {
                     if (state.changed().await(this::isDue, timetable.stepMillis())) {
-                        scanNext(detector, late, open);
+                        scanNext(detector, late, open, slow);
                     } else {
                         late.note(scannedThrough, newest());
                     }
@@ -116,7 +117,7 @@ final class Scanner {
                     scheduler.sleep(timetable.stepMillis());
                     late.note(scannedThrough, newest());
                     if (!late.mayGoOn()) {
-                        expireWithoutAScan(detector);
+                        expireWithoutAScan(detector, slow);
                     }
                 }
             }
@@ -176,13 +177,19 @@ final class Scanner {
     }
 
     /** Erased numbers need not wait beyond the history for a scan that keeps failing. */
-    private void expireWithoutAScan(Detector detector) {
+    private void expireWithoutAScan(Detector detector, SlowScans slow) {
         try {
-            detector.forget(store.index().lists().erasures());
+            forgetErased(detector, slow);
             lifecycle.expire(state.watermarkMillis(), state.watermarkMillis() - historyMillis());
         } catch (TercetException e) {
             LOG.debug("Could not expire alerts: {}", e.getMessage());
         }
+    }
+
+    private void forgetErased(Detector detector, SlowScans slow) {
+        List<Erasure> erasures = store.index().lists().erasures();
+        detector.forget(erasures);
+        slow.forget(erasures);
     }
 
     private boolean isDue() {
@@ -202,7 +209,7 @@ final class Scanner {
                 * timetable.stepMillis();
     }
 
-    private void scanNext(Detector detector, LateScans late, OpenAlerts open) {
+    private void scanNext(Detector detector, LateScans late, OpenAlerts open, SlowScans slow) {
         Position last = learn(position.read().value());
         late.note(scannedThrough, newest());
         if (!isDue()) {
@@ -230,7 +237,8 @@ final class Scanner {
         // One change of the store must be small enough to be copied in time.
         Stream.concat(rings.stream(), joined.stream())
                 .gather(Gatherers.windowFixed(tuning.ringsPerChange))
-                .forEach(some -> lifecycle.raise(some, stamp));
+                .forEach(some -> lifecycle.raise(some, stamp, tuning.quietMillis));
+        slow.follow(stamp);
         if (state.record().format() >= Dates.LOWERINGS_FORMAT) {
             open.follow(stamp, followsOn ? lowered.ends() : null);
         }
@@ -242,7 +250,7 @@ final class Scanner {
                 old -> old.scannedThrough < stamp ? new Position(stamp, old.standIn, unsearchedFrom) : old));
         unsearched = lowered.unsearched();
         unsearchedAt = stamp;
-        detector.forget(store.index().lists().erasures());
+        forgetErased(detector, slow);
         lifecycle.expire(state.watermarkMillis(), scannedThrough);
     }
 

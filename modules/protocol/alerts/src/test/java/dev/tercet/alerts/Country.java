@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
  * A settled network that was written before the detector, and held back while that was tuned. People live along a line
  * and know their neighbours, colleagues and a few services. Each day brings a twelfth more edges, mostly by day and mostly
  * between friends of friends. Households, teams, classes and group chats form twelve times as often as rings, and in one
- * of four of them nobody has met before.
+ * of four of them nobody has met before. Its {@link #fortnight} is the same with everything slower.
  */
 final class Country {
     private static final long MINUTE = 60_000;
@@ -23,10 +23,15 @@ final class Country {
     private final Random random;
     private final int people;
     private final int[][] known;
-    private final Traffic traffic = new Traffic((int) (2 * DAY / 1_000));
+    /** How many times as long everything takes. */
+    private final int slowness;
+
+    private final Traffic traffic;
     private long lastNumber;
 
-    private Country(long seed, int people, int contacts) {
+    private Country(long seed, int people, int contacts, int slowness) {
+        this.slowness = slowness;
+        this.traffic = new Traffic((int) (slowness * 2 * DAY / 1_000));
         this.random = new Random(seed);
         this.people = people;
         this.known = new int[people + 1][contacts / 2];
@@ -34,7 +39,16 @@ final class Country {
     }
 
     static Traffic generate(long seed, int people, int contacts) {
-        Country country = new Country(seed, people, contacts);
+        return generate(seed, people, contacts, 1);
+    }
+
+    /** Sixteen days, in which the network gains a sixth, and rings of 8 to 20 form over 3 to 14 days. */
+    static Traffic fortnight(long seed, int people, int contacts) {
+        return generate(seed, people, contacts, 8);
+    }
+
+    private static Traffic generate(long seed, int people, int contacts, int slowness) {
+        Country country = new Country(seed, people, contacts, slowness);
         country.settle();
         for (long edge = 0; edge < (long) people * contacts / 12; edge++) {
             country.meet();
@@ -68,7 +82,7 @@ final class Country {
         long callee = kind < 0.55
                 ? friendOf(friendOf(caller))
                 : kind < 0.7 ? neighbour(caller) : kind < 0.97 ? anybody() : service();
-        traffic.call(caller, callee, daytime(2 * DAY));
+        traffic.call(caller, callee, daytime(slowness * 2 * DAY));
     }
 
     /** New telephones for a family, or people who move in together. */
@@ -117,19 +131,21 @@ final class Country {
 
     /** Most pairs who get in touch do so soon, and some much later. */
     private void form(String kind, List<Long> members, double density, double meanDelay) {
-        double start = daytime(2 * DAY);
-        connect(members, density, () -> start + meanDelay * random.nextExponential());
+        double start = daytime(slowness * 2 * DAY);
+        connect(members, density, () -> start + slowness * meanDelay * random.nextExponential());
         traffic.innocents.add(new Traffic.Planted(members, List.of(kind)));
     }
 
     private void ring() {
-        int speed = random.nextInt(3);
-        long span = List.of(MINUTE, HOUR, DAY).get(speed);
+        int speed = slowness > 1 ? 2 : random.nextInt(3);
+        long span = slowness > 1
+                ? random.nextInt(3, 15) * DAY
+                : List.of(MINUTE, HOUR, DAY).get(speed);
         double fresh = random.nextInt(3) / 2.0;
         List<Long> members = draw(
                 speed == 0 ? 5 + random.nextInt(2) : 8 + (int) (13 * Math.pow(random.nextDouble(), 2)),
                 () -> random.nextDouble() < fresh ? ++lastNumber : anybody());
-        double start = Traffic.START + DAY + random.nextDouble(DAY - span + 1) - 10 * MINUTE;
+        double start = Traffic.START + DAY + random.nextDouble((2 * slowness - 1) * DAY - span + 1) - 10 * MINUTE;
         connect(members, random.nextDouble(speed == 0 ? 0.9 : 0.8, 1), () -> start + random.nextDouble(span));
         long topUp = service();
         int victims = random.nextInt(4) == 0 ? 150 : 0;
@@ -141,7 +157,11 @@ final class Country {
         }
         traffic.rings.add(new Traffic.Planted(
                 members,
-                List.of(List.of("in a minute", "in an hour", "in a day").get(speed))));
+                List.of(
+                        slowness > 1
+                                ? (span > 7 * DAY ? "in 8 to 14 days" : "in 3 to 7 days")
+                                : List.of("in a minute", "in an hour", "in a day")
+                                        .get(speed))));
     }
 
     private void connect(List<Long> members, double density, DoubleSupplier when) {

@@ -3,6 +3,7 @@ package dev.tercet.alerts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
@@ -266,6 +267,23 @@ class DetectorTest {
 
         assertThat(traffic.rings.subList(0, 4)).map(Traffic.Planted::members).isSubsetOf(trial.raised);
         assertThat(trial.raised).as("%s", trial).hasSizeLessThan(16);
+    }
+
+    @Test
+    @KnownBug(page = "small-rings-amid-growth", failsWith = "the rings among newcomers")
+    void norOneAmongItsNewcomers() {
+        Traffic traffic = Boom.generate(4, 10_000, 120);
+        Trial trial = new Trial().run(traffic);
+
+        assertThat(trial.recall()).as("%s", trial).isGreaterThanOrEqualTo(0.5);
+        assertThat(trial.recall()).as("the rings among newcomers: %s", trial).isOne();
+    }
+
+    @Test
+    void findsNineSlowRingsInTenAndMostAlertsAreTrue() {
+        Trial trial = new Trial().run(Country.fortnight(2, 10_000, 40));
+        assertThat(trial.recall()).as("%s", trial).isGreaterThanOrEqualTo(0.9);
+        assertThat(trial.precision()).as("%s", trial).isGreaterThanOrEqualTo(0.5);
     }
 
     @Test

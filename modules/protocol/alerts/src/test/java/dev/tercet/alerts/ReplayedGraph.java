@@ -41,6 +41,7 @@ final class ReplayedGraph implements Graph {
     private final Deque<Closing> closings = new ArrayDeque<>();
     private final NavigableMap<Long, Long> sizes = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
     private final List<Clue> clues = new ArrayList<>();
+    private final List<Clue> slowClues = new ArrayList<>();
     private final NavigableSet<Long> inRandomOrder =
             new TreeSet<>(Comparator.comparingLong(number -> Numbers.hash(number, 1)));
     private long edges;
@@ -169,6 +170,15 @@ final class ReplayedGraph implements Graph {
     }
 
     @Override
+    public List<Clue> slowClues(long after, long stamp, int limit) {
+        List<Clue> strongest =
+                Clue.strongest(slowClues.stream().filter(clue -> clue.strength() > leastStrength), limit);
+        slowClues.clear();
+        reads.clues += strongest.size();
+        return strongest;
+    }
+
+    @Override
     public List<Link> sample(long stamp) {
         isSampling = true;
         return inRandomOrder.stream()
@@ -224,16 +234,25 @@ final class ReplayedGraph implements Graph {
                 }
             }
         }
+        int[] seen = Arrays.stream(thirds)
+                .filter(third -> third > edge.high())
+                .mapToInt(third -> dateOf(edge.high(), third))
+                .toArray();
+        int young = (int) Arrays.stream(seen)
+                .filter(side -> side >= Clue.slowFrom(edge.date()))
+                .count();
+        float slowStrength = Clue.slowStrengthOf(thirds.length, seen.length, young);
+        long[] first = Arrays.stream(thirds).limit(Clue.MAX_THIRDS).toArray();
+        boolean spansDays = Arrays.stream(seen)
+                .anyMatch(side -> side >= Clue.slowFrom(edge.date()) && side < edge.date() - Dates.DAY);
+        if (isScanned && spansDays && slowStrength > 0 && thirds.length <= Clue.MAX_TRIANGLES) {
+            slowClues.add(new Clue(edge.stamp(), edge.low(), edge.high(), first, slowStrength, true));
+        }
         if (isScanned
                 && strength > leastStrength
                 && Clue.isEnough(thirds.length, strength)
                 && thirds.length <= Clue.MAX_TRIANGLES) {
-            clues.add(new Clue(
-                    edge.stamp(),
-                    edge.low(),
-                    edge.high(),
-                    Arrays.stream(thirds).limit(Clue.MAX_THIRDS).toArray(),
-                    strength));
+            clues.add(new Clue(edge.stamp(), edge.low(), edge.high(), first, strength));
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class Trial {
     private static final AlertTuning TUNING = Tuning.SHIPPED.alerts();
+    private static final long SLOW_STEP_MILLIS = 3_600_000;
 
     private record Outcome(Traffic.Planted ring, boolean isFound) {}
 
@@ -51,7 +52,7 @@ final class Trial {
     }
 
     /**
-     * The arguments are a generator, its people, their contacts (province, country) or its age in seconds (town, city, boom), the
+     * The arguments are a generator, its people, their contacts (province, country, fortnight) or its age in seconds (town, city, boom), the
      * first and the last seed, and any number of ways to run, each as SECONDS_BETWEEN_FILES/LEAST_STRENGTH/MOST_DOUBT.
      */
     public static void main(String[] arguments) {
@@ -68,6 +69,7 @@ final class Trial {
                 case "town" -> Town.generate(seed, people, size, 900);
                 case "city" -> City.generate(seed, people, size, 900);
                 case "boom" -> Boom.generate(seed, people, size);
+                case "fortnight" -> Country.fortnight(seed, people, size);
                 case "province" -> Province.generate(seed, people, size);
                 default -> Country.generate(seed, people, size);
             };
@@ -167,6 +169,9 @@ final class Trial {
         ReplayedGraph graph = new ReplayedGraph(traffic, fileMillis);
         graph.reads = reads;
         graph.leastStrength = leastStrength;
+        if (traffic.end - Traffic.START > SlowRings.QUIET_MILLIS) {
+            return replaySlowly(graph);
+        }
         Detector detector = new Detector(graph, TUNING, TUNING.windowS, Supplier::get, mostDoubt);
         List<Ring> rings = new ArrayList<>();
         long lastCall = Traffic.START;
@@ -176,6 +181,17 @@ final class Trial {
             lastCall = graph.nextStamp() <= stamp ? stamp : lastCall;
             rings.addAll(
                     detector.scan(stamp - TUNING.stepMillis, stamp, stamp - TUNING.lookBackS * 1000L, Lists.EMPTY));
+        }
+        return rings;
+    }
+
+    /** Only the scans for slow rings, and far fewer of them than a cluster makes. */
+    private static List<Ring> replaySlowly(ReplayedGraph graph) {
+        SlowRings slow = new SlowRings(graph, TUNING, Supplier::get);
+        List<Ring> rings = new ArrayList<>();
+        for (long stamp = Traffic.START, idle = 0; idle < 4; stamp += SLOW_STEP_MILLIS) {
+            rings.addAll(slow.scan(stamp - SLOW_STEP_MILLIS, stamp, Lists.EMPTY));
+            idle += graph.nextStamp() == Long.MAX_VALUE ? 1 : 0;
         }
         return rings;
     }

@@ -2,10 +2,12 @@ package dev.tercet.closing;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.graph.Clue;
+import dev.tercet.platform.Network;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Holds the strongest {@link Clue}s of one node's leaders until the scans for rings have passed them. They are only in
@@ -18,6 +20,7 @@ public final class ClueBox {
     public record Found(List<Clue> clues) {}
 
     public static final Rpc<Ask, Found> RPC = new Rpc<>("graph.clues", Ask.class, Found.class);
+    public static final Rpc<Ask, Found> SLOW_RPC = new Rpc<>("graph.slow-clues", Ask.class, Found.class);
 
     /** Twice as many take under 1 MB. */
     private static final int KEPT = 4_096;
@@ -32,9 +35,8 @@ public final class ClueBox {
 
     private final Scheduler scheduler;
     private final ClusterState state;
-    private List<Clue> held = new ArrayList<>();
-    /** Until the next scan makes room, a clue that is no stronger would only be dropped. */
-    private float floor;
+    private final Held quick = new Held();
+    private final Held slow = new Held();
 
     private int looks = MOST_LOOKS;
 
@@ -55,21 +57,37 @@ public final class ClueBox {
 
     void add(List<Clue> clues, int looksTaken) {
         looks -= looksTaken;
-        clues.stream().filter(clue -> clue.strength() > floor).forEach(held::add);
-        if (held.size() > 2 * KEPT) {
-            List<Clue> all = held;
-            held = new ArrayList<>();
-            List<Clue> kept = strongest(
-                    all, new Ask(state.progress().watermark() - state.record().historyEpochs(), Long.MAX_VALUE, KEPT));
-            held.addAll(kept);
-            floor = kept.size() == KEPT ? kept.getLast().strength() : 0;
-        }
+        quick.add(clues.stream().filter(clue -> !clue.isSlow()));
+        slow.add(clues.stream().filter(Clue::isSlow));
     }
 
-    Found take(Ask ask) {
-        floor = 0;
-        held.removeIf(clue -> clue.epoch() <= ask.after);
-        return new Found(held.isEmpty() ? List.of() : strongest(List.copyOf(held), ask));
+    void serve(Network network) {
+        network.serve(RPC, quick::take);
+        network.serve(SLOW_RPC, slow::take);
+    }
+
+    private final class Held {
+        private List<Clue> held = new ArrayList<>();
+        /** Until the next scan makes room, a clue that is no stronger would only be dropped. */
+        private float floor;
+
+        void add(Stream<Clue> clues) {
+            clues.filter(clue -> clue.strength() > floor).forEach(held::add);
+            if (held.size() > 2 * KEPT) {
+                List<Clue> all = held;
+                held = new ArrayList<>();
+                long oldest = state.progress().watermark() - state.record().historyEpochs();
+                List<Clue> kept = strongest(all, new Ask(oldest, Long.MAX_VALUE, KEPT));
+                held.addAll(kept);
+                floor = kept.size() == KEPT ? kept.getLast().strength() : 0;
+            }
+        }
+
+        Found take(Ask ask) {
+            floor = 0;
+            held.removeIf(clue -> clue.epoch() <= ask.after);
+            return new Found(held.isEmpty() ? List.of() : strongest(List.copyOf(held), ask));
+        }
     }
 
     private List<Clue> strongest(List<Clue> clues, Ask ask) {

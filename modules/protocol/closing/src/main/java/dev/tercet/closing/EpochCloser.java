@@ -11,6 +11,7 @@ import dev.tercet.graph.ShardGroup;
 import dev.tercet.graph.Valuation;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Credits;
+import dev.tercet.model.Dates;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Sections;
 import dev.tercet.platform.Scheduler;
@@ -48,6 +49,7 @@ final class EpochCloser implements Forgetting.Team {
     private final ClueBox clues;
     private final int index;
     private final long epoch;
+    private int earliestLive;
     private int rounds;
     private long entries;
     private long passMillis;
@@ -82,6 +84,7 @@ final class EpochCloser implements Forgetting.Team {
     Closed close(List<byte[]> shares, Agenda agenda, Calendar calendar, Transfers transfers, int format) {
         Shares dealt = new Shares(shares, store.grouping(), calendar.stampOf(epoch), format);
         clues.earn(dealt.count());
+        earliestLive = dealt.areAllLive() ? dealt.earliestDate() : Dates.NONE;
         Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, dealt.erasures());
         Credits departures = forgetting.depart();
         // Copied edges count as records do, in that the sweep for expired edges must not end before they have left.
@@ -144,6 +147,7 @@ final class EpochCloser implements Forgetting.Team {
         Step step = store.compute(group -> {
             Pass pass = group.begin(half, valuation);
             pass.allowLooks(looks);
+            pass.allowSlowClues(earliestLive);
             return step(pass, pass.deduplicate(edges.apply(group)));
         });
         while (step.outcome == null) {

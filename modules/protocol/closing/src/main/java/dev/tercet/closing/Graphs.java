@@ -48,7 +48,7 @@ public final class Graphs {
     }
 
     public void start() {
-        membership.network().serve(ClueBox.RPC, clues::take);
+        clues.serve(membership.network());
         membership
                 .network()
                 .serveStream(

@@ -103,6 +103,11 @@ final class Shares implements Arrivals {
         return count;
     }
 
+    /** Whether no part has a backfill, or a call without a date. */
+    boolean areAllLive() {
+        return runs.stream().allMatch(run -> Dates.isLive(run.date));
+    }
+
     List<Erasure> erasures() {
         return erasures;
     }

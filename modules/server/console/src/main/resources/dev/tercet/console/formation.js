@@ -2,6 +2,10 @@ const MINUTE_MS = 60_000;
 const DAY_MS = 86_400_000;
 /** A link that began this long before the ring's last is no part of how it formed. */
 const LONGEST_MS = 2 * DAY_MS;
+const LONGEST_SLOW_MS = 16 * DAY_MS;
+
+/** A case is shown with all its dated links. */
+const longestOf = ({score, reason}) => (!score ? Infinity : reason.includes('spread over') ? LONGEST_SLOW_MS : LONGEST_MS);
 
 /** The first call's minute or day, or the stamp if that lies in it. An alert from before edges had dates has only stamps. */
 const calledAt = ({stamp, first_seen: first}, hasDates) => (!hasDates || (stamp >= first && stamp < first + (first % DAY_MS ? MINUTE_MS : DAY_MS)) ? stamp : first ?? 0);
@@ -21,7 +25,7 @@ export class Formation {
     const joined = new Map();
     let triangles = 0;
     const hasDates = alert.edges.some(edge => edge.first_seen);
-    const earliest = d3.max(alert.edges, edge => calledAt(edge, hasDates)) - LONGEST_MS;
+    const earliest = d3.max(alert.edges, edge => calledAt(edge, hasDates)) - longestOf(alert);
     const timed = alert.edges.map(edge => ({...edge, received: edge.stamp, stamp: calledAt(edge, hasDates) < earliest ? 0 : calledAt(edge, hasDates)}));
     this.edges = d3.sort(timed, edge => edge.stamp).map(({members: [a, b], stamp, received, first_seen: firstCall}) => {
       triangles += d3.intersection(contacts.get(a), contacts.get(b)).size;
