@@ -166,7 +166,10 @@ record StoredAlert(
                 .flatMap(List::stream)
                 .filter(link -> members.containsAll(Set.of(link.low(), link.high())))
                 .forEach(link -> all.putIfAbsent(link.ends(), link));
-        if (summary.isClosed() ? members.size() == summary.members().size() : all.size() == links.size()) {
+        boolean isNews = summary.isClosed()
+                ? members.size() > summary.members().size()
+                : all.size() > links.size() || (summary.hasNoScore() && ring.score() > 0);
+        if (!isNews) {
             return this;
         }
         StoredAlert open = summary.isClosed() ? reopened(Math.max(summary.updated(), ring.formed())) : this;

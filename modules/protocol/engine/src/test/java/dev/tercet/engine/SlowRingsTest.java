@@ -81,6 +81,17 @@ class SlowRingsTest {
         assertThat(alerts()).map(Alerts.Alert::members).containsExactly(ring(3, 10));
     }
 
+    @Test
+    void aCaseThatAScanFindsToBeARingGetsItsScore() {
+        save(callsOf(ring(0, 10), 12, 3));
+        cluster.call("b-1", engine -> engine.alerts().open(new Alerts.Case(ring(0, 10), null, null), "nils"));
+
+        assertThat(alerts()).singleElement().satisfies(alert -> {
+            assertThat(alert.owner()).isEqualTo("nils");
+            assertThat(alert.score()).isPositive();
+        });
+    }
+
     private List<Alerts.Alert> alerts() {
         cluster.world.runFor(SCANNED_MILLIS);
         return cluster.call("b-1", engine -> engine.alerts().list(new Alerts.Filter(0, Set.of(), null), 9, null))

@@ -1,4 +1,5 @@
 // Some numbers together: their links on any day, who is near them, and a case about them.
+/* global d3 */
 
 import {MAX_LIMIT, ask, send} from './api.js';
 import {agree, button, downloadCsv, element, placeholder, toast} from './dom.js';

@@ -108,13 +108,13 @@ const compare = (a, b) => (FOLDERS[query.folder].byOwner && d3.ascending(ownerOf
   || ORDERS[query.order](a) - ORDERS[query.order](b);
 
 /** Digits are a part of a member's number, however they are spaced, and #17 is an id. Anything else is a part of an owner, or one of the row's words. */
-function matches({id, members, owner, watched}) {
+function matches({id, members, score, owner, watched}) {
   const text = query.find?.toLowerCase() ?? '';
   const digits = text.replace(/[+\s().-]/g, '');
   if (/^\d+$/.test(digits)) return id === digits || members.some(member => `00${member}`.startsWith(digits) || String(member).includes(digits));
   const earlier = listing.verdicts?.[id];
   const words = [watched.length && 'watched', ...(earlier ? ['reopened', `was ${earlier}`, earlier] : [])].filter(Boolean);
-  return text === `#${id}` || text === kindOf(alert).toLowerCase() || (owner ?? '').toLowerCase().includes(text) || words.some(word => word.startsWith(text));
+  return text === `#${id}` || text === kindOf({members, score}).toLowerCase() || (owner ?? '').toLowerCase().includes(text) || words.some(word => word.startsWith(text));
 }
 
 const matching = () => listing.alerts.filter(matches).sort(compare);

@@ -1,4 +1,5 @@
 // Numbers as analysts type or paste them. The node reads them, since it knows every country's numbering plan.
+/* global d3 */
 
 import {ask, get} from './api.js';
 import {agree} from './dom.js';

@@ -72,7 +72,7 @@ export class Timeline {
     const {pairs, triangles} = this.#formation.at(stamp);
     [...this.#bars.children].forEach((bar, i) => bar.classList.toggle('later', i >= (step * BARS) / STEPS));
     this.#readout.replaceChildren(
-      element('strong', {}, `${(d3.utcDay.count(this.#formation.first, this.#formation.last) > 2 ? minute : clock)(stamp)} UTC`),
+      element('strong', {}, `${(d3.utcDay.count(this.#formation.first, this.#formation.last) > 2 ? d3.utcFormat('%-d %b') : clock)(stamp)} UTC`),
       element('span', {}, `${plural(pairs, 'link')} · ${plural(triangles, 'triangle')}`));
     this.#slider.ariaValueText = clock(stamp);
     this.#onMove({stamp, litSince: step === STEPS ? stamp : this.#stampAt(step - LIT_STEPS)});
