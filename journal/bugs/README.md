@@ -161,7 +161,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [In an overload with very large batches, a producer of small ones was starved](small-producer-starved.md)
 - [One long epoch shut every lane](long-epoch-shut-every-lane.md)
 - [T went stale when the capacity kept falling in an overload](capacity-that-kept-falling.md)
-- [A somewhat slow node handed a graph beyond memory to a neighbour that was slower still](handover-to-a-cold-neighbour.md) (**open**)
+- [A somewhat slow node handed a graph beyond memory to a neighbour that was slower still](handover-to-a-cold-neighbour.md)
 - [T waits for the slowest machine](t-waits-for-the-slowest-machine.md) (**open**)
 - [The spills of a rewind filled a disk, and T stayed frozen](spills-filled-the-disk.md)
 - [The scrubs of voters and bookies read the page cache](storage-scrub-read-the-cache.md)

@@ -6,11 +6,10 @@ At the real size, 2M records a second held for under 13 minutes, and batches wer
 
 **Cause.** The median leader was busy for a tenth of its time. One that was busy for about 40% [counted as slow](../slow-machines.md), and gave its leads away. Its neighbour began with a cold cache, was busy all the time, and could count as slow in its turn.
 
-**Fix.** A node whose hot replicas have more bytes on disk than it has memory must be ten times as slow as its team mates, and not twice. That is what a cold cache costs at worst.
+**First fix.** A node whose hot replicas have more bytes on disk than it has memory must be ten times as slow as its team mates, and not twice. That is what a cold cache costs at worst.
 
-**Cost.** Such a node sets its team's pace while it is two to ten times as slow. Under load its site then falls behind, stops counting, and copies the other site's results. That is still open. A cure would warm the neighbour's cache before the handover, and was not built.
+Such a node then set its team's pace while it was two to ten times as slow. Under load its site fell behind, stopped counting, and copied the other site's results.
 
-At first status did not mark it either, because the mark was also the order to hand over. Now it reports `SLOW_BUT_WARM`, which status shows as `slow` and no election heeds. That needs format 10.
-A first attempt cleared the mark whenever the node led nothing, which is just what happens while its site stops to catch up. It now lasts for two minutes, or until the node shows a normal speed.
+**Fix.** The neighbour now [races](../racing.md) the slow node, which goes on computing until it has lost three times in a row. So the neighbour's cache is warm by then, and no factor has to be guessed.
 
-**Test.** `HandoverTest.aSomewhatSlowMachineKeepsAGraphThatItsNeighbourWouldReadFromDisk`. `statusMarksItAllTheSame` checks the mark, which was not tried on real processes. `itsSiteCountsOnAllTheSame` shows the cost, and is expected to fail.
+**Test.** `HandoverTest.aSomewhatSlowMachineIsRelievedOnceItsNeighbourHasProvedFaster`.

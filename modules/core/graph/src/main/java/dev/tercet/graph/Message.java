@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -113,6 +114,11 @@ public final class Message {
 
     private int kindAt(int item) {
         return itemsAt + item * ITEM_BYTES + 2 * NUMBER_BYTES;
+    }
+
+    /** A copy of all that follows the items. */
+    byte[] rows() {
+        return Arrays.copyOfRange(bytes, itemsAt + items * ITEM_BYTES, bytes.length);
     }
 
     /** Where an item's row starts in the bytes. */

@@ -138,6 +138,15 @@ public final class CreditCodec {
         return share(region -> sums.get(region).body(format));
     }
 
+    /** Whether two shares credit the same. Their bytes may differ even so, since loose rows come in any order. */
+    public boolean haveSameSum(byte[] one, byte[] other) {
+        try {
+            return Arrays.equals(sum(List.of(one)), sum(List.of(other)));
+        } catch (TercetException malformed) {
+            return false;
+        }
+    }
+
     /** Reads what is meant for one region's tally. The payload may join the credits of several duties. */
     public static void decode(byte[] payload, int region, Sink sink) {
         Sections.forEach(payload, 1L << region, (_, bytes, offset, length) -> {

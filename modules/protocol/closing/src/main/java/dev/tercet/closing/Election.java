@@ -1,10 +1,13 @@
 package dev.tercet.closing;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Part;
+import dev.tercet.platform.Backoff;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.ArrayList;
@@ -15,6 +18,10 @@ import java.util.stream.Stream;
 
 /**
  * Works out from gossip who leads. Nodes may disagree for a moment, which costs time but cannot change a result.
+ *
+ * <p>A part's first ready replica at a site leads. At the duty's home the second leads beside it while a {@link Race} is
+ * wanted, and for a moment after it has led alone, so that the first takes over warm. Either of two leaders <i>sits
+ * out</i> when it has fallen behind the other, and copies its epochs.
  */
 final class Election {
     private final ClusterState state;
@@ -22,13 +29,22 @@ final class Election {
     private final Part part;
     private final ClosingTuning tuning;
     private final Standby standby;
+    private final Platform platform;
+    private final Race race;
+    private final Backoff sittingOut;
+    private boolean leads;
+    private long lingersUntilMillis = Long.MIN_VALUE;
 
-    Election(Platform platform, ClusterState state, Peers peers, Part part) {
+    Election(Platform platform, ClusterState state, Peers peers, Part part, Race race) {
         this.state = state;
         this.peers = peers;
         this.part = part;
         this.tuning = platform.tuning().closing();
         this.standby = new Standby(platform, state);
+        this.platform = platform;
+        this.race = race;
+        this.sittingOut =
+                new Backoff(platform.scheduler(), tuning.sitOutMillis, tuning.maxSitOutMillis, tuning.maxSitOutMillis);
     }
 
     /** To be called several times a second, with this replica's epoch. */
@@ -39,11 +55,74 @@ final class Election {
         standby.review(logged, isInTeam, team, home == state.site() ? List.of() : teamAt(home));
     }
 
-    /** The leaders of the duty's parts at this site, or nobody. */
-    List<String> team() {
-        return standby.copies()
-                ? List.of()
-                : teamAt(state.site()).stream().map(From::node).toList();
+    /**
+     * The team in which this replica should lead, or nobody. To be called after each {@link #review}.
+     *
+     * @param waitingMillis for how long it has been waiting for its team
+     */
+    Team choose(boolean isReady, long applied, long waitingMillis) {
+        List<From<GraphReport>> firsts = teamAt(state.site());
+        leads = isReady
+                && !standby.copies()
+                && !firsts.isEmpty()
+                && (race.isAllowed() ? shouldRun(applied, waitingMillis) : isSelf(firsts.get(part.index())));
+        return leads ? new Team(firsts.stream().map(this::leadersBeside).toList()) : Team.NOBODY;
+    }
+
+    /** Whether this replica should be hot even if its twin is ready. */
+    boolean needsBoth() {
+        return race.isAllowed() && (leads || race.isWanted());
+    }
+
+    private boolean shouldRun(long applied, long waitingMillis) {
+        long now = platform.scheduler().monotonicMillis();
+        List<From<GraphReport>> ready = readyAt(state.site(), part).toList();
+        boolean isFirst = isSelf(ready.getFirst());
+        Optional<GraphReport> twin = ready.stream()
+                .filter(replica -> !isSelf(replica) && replica.report().lead().leads())
+                .map(From::report)
+                .findFirst();
+        if (twin.isEmpty()) {
+            lingersUntilMillis = now + tuning.lingerMillis;
+            return isFirst || leads;
+        }
+        boolean lingers = leads && now < lingersUntilMillis && peers.fitness(state.self()) != Fitness.STOPPING;
+        if (!isFirst && !lingers && !race.isWanted()) {
+            return false;
+        }
+        long behindMillis =
+                (twin.get().applied() - applied) * state.record().settings().epochMs();
+        if (!leads) {
+            boolean joins = !sittingOut.isWaiting() && behindMillis <= tuning.joiningMillis;
+            if (joins) {
+                platform.counters().increment(Counter.GRAPH_RACES);
+            }
+            return joins;
+        }
+        // Each of the two may lack a message that only the other has. Nobody rewinds for either until it is alone.
+        if (behindMillis > tuning.lostRaceMillis || !isFirst && waitingMillis > tuning.keptLetterMillis) {
+            platform.counters().increment(Counter.GRAPH_RACES_LOST);
+            sittingOut.fail();
+            return false;
+        }
+        return true;
+    }
+
+    private List<String> leadersBeside(From<GraphReport> first) {
+        Part of = first.report().part();
+        if (of.equals(part)) {
+            return List.of(state.self());
+        }
+        List<String> racing = readyAt(state.site(), of)
+                .filter(replica -> race.isAllowed() && replica.report().lead().leads())
+                .map(From::node)
+                .sorted()
+                .toList();
+        return racing.isEmpty() ? List.of(first.node()) : racing;
+    }
+
+    private boolean isSelf(From<GraphReport> replica) {
+        return replica.node().equals(state.self());
     }
 
     Standby standby() {
@@ -84,22 +163,26 @@ final class Election {
                                 .thenComparingLong(GraphReport::applied)));
     }
 
-    /** The first ready replica of each part. It is empty if some part has none, since the others cannot compute without it. */
+    /**
+     * The first ready replica of each part, or the foremost leader where there may be two. It is empty if some part has
+     * none, since the others cannot compute without it.
+     */
     private List<From<GraphReport>> teamAt(int site) {
-        List<String> nodes = state.record().topology().nodeNames(site);
+        boolean mayRace = race.isAllowedAt(site);
         List<From<GraphReport>> leaders = new ArrayList<>();
-        for (int index = 0; index < state.record().settings().parts(); index++) {
-            for (From<GraphReport> replica : peers.graphs(new Part(part.duty(), index))) {
-                if (isReady(replica) && nodes.contains(replica.node())) {
-                    leaders.add(replica);
-                    break;
-                }
-            }
-            if (leaders.size() == index) {
+        for (Part mate : state.record().layout().partsOf(part.duty())) {
+            Optional<From<GraphReport>> leader = readyAt(site, mate)
+                    .reduce((first, next) -> mayRace && progress(next) > progress(first) ? next : first);
+            if (leader.isEmpty()) {
                 return List.of();
             }
+            leaders.add(leader.get());
         }
         return leaders;
+    }
+
+    private static long progress(From<GraphReport> replica) {
+        return replica.report().lead().leads() ? replica.report().applied() : Long.MIN_VALUE;
     }
 
     private Stream<From<GraphReport>> readyAt(int site, Part of) {

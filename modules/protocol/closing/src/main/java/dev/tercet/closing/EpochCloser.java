@@ -5,6 +5,7 @@ import dev.tercet.graph.Calendar;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Forgetting;
 import dev.tercet.graph.HalfEpoch;
+import dev.tercet.graph.Letters;
 import dev.tercet.graph.Message;
 import dev.tercet.graph.Pass;
 import dev.tercet.graph.ShardGroup;
@@ -21,6 +22,7 @@ import dev.tercet.store.PartStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -126,7 +128,12 @@ final class EpochCloser implements Forgetting.Team {
 
     @Override
     public List<byte[]> swap(List<byte[]> messages) {
-        return stopwatch.during(Stage.EXCHANGING, () -> exchange.swap(new Round(epoch, rounds++), messages));
+        return swap(messages, Letters::areSameParcels);
+    }
+
+    private List<byte[]> swap(List<byte[]> messages, BiPredicate<byte[], byte[]> haveSameEffect) {
+        return stopwatch.during(
+                Stage.EXCHANGING, () -> exchange.swap(new Round(epoch, rounds++), messages, haveSameEffect));
     }
 
     @Override
@@ -152,7 +159,7 @@ final class EpochCloser implements Forgetting.Team {
         });
         while (step.outcome == null) {
             Step sent = step;
-            List<byte[]> received = swap(sent.encoded);
+            List<byte[]> received = swap(sent.encoded, Letters::areSameMessages);
             step = store.compute(_ -> step(sent.pass, sent.pass.exchange(decode(received, sent.messages))));
         }
         clues.add(step.pass.clues(), step.pass.looksTaken());
@@ -163,7 +170,7 @@ final class EpochCloser implements Forgetting.Team {
     /** Takes the epoch's last round. */
     private byte[] sumOverParts(Credits arrivals, Credits departures, List<Long> erased, int format) {
         List<byte[]> own = scheduler.offload(() -> codec.split(arrivals, departures, erased));
-        List<byte[]> all = exchange.swap(Round.lastOf(epoch), own);
+        List<byte[]> all = exchange.swap(Round.lastOf(epoch), own, codec::haveSameSum);
         return scheduler.offload(() -> codec.sum(all, format));
     }
 

@@ -6,6 +6,8 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** The messages between one leader and the rest of its team, from one start until it stops or rewinds. */
@@ -19,33 +21,50 @@ final class Exchange implements AutoCloseable {
         }
     }
 
+    /**
+     * The leader that an exchange works for.
+     *
+     * @param position gives the last epoch that it has completed
+     * @param dispute is told if two leaders of another part have sent messages with different effects
+     */
+    record Owner(Part part, String node, LongSupplier position, Consumer<String> dispute) {}
+
     private final int index;
     private final Outbox outbox;
     private final Inbox inbox;
     private final Signal changed;
     private final Scope scope;
 
-    Exchange(Platform platform, Network network, Scope parent, Part part, List<String> team, LongSupplier position) {
-        this.index = part.index();
+    Exchange(Platform platform, Network network, Scope parent, Owner owner, Team team) {
+        this.index = owner.part.index();
         this.changed = new Signal(platform.scheduler());
-        this.outbox = new Outbox(platform, position.getAsLong());
-        this.inbox = new Inbox(platform, network, part, team, position, changed);
+        this.outbox = new Outbox(platform, owner.position.getAsLong());
         this.scope = parent.child();
-        inbox.start(scope);
+        this.inbox = new Inbox(platform, network, scope, owner, team.parts(), changed);
+        inbox.listenTo(team);
     }
 
     Outbox outbox() {
         return outbox;
     }
 
-    /** Sends one message to each part, and returns one from each. */
-    List<byte[]> swap(Round round, List<byte[]> bodies) {
+    /** Any task may call this, in the middle of an epoch too. */
+    void listenTo(Team team) {
+        inbox.listenTo(team);
+    }
+
+    /**
+     * Sends one message to each part, and returns one from each, from whichever of its leaders was first.
+     *
+     * @param haveSameEffect is asked, offloaded, about two messages of this round from one part whose bytes differ
+     */
+    List<byte[]> swap(Round round, List<byte[]> bodies, BiPredicate<byte[], byte[]> haveSameEffect) {
         outbox.send(round, bodies);
         changed.await(() -> scope.isClosed() || inbox.hasRound());
         if (scope.isClosed()) {
             throw new Abandoned();
         }
-        return inbox.take(round, bodies.get(index));
+        return inbox.take(round, bodies.get(index), haveSameEffect);
     }
 
     boolean isOpen() {

@@ -18,7 +18,6 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import dev.tercet.store.PartStore;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +49,7 @@ final class GraphReplica implements HostedParts.Replica {
     private final CreditLog credits;
     private final Leader leader;
     private final CostKeeper costKeeper;
+    private final Race race;
     private final Election election;
     private final Standby standby;
     private final ChangeFollower changes;
@@ -61,8 +61,8 @@ final class GraphReplica implements HostedParts.Replica {
     private State reported = State.LOADING;
     private boolean isResting;
 
-    /** The team in which this replica should lead. It is empty if the replica should follow. */
-    private List<String> team = List.of();
+    /** The team in which this replica should lead. It is nobody if the replica should follow. */
+    private Team team = Team.NOBODY;
 
     GraphReplica(Surroundings node, Part part, Scope scope, String folder, PartStore store) {
         this.node = node;
@@ -79,7 +79,8 @@ final class GraphReplica implements HostedParts.Replica {
         this.credits = new CreditLog(platform, scope, state, creditFiles, store::noteDifference);
         this.leader = new Leader(node, part, scope, store, credits);
         this.costKeeper = new CostKeeper(node, part, folder, leader.cost());
-        this.election = new Election(platform, state, node.peers(), part);
+        this.race = new Race(platform, state, node.peers(), part);
+        this.election = new Election(platform, state, node.peers(), part, race);
         this.standby = election.standby();
         this.changes = new ChangeFollower(node, part, scope, store, standby);
         this.waking = new Waking(node, part, store);
@@ -145,7 +146,7 @@ final class GraphReplica implements HostedParts.Replica {
     }
 
     private Lead lead() {
-        return team.isEmpty() || standby.samples()
+        return team.isNobody() || standby.samples()
                 ? Lead.NONE
                 : leader.stopwatch().lead(role());
     }
@@ -167,8 +168,8 @@ final class GraphReplica implements HostedParts.Replica {
 
     private void leadOrFollow() {
         costKeeper.noteNewRole();
-        if (team.isEmpty()) {
-            changes.run(() -> team.isEmpty() && waking.isAwake() && !creditFiles.isDamaged());
+        if (team.isNobody()) {
+            changes.run(() -> team.isNobody() && waking.isAwake() && !creditFiles.isDamaged());
         } else {
             platform.counters().increment(Counter.GRAPH_LEADER_STARTS);
             leader.run(team);
@@ -186,8 +187,9 @@ final class GraphReplica implements HostedParts.Replica {
         }
     }
 
+    /** Racing twins copy each other's, so that a reader of either gets an epoch as soon as one has it. */
     private boolean copiesCredits() {
-        return (team.isEmpty() || standby.samples())
+        return (team.isNobody() || standby.samples() || node.peers().racesHere(part))
                 && (store.isWhole() || !waking.isAwake())
                 && !creditFiles.isDamaged();
     }
@@ -206,15 +208,19 @@ final class GraphReplica implements HostedParts.Replica {
 
     private void keepChoosingRole() {
         while (true) {
-            waking.review(reported, election.behindMillis(store.logged()));
+            race.review(store.hasRoomToCompute());
+            waking.review(reported, election.behindMillis(store.logged()), election.needsBoth());
             standing.observe(applied(), lead(), election.bestElsewhere());
             reported = currentState();
             election.review(store.logged());
             store.standBy(standby.standsBy());
-            List<String> elected = reported == State.READY ? election.team() : List.of();
-            boolean leads = !elected.isEmpty() && elected.get(part.index()).equals(state.self());
-            List<String> next = leads ? elected : List.of();
-            if (!next.equals(team)) {
+            Team next = election.choose(
+                    reported == State.READY, applied(), leader.stopwatch().waitingMillis());
+            boolean leads = !next.isNobody();
+            if (next.continues(team)) {
+                leader.continueIn(next);
+                team = next;
+            } else if (!next.equals(team)) {
                 LOG.debug(
                         "{} is {} at epoch {}, and {}",
                         folder,

@@ -13,94 +13,118 @@ import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
-import java.util.function.LongSupplier;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
-/** Collects a leader's messages from the leaders of the duty's other parts, over one stream from each. */
+/**
+ * Collects a leader's messages from the duty's other parts, over one stream from each of their leaders. The first copy
+ * of a message is used, and the {@link Referee} gets the second.
+ */
 final class Inbox {
+    /** One of the other parts. */
+    private final class Sender {
+        final int index;
+        final Queue<Referee.Copy> queue = new ArrayDeque<>();
+        final Map<String, Scope> streams = new TreeMap<>();
+        Round heard = Round.lastOf(owner.position().getAsLong());
+
+        Sender(int index) {
+            this.index = index;
+        }
+    }
+
     private final Scheduler scheduler;
     private final ClosingTuning tuning;
     private final Network network;
-    private final Part part;
-    private final List<String> team;
-    private final LongSupplier position;
+    private final Scope scope;
+    private final Exchange.Owner owner;
     private final Signal roundComplete;
     private final Signal taken;
-    private final List<Queue<Listen.Letter>> bySender;
+    private final Referee referee;
+    private final List<Sender> senders;
 
-    /**
-     * @param team the leaders' nodes, by part
-     * @param position gives the last epoch that this leader has completed
-     * @param roundComplete is fired when {@link #hasRound} may have become true
-     */
-    Inbox(
-            Platform platform,
-            Network network,
-            Part part,
-            List<String> team,
-            LongSupplier position,
-            Signal roundComplete) {
+    /** The senders whose queues are empty. */
+    private int lacking;
+
+    /** @param roundComplete is fired when {@link #hasRound} has become true */
+    Inbox(Platform platform, Network network, Scope scope, Exchange.Owner owner, int parts, Signal roundComplete) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().closing();
         this.network = network;
-        this.part = part;
-        this.team = team;
-        this.position = position;
+        this.scope = scope;
+        this.owner = owner;
         this.roundComplete = roundComplete;
         this.taken = new Signal(scheduler);
-        this.bySender =
-                team.stream().<Queue<Listen.Letter>>map(_ -> new ArrayDeque<>()).toList();
+        this.referee = new Referee(platform, taken, owner.dispute());
+        this.senders = IntStream.range(0, parts)
+                .filter(index -> index != owner.part().index())
+                .mapToObj(Sender::new)
+                .toList();
+        this.lacking = senders.size();
     }
 
-    void start(Scope scope) {
-        others().forEach(sender -> scope.spawn("listen to part " + sender, () -> keepListening(sender)));
+    void listenTo(Team team) {
+        for (Sender sender : senders) {
+            List<String> leaders = team.of(sender.index);
+            sender.streams.forEach((node, stream) -> {
+                if (!leaders.contains(node)) {
+                    stream.close();
+                }
+            });
+            sender.streams.keySet().retainAll(leaders);
+            for (String node : leaders) {
+                if (!sender.streams.containsKey(node)) {
+                    Scope stream = scope.child();
+                    sender.streams.put(node, stream);
+                    stream.spawn("listen to part " + sender.index, () -> keepListening(sender, node));
+                }
+            }
+        }
     }
 
     /** Whether every other part has sent a message that was not taken yet. */
     boolean hasRound() {
-        for (int sender = 0; sender < team.size(); sender++) {
-            if (sender != part.index() && bySender.get(sender).isEmpty()) {
-                return false;
-            }
-        }
-        return true;
+        return lacking == 0;
     }
 
     /** Returns the round's messages by sender, with the given one in this part's own place. */
-    List<byte[]> take(Round round, byte[] own) {
-        List<byte[]> bodies = new ArrayList<>(team.size());
-        for (int sender = 0; sender < team.size(); sender++) {
-            Listen.Letter letter = sender == part.index()
-                    ? new Listen.Letter(round, own)
-                    : bySender.get(sender).remove();
-            if (!round.equals(letter.round())) {
+    List<byte[]> take(Round round, byte[] own, BiPredicate<byte[], byte[]> haveSameEffect) {
+        List<byte[]> bodies = new ArrayList<>(senders.size() + 1);
+        for (Sender sender : senders) {
+            Referee.Copy copy = sender.queue.remove();
+            lacking += sender.queue.isEmpty() ? 1 : 0;
+            if (!round.equals(copy.round)) {
                 throw new TercetException(
-                        ErrorCode.NOT_READY, team.get(sender) + " sent " + letter.round() + " instead of " + round);
+                        ErrorCode.NOT_READY, copy.node + " sent " + copy.round + " instead of " + round);
             }
-            bodies.add(letter.body());
+            bodies.add(copy.use(haveSameEffect));
         }
+        bodies.add(owner.part().index(), own);
         taken.fire();
         return bodies;
     }
 
-    private void keepListening(int sender) {
+    private void keepListening(Sender sender, String node) {
         // It grows, so that a message which takes long to arrive is not given up for ever.
         Backoff silence = new Backoff(scheduler, tuning.silenceMillis, tuning.maxSilenceMillis);
-        Round heard = Round.lastOf(position.getAsLong());
         while (true) {
             // Epochs without work have no messages, and must not be asked for again.
-            Round completed = Round.lastOf(position.getAsLong());
-            heard = heard.isBefore(completed) ? completed : heard;
-            Listen listen = new Listen(new Part(part.duty(), sender), part.index(), team.get(part.index()), heard);
-            try (Network.Inbound<Listen.Letter> stream = network.open(team.get(sender), Listen.RPC, listen)) {
+            Round completed = Round.lastOf(owner.position().getAsLong());
+            Listen listen = new Listen(
+                    new Part(owner.part().duty(), sender.index),
+                    owner.part().index(),
+                    owner.node(),
+                    sender.heard.isBefore(completed) ? completed : sender.heard);
+            try (Network.Inbound<Listen.Letter> stream = network.open(node, Listen.RPC, listen)) {
                 while (true) {
                     Listen.Letter letter = stream.next(silence.millis());
                     Round round = letter.round();
                     if (round != null) {
                         silence.reset();
-                        heard = round;
-                        deliver(sender, letter);
+                        deliver(sender, new Referee.Copy(sender.index, round, node, letter.body()));
                     }
                 }
             } catch (TercetException broken) {
@@ -112,17 +136,22 @@ final class Inbox {
         }
     }
 
-    /** A sender runs further ahead only if it has another leader of this part in its team. */
-    private void deliver(int sender, Listen.Letter letter) {
-        Queue<Listen.Letter> queue = bySender.get(sender);
-        taken.await(() -> queue.size() < Outbox.KEPT_ROUNDS);
-        queue.add(letter);
+    /** Each stream begins at or before the newest message that has come, and has no gaps. So neither has the queue. */
+    private void deliver(Sender sender, Referee.Copy copy) {
+        // A sender runs further ahead only if this part has a faster leader.
+        taken.await(() -> sender.queue.size() < Outbox.LEAST_KEPT_ROUNDS || !sender.heard.isBefore(copy.round));
+        if (!sender.heard.isBefore(copy.round)) {
+            referee.compare(copy);
+            return;
+        }
+        sender.heard = copy.round;
+        lacking -= sender.queue.isEmpty() ? 1 : 0;
+        sender.queue.add(copy);
+        if (sender.streams.size() > 1) {
+            referee.keep(copy);
+        }
         if (hasRound()) {
             roundComplete.fire();
         }
-    }
-
-    private IntStream others() {
-        return IntStream.range(0, team.size()).filter(sender -> sender != part.index());
     }
 }

@@ -2,6 +2,7 @@ package dev.tercet.closing;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.From;
 import dev.tercet.cluster.Rules;
 import dev.tercet.cluster.RulesInForce;
 import dev.tercet.feed.Chunk;
@@ -21,7 +22,9 @@ import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import dev.tercet.platform.Stage;
 import dev.tercet.store.PartStore;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * send messages with the same effect, and an epoch that is computed again gives what the logs already hold.
  *
  * <p>Each leader starts where its own logs end. One that is asked for the messages of an earlier epoch <i>rewinds</i> its
- * shards to there, so the team ends up starting from its slowest member.
+ * shards to there, so the team ends up starting from its slowest part. A part that has two leaders is as far as the faster.
  */
 final class Leader {
     /** What stays the same for as long as one team computes under one set of rules. */
@@ -56,8 +59,11 @@ final class Leader {
     private final CopyCost copyCost;
     private final Sketcher sketcher;
 
-    /** Empty while this replica does not lead. */
-    private List<String> team = List.of();
+    /** The team mates whose latest request was for messages that are gone, and the epoch after which they need them. */
+    private final Map<From<Integer>, Long> unserved = new HashMap<>();
+
+    /** Nobody while this replica does not lead. */
+    private Team team = Team.NOBODY;
 
     private @Nullable Exchange exchange;
     private long start;
@@ -89,29 +95,39 @@ final class Leader {
     }
 
     /** Returns after {@link #stop}. Fails with TRIMMED if the others have left this team so far behind that lanes are gone. */
-    void run(List<String> members) {
+    void run(Team members) {
         team = members;
         start = Math.min(store.logged(), credits.through());
         try {
-            while (!team.isEmpty()) {
+            while (!team.isNobody()) {
                 long from = start;
                 stopwatch.enter(Stage.SEEKING);
                 store.seek(from);
                 stopwatch.enter(Stage.IDLE);
-                if (!team.isEmpty() && start == from) {
+                if (!team.isNobody() && start == from) {
                     computeFromPosition();
                 }
             }
         } finally {
-            team = List.of();
+            team = Team.NOBODY;
             stopwatch.enter(null);
         }
     }
 
     /** Any task may call this. */
     void stop() {
-        team = List.of();
+        team = Team.NOBODY;
         interrupt();
+    }
+
+    /** Goes on, without a new start, in a team that {@linkplain Team#continues continues} the last. Any task may call this. */
+    void continueIn(Team members) {
+        if (!team.isNobody()) {
+            team = members;
+            if (exchange != null) {
+                exchange.listenTo(members);
+            }
+        }
     }
 
     /**
@@ -140,7 +156,7 @@ final class Leader {
 
     /** It is 0 unless this replica leads, and has measured it. */
     double millisPerEntry() {
-        return team.isEmpty() ? 0 : cost.millisPerEntry();
+        return team.isNobody() ? 0 : cost.millisPerEntry();
     }
 
     CountingCost cost() {
@@ -162,6 +178,7 @@ final class Leader {
     /** Streams messages to a team mate, after rewinding if it is behind. */
     void serve(Listen listen, Consumer<Listen.Letter> out) {
         long waitMillis = platform.tuning().feed().heartbeatMillis;
+        unserved.remove(new From<>(listen.node(), listen.receiver()));
         if (started.await(() -> exchange != null, waitMillis) && !canServe(listen)) {
             rewindFor(listen);
         }
@@ -175,11 +192,21 @@ final class Leader {
         return exchange != null && exchange.outbox().hasAllAfter(listen.after());
     }
 
-    /** A replica that wrongly takes itself for a leader must not drag the team back. */
+    /**
+     * Neither a replica that wrongly takes itself for a leader, nor the slower of two, may drag the team back. So every
+     * leader of the part must have asked in vain.
+     */
     private void rewindFor(Listen listen) {
-        long epoch = listen.after().completes();
-        boolean isTeamMate = !team.isEmpty() && team.get(listen.receiver()).equals(listen.node());
-        if (isTeamMate && epoch >= state.progress().archived()) {
+        unserved.put(
+                new From<>(listen.node(), listen.receiver()), listen.after().completes());
+        List<String> leaders = team.of(listen.receiver());
+        long epoch = leaders.stream()
+                .mapToLong(leader -> unserved.getOrDefault(new From<>(leader, listen.receiver()), Long.MAX_VALUE))
+                .max()
+                .orElse(Long.MAX_VALUE);
+        if (leaders.contains(listen.node())
+                && epoch < Long.MAX_VALUE
+                && epoch >= state.progress().archived()) {
             platform.counters().increment(Counter.GRAPH_REWINDS);
             start = epoch;
             interrupt();
@@ -194,7 +221,9 @@ final class Leader {
     }
 
     private void computeFromPosition() {
-        Exchange opened = new Exchange(platform, network, scope, part, team, store::position);
+        Exchange.Owner owner = new Exchange.Owner(part, state.self(), store::position, store::noteDifference);
+        Exchange opened = new Exchange(platform, network, scope, owner, team);
+        unserved.clear();
         exchange = opened;
         started.fire();
         try {

@@ -5,31 +5,44 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * A leader's messages to the other parts, for as long as they can need them. A team mate that has started again and needs
- * older ones makes the leader rewind, so the heap holds the same few rounds however many an epoch takes.
+ * A leader's latest messages to the other parts. The faster leader of each needs only the last two rounds, and a slower
+ * or a new one those of the last moments. If a part has no leader that can do with these, this one rewinds. So the heap
+ * holds the same however many rounds an epoch takes.
  */
 final class Outbox implements AutoCloseable {
     /** A round is sent only after every part has sent the one before it, which shows that it has taken all earlier ones. */
-    static final int KEPT_ROUNDS = 2;
+    static final int LEAST_KEPT_ROUNDS = 2;
 
+    /** What the heap needs for a message, besides its content. */
+    private static final int OVERHEAD_BYTES = 32;
+
+    private record Sent(List<byte[]> bodies, long bytes, long atMillis) {}
+
+    private final Scheduler scheduler;
+    private final ClosingTuning tuning;
     private final Signal changed;
     private final Counters counters;
     private final long heartbeatMillis;
-    private final TreeMap<Round, List<byte[]>> rounds = new TreeMap<>();
+    private final TreeMap<Round, Sent> rounds = new TreeMap<>();
 
     /** Every round after this one that has been sent is still here. */
     private Round floor;
 
+    private long bytes;
     private boolean isClosed;
 
     Outbox(Platform platform, long start) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().closing();
         this.changed = new Signal(platform.scheduler());
         this.counters = platform.counters();
         this.heartbeatMillis = platform.tuning().feed().heartbeatMillis;
@@ -38,14 +51,18 @@ final class Outbox implements AutoCloseable {
 
     /** @param bodies by receiver */
     void send(Round round, List<byte[]> bodies) {
-        if (rounds.size() == KEPT_ROUNDS) {
-            floor = rounds.pollFirstEntry().getKey();
+        long now = scheduler.monotonicMillis();
+        Sent sent =
+                new Sent(bodies, bodies.stream().mapToLong(Outbox::heapBytes).sum(), now);
+        rounds.put(round, sent);
+        bytes += sent.bytes;
+        while (rounds.size() > LEAST_KEPT_ROUNDS
+                && (bytes > tuning.keptLetterBytes
+                        || now - rounds.firstEntry().getValue().atMillis > tuning.keptLetterMillis)) {
+            floor = rounds.firstKey();
+            bytes -= rounds.pollFirstEntry().getValue().bytes;
         }
-        rounds.put(round, bodies);
-        counters.hold(
-                Holding.ROUNDS,
-                rounds.values().stream().mapToLong(Outbox::bytesOf).sum(),
-                bytesOf(bodies));
+        counters.hold(Holding.ROUNDS, bytes, sent.bytes);
         changed.fire();
     }
 
@@ -56,10 +73,10 @@ final class Outbox implements AutoCloseable {
     /** Streams one receiver's messages, and fails with NOT_READY once it cannot go on. */
     void stream(int receiver, Round after, Consumer<Listen.Letter> out) {
         for (Round sent = after; hasAllAfter(sent); ) {
-            Map.Entry<Round, List<byte[]>> next = rounds.higherEntry(sent);
+            Map.Entry<Round, Sent> next = rounds.higherEntry(sent);
             if (next != null) {
                 sent = next.getKey();
-                out.accept(new Listen.Letter(sent, next.getValue().get(receiver)));
+                out.accept(new Listen.Letter(sent, next.getValue().bodies.get(receiver)));
             } else if (!awaitRoundAfter(sent)) {
                 out.accept(Listen.Letter.HEARTBEAT);
             }
@@ -74,8 +91,8 @@ final class Outbox implements AutoCloseable {
         changed.fire();
     }
 
-    private static long bytesOf(List<byte[]> bodies) {
-        return bodies.stream().mapToLong(body -> body.length).sum();
+    static long heapBytes(byte[] body) {
+        return (long) OVERHEAD_BYTES + body.length;
     }
 
     private boolean awaitRoundAfter(Round round) {

@@ -26,6 +26,7 @@ final class Stopwatch {
     /** Null while the replica does not lead. */
     private @Nullable Stage stage;
 
+    private long enteredMillis;
     private long sinceMillis;
     private long busyMillis;
     private long ownMillis;
@@ -48,6 +49,7 @@ final class Stopwatch {
                 recentMillis[i] *= kept;
             }
         }
+        enteredMillis = next == stage ? enteredMillis : now;
         stage = next;
         sinceMillis = now;
     }
@@ -72,6 +74,11 @@ final class Stopwatch {
                 : Arrays.stream(recentMillis)
                         .mapToObj(millis -> (int) Math.round(100 * millis / total))
                         .toList();
+    }
+
+    /** For how long it has been waiting for the messages of one round, or 0. */
+    long waitingMillis() {
+        return stage == Stage.EXCHANGING || stage == Stage.CREDITING ? scheduler.monotonicMillis() - enteredMillis : 0;
     }
 
     /** Returns to the present stage afterwards. */

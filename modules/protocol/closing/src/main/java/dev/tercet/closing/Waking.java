@@ -15,8 +15,8 @@ import java.util.Set;
 
 /**
  * Works out from gossip whether a replica should be <i>hot</i>, with its shards in memory, or only store. The first able
- * replica of a part at each site is hot, and another stays so until that one is ready, unless it is far behind. Both are hot if the other site has
- * no able replica. A wrong guess costs memory or time, and cannot change a result.
+ * replica of a part at each site is hot, and another stays so until that one is ready, unless it is far behind. Both are hot while they
+ * {@linkplain Race race}, and if the other site has no able replica. A wrong guess costs memory or time, and cannot change a result.
  *
  * <p>Nobody wakes because another replica is behind. A waking takes memory and time from the node's other replicas, so in
  * an overload each would cause the next (journal/storing-replicas.md).
@@ -53,15 +53,16 @@ final class Waking {
      * To be called several times a second.
      *
      * @param behindMillis how far this replica's log trails the most advanced one that is ready
+     * @param races whether it should compute beside its twin
      */
-    void review(State own, long behindMillis) {
+    void review(State own, long behindMillis, boolean races) {
         long now = scheduler.monotonicMillis();
         if (own == State.WAKING) {
             wakingMillis = now - wokenMillis;
         }
         // A move may drop the site's hot replica as soon as the new one is full, so that one fills awake.
         boolean isWanted = state.record().isFilling(part, state.self())
-                || (peers.isSettled() ? isWanted(own, behindMillis <= tuning.fallenBehindMillis) : isAwake);
+                || (peers.isSettled() ? isWanted(own, behindMillis <= tuning.fallenBehindMillis, races) : isAwake);
         if (isWanted) {
             wokenMillis = isAwake ? wokenMillis : now;
             wantedMillis = now;
@@ -72,7 +73,7 @@ final class Waking {
         }
     }
 
-    private boolean isWanted(State own, boolean isNear) {
+    private boolean isWanted(State own, boolean isNear, boolean races) {
         List<String> neighbours = state.record().topology().nodeNames(state.site());
         List<GraphReport> twins = new ArrayList<>();
         boolean isFirst = true;
@@ -89,7 +90,7 @@ final class Waking {
                 }
             }
         }
-        if (isNear && (isOnlySite || store.needsItsShards())) {
+        if (isNear && (isOnlySite || store.needsItsShards() || races && (isAwake || store.hasRecentFiles()))) {
             return true;
         }
         if (isAwake) {

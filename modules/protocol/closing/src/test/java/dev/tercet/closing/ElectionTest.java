@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.Part;
+import dev.tercet.platform.Platform;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -22,9 +23,10 @@ class ElectionTest {
 
     @Test
     void theFirstReadyReplicaOfEachPartLeadsAndAnotherSiteHasNoTeam() {
-        assertThat(at(SPARE).team()).containsExactly("a-1", "a-1", "a-2", "a-2", "a-3", "a-3", "a-4", "a-4");
+        assertThat(teamAt("a-1")).containsExactly("a-1", "a-1", "a-2", "a-2", "a-3", "a-3", "a-4", "a-4");
         assertThat(at(SPARE).hasOtherReadyReplicaHere()).isTrue();
-        assertThat(at("b-1").team()).isEmpty();
+        assertThat(teamAt(SPARE)).isEmpty();
+        assertThat(teamAt("b-1")).isEmpty();
     }
 
     @Test
@@ -36,7 +38,7 @@ class ElectionTest {
         first.reporter().graphs(() -> behind);
         rig.world.runFor(GOSSIP_MILLIS);
 
-        assertThat(at("a-2").team()).startsWith(SPARE, SPARE, "a-2");
+        assertThat(teamAt(SPARE)).startsWith(SPARE, SPARE, "a-2");
         assertThat(at(SPARE).hasOtherReadyReplicaHere()).isFalse();
         assertThat(at(SPARE).behindMillis(rig.checked() - 50)).isBetween(4_000L, 6_000L);
     }
@@ -47,15 +49,21 @@ class ElectionTest {
         rig.world.machine(SPARE).kill();
         rig.world.runFor(GOSSIP_MILLIS);
 
-        assertThat(at("a-1").team()).isEmpty();
+        assertThat(teamAt("a-1")).isEmpty();
         assertThat(rig.stagesDuring(1_000, List.of("a-1", "a-2", "a-3"))).isEmpty();
     }
 
+    /** In which the node's replica of the first part would lead. */
+    private List<String> teamAt(String node) {
+        return at(node).choose(true, rig.checked(), 0).leaders().stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
     private Election at(String node) {
-        return new Election(
-                rig.world.machine(node).platform(),
-                rig.at(node).state(),
-                rig.at(node).peers(),
-                new Part(0, 0));
+        Platform platform = rig.world.machine(node).platform();
+        Membership at = rig.at(node);
+        Part part = new Part(0, 0);
+        return new Election(platform, at.state(), at.peers(), part, new Race(platform, at.state(), at.peers(), part));
     }
 }

@@ -12,11 +12,8 @@ public enum Fitness {
     /** It has been told to stop. */
     STOPPING,
 
-    /** It is slow, but keeps its work, since a neighbour with a cold cache would be slower. Only status heeds this. */
+    /** Only builds before format 11 say this, of a slow node that keeps its work. */
     SLOW_BUT_WARM;
-
-    /** Earlier formats cannot read {@link #SLOW_BUT_WARM}. */
-    public static final int WARM_FORMAT = 10;
 
     /** The word for it among a node's roles. */
     public String role() {

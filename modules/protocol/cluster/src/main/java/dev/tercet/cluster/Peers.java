@@ -272,8 +272,12 @@ public final class Peers {
 
     /** Whether both of this site's replicas compute the part's graph, so that T need not wait for either machine. */
     public boolean racesHere(Part part) {
+        return racesAt(state.site(), part);
+    }
+
+    public boolean racesAt(int site, Part part) {
         return graphs(part).stream()
-                        .filter(graph -> graph.report().lead().leads() && siteOf(graph.node()) == state.site())
+                        .filter(graph -> graph.report().lead().leads() && siteOf(graph.node()) == site)
                         .count()
                 > 1;
     }

@@ -158,6 +158,16 @@ final class StatusPage {
                 founded.name(), founded.prefixes().stream().sorted().toList());
     }
 
+    private Stream<String> rolesOf(GraphReport graph, String node) {
+        if (graph.state() == GraphReport.State.STORING) {
+            return Stream.of("part ", "only stores ");
+        }
+        int site = state.record().topology().siteOf(node);
+        return graph.lead().leads() && peers.racesAt(site, graph.part())
+                ? Stream.of("part ", "races ")
+                : Stream.of("part ");
+    }
+
     private Status.Node node(String name, String site, long now) {
         Report report = peers.report(name).orElse(null);
         if (report == null || !peers.isAlive(name)) {
@@ -169,9 +179,7 @@ final class StatusPage {
                                 .filter(lane -> lane.site() < state.record().sites())
                                 .map(lane -> "lane " + state.record().topology().nameOf(lane.site(), lane.index())),
                         report.graphs().stream()
-                                .flatMap(graph -> (graph.state() == GraphReport.State.STORING
-                                                ? Stream.of("part ", "only stores ")
-                                                : Stream.of("part "))
+                                .flatMap(graph -> rolesOf(graph, name)
                                         .map(role -> role + state.record().nameOf(graph.part()))))
                 .collect(Collectors.toCollection(ArrayList::new));
         if (report.fitness() != Fitness.FIT) {

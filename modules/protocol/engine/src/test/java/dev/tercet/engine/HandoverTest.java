@@ -2,7 +2,6 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -11,7 +10,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work leaves a node that is slow, or is about to stop. No batch may be refused, which would fail {@link Cluster#grow}. */
 @Tag("slow")
@@ -58,27 +57,15 @@ class HandoverTest {
         assertThat(cluster.count(Counter.SLOW_NODE_HANDOVERS)).isZero();
     }
 
-    @ParameterizedTest(name = "with {0} bytes of memory, it hands over {1} times")
-    @CsvSource({"100000000, 1", "1000, 0"})
-    void aSomewhatSlowMachineKeepsAGraphThatItsNeighbourWouldReadFromDisk(long memoryBytes, int handovers) {
+    /** Its neighbour may have to read the graph from disk, so it must first win a race. */
+    @ParameterizedTest(name = "with {0} bytes of memory")
+    @ValueSource(longs = {100_000_000, 1_000})
+    void aSomewhatSlowMachineIsRelievedOnceItsNeighbourHasProvedFaster(long memoryBytes) {
         loadWithASomewhatSlowMachine(memoryBytes);
 
-        assertThat(cluster.count(Counter.SLOW_NODE_HANDOVERS)).isEqualTo(handovers);
-    }
-
-    @Test
-    void statusMarksItAllTheSame() {
-        loadWithASomewhatSlowMachine(1_000);
-
+        assertThat(cluster.count(Counter.GRAPH_RACES)).isPositive();
+        assertThat(cluster.count(Counter.SLOW_NODE_HANDOVERS)).isEqualTo(1);
         assertThat(cluster.node("b-2").roles()).as("the roles of the slow node").contains("slow");
-    }
-
-    /** At the slow node's pace the site falls behind, and has to copy the other site's results. */
-    @Test
-    @KnownBug(page = "handover-to-a-cold-neighbour", failsWith = "the work of its team mate")
-    void itsSiteCountsOnAllTheSame() {
-        loadWithASomewhatSlowMachine(1_000);
-
         long work = cluster.node("b-1").work();
         cluster.grow(40);
 

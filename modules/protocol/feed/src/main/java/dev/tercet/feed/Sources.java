@@ -1,6 +1,7 @@
 package dev.tercet.feed;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Fitness;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LaneReport;
@@ -133,13 +134,18 @@ final class Sources {
         return sources.stream().filter(source -> source.site == site).toList();
     }
 
-    /** The leader says whether tallies should wait for it. Its followers always do. */
+    /** The leader says whether tallies should wait for it. Its followers do, unless its machine is slow. */
     private boolean hasAwaitedLeader(List<Source> sources) {
         return want.servesAs() == null
                 && sources.stream()
                         .anyMatch(source -> source.site == state.site()
                                 && source.role != Lead.Role.NONE
-                                && (want.fromOthers() || source.role != Lead.Role.LAGGING));
+                                && (want.fromOthers() ? !isSlowTwin(source.node) : source.role != Lead.Role.LAGGING));
+    }
+
+    /** A replica that is to take over from it must first get ahead of it. */
+    private boolean isSlowTwin(String node) {
+        return peers.fitness(node) == Fitness.SLOW && !node.equals(state.self());
     }
 
     /**
@@ -165,7 +171,7 @@ final class Sources {
         return peers.graphs(want.feed().part()).stream()
                 .filter(graph -> graph.report().state() == GraphReport.State.READY)
                 .map(From::node)
-                .filter(node -> state.record().topology().siteOf(node) == state.site())
+                .filter(node -> state.record().topology().siteOf(node) == state.site() && !isSlowTwin(node))
                 .findFirst();
     }
 

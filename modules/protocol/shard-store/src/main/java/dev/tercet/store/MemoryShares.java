@@ -19,6 +19,9 @@ final class MemoryShares {
     /** A cache wants twice the size of its files. */
     private static final double AMPLE_CACHE_PER_FILE_BYTE = 2 / LEAST_USED_SHARE;
 
+    /** Half pages take half of it, and the rest leaves room for the deltas of a replica that wakes. */
+    private static final double LEAST_CACHE_PER_FILE_BYTE = 0.75;
+
     private final Scheduler scheduler;
     private final StoreTuning tuning;
     private final long budgetBytes;
@@ -39,6 +42,9 @@ final class MemoryShares {
     private double sizedForBytes;
 
     private boolean couldCacheAll = true;
+
+    /** The bytes of further files that the caches could serve, as they were last sized. */
+    private double spareFileBytes = Double.MAX_VALUE;
 
     MemoryShares(Platform platform, LongSupplier tallyBytes, Supplier<Collection<Replica>> replicas) {
         this.scheduler = platform.scheduler();
@@ -100,6 +106,11 @@ final class MemoryShares {
         return couldCacheAll;
     }
 
+    /** Whether the replica could compute too, and no lookup on this node would need a read. */
+    boolean couldCacheToo(Replica replica) {
+        return (replica.isStoring() || follows(replica) ? replica.files.bytes() : 0) <= spareFileBytes;
+    }
+
     void freed() {
         freed.fire();
     }
@@ -131,6 +142,7 @@ final class MemoryShares {
         sizedForBytes = graphBytes();
         double allCacheBytes = graphBytes() - reservedBytes - heldBytes;
         couldCacheAll = computingFileBytes + followingFileBytes <= LEAST_USED_SHARE * allCacheBytes;
+        spareFileBytes = allCacheBytes / LEAST_CACHE_PER_FILE_BYTE - computingFileBytes;
         boolean onlyFollows = computingFileBytes == 0 && followingFileBytes > 0;
         adjustExtraShare(
                 computingFileBytes > allCacheBytes,

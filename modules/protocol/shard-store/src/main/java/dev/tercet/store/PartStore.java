@@ -140,6 +140,11 @@ public final class PartStore implements AutoCloseable {
         return opened != null && (opened.shards.cacheBytes() < opened.files.bytes() || !node.memory.couldCacheAll());
     }
 
+    /** Whether its node has the cache for it to compute, beside those that do. */
+    public boolean hasRoomToCompute() {
+        return opened != null && node.memory.couldCacheToo(opened);
+    }
+
     /** A replica that stands by keeps a follower's small cache, even while it computes. Any task may call this. */
     public void standBy(boolean standsBy) {
         if (opened != null) {

@@ -34,7 +34,7 @@ record HeapAccount(Cluster cluster, History history) {
                 case TRANSFER, REWIND -> 0;
             };
             long wholeLimit = switch (holding) {
-                case ROUNDS -> 2 * piece;
+                case ROUNDS -> Math.max(2 * piece, tuning.closing().keptLetterBytes + piece);
                 case CREDITS -> tuning.closing().creditMemoryBytes + piece;
                 case TRANSFER -> piece;
                 case REWIND -> 2 * (chunkBytes + piece);

@@ -11,7 +11,7 @@ import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Checks that a calm cluster keeps one hot replica of each part at each site, and that the others are real copies. */
+/** Checks that a calm cluster keeps one hot replica of each part at each site, unless both compute at its home, and that the others are real copies. */
 final class StoringActs {
     static final String ONE_IS_HOT = "one hot replica at each site";
 
@@ -29,7 +29,7 @@ final class StoringActs {
 
     void loseHotReplicas() {
         awaitSteady();
-        Map<Part, List<Machine>> storing = storing();
+        Map<Part, List<Machine>> storing = withRole(status(), "only stores ");
         cluster.liveMachines().forEach(Machine::kill);
         storing.forEach((part, kept) -> {
             String folder = HostedParts.folder(HostedParts.GRAPHS, part) + "/";
@@ -47,8 +47,11 @@ final class StoringActs {
         long beganMillis = cluster.now();
         for (long steadySinceMillis = beganMillis; cluster.now() - steadySinceMillis < STEADY_MILLIS; ) {
             cluster.sleep(1_000);
-            List<Part> odd = storing().entrySet().stream()
-                    .filter(entry -> !hasOneHotAtEachSite(entry.getKey(), entry.getValue()))
+            Status status = status();
+            Map<Part, List<Machine>> racing = withRole(status, "races ");
+            List<Part> odd = withRole(status, "only stores ").entrySet().stream()
+                    .filter(entry -> !hasOneHotAtEachSite(
+                            entry.getKey(), entry.getValue(), racing.getOrDefault(entry.getKey(), List.of())))
                     .map(Map.Entry::getKey)
                     .toList();
             if (!odd.isEmpty()) {
@@ -60,7 +63,8 @@ final class StoringActs {
         }
     }
 
-    private boolean hasOneHotAtEachSite(Part part, List<Machine> storing) {
+    private boolean hasOneHotAtEachSite(Part part, List<Machine> storing, List<Machine> racing) {
+        int home = cluster.record().layout().plan().home(part.duty());
         List<Machine> replicas = cluster.record().replicas(part).stream()
                 .map(cluster.world::machine)
                 .toList();
@@ -68,23 +72,25 @@ final class StoringActs {
                 .allMatch(one -> replicas.stream()
                                 .filter(other -> other.site() == one.site() && !storing.contains(other))
                                 .count()
-                        == 1);
+                        == (one.site() == home && racing.contains(one) ? 2 : 1));
     }
 
-    /** By part, as status tells it. */
-    private Map<Part, List<Machine>> storing() {
-        Status status = cluster.askUntilAnswered(
+    private Status status() {
+        return cluster.askUntilAnswered(
                 ONE_IS_HOT, Cluster.RETRY_MILLIS, engine -> engine.operations().status());
+    }
+
+    private Map<Part, List<Machine>> withRole(Status status, String role) {
         ClusterRecord record = cluster.record();
-        Map<Part, List<Machine>> storing = new LinkedHashMap<>();
+        Map<Part, List<Machine>> holders = new LinkedHashMap<>();
         for (Part part : record.layout().allParts()) {
-            storing.put(
+            holders.put(
                     part,
                     status.nodes().stream()
-                            .filter(node -> node.roles().contains("only stores " + record.nameOf(part)))
+                            .filter(node -> node.roles().contains(role + record.nameOf(part)))
                             .map(node -> cluster.world.machine(node.name()))
                             .toList());
         }
-        return storing;
+        return holders;
     }
 }

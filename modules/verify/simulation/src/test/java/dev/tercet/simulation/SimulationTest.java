@@ -37,6 +37,8 @@ class SimulationTest {
             Counter.SHARD_SALVAGES,
             Counter.LOG_FILES_REPAIRED,
             Counter.GRAPH_REWINDS,
+            Counter.GRAPH_RACES_LOST,
+            Counter.GRAPH_LETTERS_COMPARED,
             Counter.GRAPH_TRACED_EPOCHS,
             Counter.GRAPH_TRACE_FAILURES,
             Counter.HUB_CHANGES,

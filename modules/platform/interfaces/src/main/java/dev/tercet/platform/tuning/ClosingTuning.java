@@ -14,9 +14,6 @@ public final class ClosingTuning extends DerivedSection {
     /** A site or a machine is slow once it takes this many times as long as another. Then the other can do the work of both. */
     public final int slowerFactor = 2;
 
-    /** A leader that must read a page for every lookup takes up to this many times as long as one with a warm cache. */
-    public final int coldFactor = 10;
-
     /** Their times are compared over about this long. That must be over before a slow one has made T late. */
     public final long comparedMillis = 2_000;
 
@@ -80,14 +77,68 @@ public final class ClosingTuning extends DerivedSection {
     /** It is at most this long, since a waking may also have waited for a repair. */
     public final long mostAwakeMillis = 4 * deadlines.freshMillis;
 
-    /** A node compares its leaders' times with their team mates' over this long. */
-    public final long speedReviewMillis = deadlines.lateMillis;
+    /** The leaders' times are compared over spells of this length. Gossip blurs shorter ones. */
+    public final long spellMillis = 1_000;
 
-    /** It leaves out leaders that have been hot for less than this. */
-    public final long warmLeaderMillis = shrink(20_000, 0);
+    /** A leader can hold its team up only if it works for at least this share of a spell. */
+    public final double holdingUpShare = 0.4;
 
-    /** A slow node takes its work back after this long. If it is still slow, that makes T late for half a minute. */
-    public final long slowMillis = shrink(120_000, 20_000);
+    /** It must do so in so many spells in a row, since one may hold a pause of the collector, or a burst of rewrites. */
+    public final int slowSpells = 2;
+
+    /** Its twin then races it for at least this long. */
+    public final long helpsTwinMillis = 10_000;
+
+    /** At a smaller site a twin races only for a slow leader. Few machines rarely have a straggler, and all would pay. */
+    public final int leastRacingNodes = shrink(4, 3);
+
+    /** So it does in a duty with fewer records than about 5,000 a second, which even a crawling machine keeps up with. */
+    public final long leastRacedBytesPerS = shrink(40_000L, 1L);
+
+    /** Otherwise twins race once their team has been busy for less than this share of its time. */
+    public final double spareShare = 0.6;
+
+    /** If the cache is too small for both, a leader must also work for less than this, since it may then take four times as long. */
+    public final double spareShareWithoutCache = 0.15;
+
+    /** They stop when it is busy for more than this share, since the race may be what takes the time. */
+    public final double overloadedShare = 0.93;
+
+    /** Both are measured over so many spells, which outlast the backlog of a lane's failover. */
+    public final int spareSpells = 5;
+
+    /** After an overload they do not race for this long. */
+    public final long savingMillis = shrink(60_000, 5_000);
+
+    /** That time doubles up to this while the overloads keep coming back. */
+    public final long maxSavingMillis = 16 * savingMillis;
+
+    /** A leader that trails its twin by more than this copies the twin's epochs, which is much cheaper. */
+    public final long lostRaceMillis = deadlines.nodeSilenceMillis;
+
+    /** It does so for at least this long. */
+    public final long sitOutMillis = 1_000;
+
+    /** That time doubles up to this. A longer one would cost it its cache, which only computing can warm. */
+    public final long maxSitOutMillis = 4 * sitOutMillis;
+
+    /** It computes again once it is this near. */
+    public final long joiningMillis = lostRaceMillis / 3;
+
+    /** A second replica that has led alone goes on for this long beside the first, which may yet fall behind. */
+    public final long lingerMillis = (slowSpells + 2) * spellMillis;
+
+    /** A leader keeps its messages for this long, for team mates that trail their twins. */
+    public final long keptLetterMillis = 2 * lostRaceMillis;
+
+    /** But beyond the last two rounds it keeps at most this much, and as much of what it has received, for comparing. */
+    public final long keptLetterBytes = shrink(4L << 20, 20_000L);
+
+    /** A replica that has woken is not blamed for losing races until it has kept pace once, or this time has passed. */
+    public final long coldMillis = shrink(90_000, 5_000);
+
+    /** A slow node takes its work back after this long. Rented machines crawl for about a minute. */
+    public final long slowMillis = shrink(60_000, 20_000);
 
     /** So the time doubles up to this. */
     public final long maxSlowMillis = 16 * slowMillis;

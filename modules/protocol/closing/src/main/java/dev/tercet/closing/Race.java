@@ -1,0 +1,145 @@
+package dev.tercet.closing;
+
+import dev.tercet.closing.Efforts.Effort;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Fitness;
+import dev.tercet.cluster.Peers;
+import dev.tercet.model.Part;
+import dev.tercet.platform.Backoff;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.ClosingTuning;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Decides whether a part's second replica at its duty's home should compute beside the first. The team then takes
+ * whichever message comes first, so one machine may crawl, stall or die without holding it up. That doubles the part's
+ * processor time and its cache. So they race only
+ *
+ * <ul>
+ *   <li>while the team has time to spare, at a site large enough to have a straggler most of the time, or
+ *   <li>while the other replica is much slower than its team mates, whose machines then have nothing better to do.
+ * </ul>
+ *
+ * Each replica decides for itself, and a wrong guess cannot change a result (journal/racing.md).
+ */
+final class Race {
+    /** Before this format, a team heeded only the first leader of each part. */
+    private static final int FORMAT = 11;
+
+    private final Scheduler scheduler;
+    private final ClosingTuning tuning;
+    private final ClusterState state;
+    private final Peers peers;
+    private final Part part;
+    private final Efforts efforts;
+    private final Backoff saving;
+
+    /** Of the part's faster leader, in the latest spells. */
+    private final Queue<Effort> recent = new ArrayDeque<>();
+
+    private boolean hasTimeToSpare;
+    private Optional<String> loadedTwin = Optional.empty();
+    private int slowSpells;
+    private long helpsUntilMillis = Long.MIN_VALUE;
+
+    Race(Platform platform, ClusterState state, Peers peers, Part part) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().closing();
+        this.state = state;
+        this.peers = peers;
+        this.part = part;
+        this.efforts = new Efforts(scheduler, state, peers);
+        this.saving = new Backoff(scheduler, tuning.savingMillis, tuning.maxSavingMillis, tuning.maxSavingMillis);
+    }
+
+    /** Whether the part may have two leaders at this site. */
+    boolean isAllowed() {
+        return isAllowedAt(state.site());
+    }
+
+    boolean isAllowedAt(int site) {
+        return state.record().format() >= FORMAT
+                && state.record().layout().plan().home(part.duty()) == site;
+    }
+
+    boolean isWanted() {
+        Fitness fitness = peers.fitness(state.self());
+        // A slow machine still helps a twin that is slower yet, as one is while its cache is cold.
+        return isAllowed()
+                && (hasTimeToSpare && fitness == Fitness.FIT
+                        || scheduler.monotonicMillis() < helpsUntilMillis && fitness != Fitness.STOPPING);
+    }
+
+    /**
+     * To be called several times a second.
+     *
+     * @param hasCache whether this node could cache the part beside its other work
+     */
+    void review(boolean hasCache) {
+        if (efforts.millisSinceLook() >= tuning.spellMillis && isAllowed()) {
+            List<Effort> team = efforts.look(state.record().layout().partsOf(part.duty()));
+            List<Effort> twins =
+                    team.stream().filter(effort -> effort.part().equals(part)).toList();
+            twins.stream()
+                    .min(Comparator.comparingDouble(Effort::busy))
+                    .ifPresent(faster -> reviewSpareTime(faster, hasCache));
+            Optional<Effort> twin = twins.stream()
+                    .filter(effort -> !effort.node().equals(state.self()))
+                    .findFirst();
+            slowSpells = twin.filter(other -> holdsUp(other, team)).isPresent() ? slowSpells + 1 : 0;
+            loadedTwin = twin.filter(this::isWorthRacing).map(Effort::node);
+        }
+        if (slowSpells >= tuning.slowSpells
+                || loadedTwin
+                        .filter(node -> peers.fitness(node) == Fitness.SLOW)
+                        .isPresent()) {
+            helpsUntilMillis = scheduler.monotonicMillis() + tuning.helpsTwinMillis;
+        }
+    }
+
+    private void reviewSpareTime(Effort latest, boolean hasCache) {
+        recent.add(latest);
+        if (recent.size() <= tuning.spareSpells) {
+            return;
+        }
+        recent.remove();
+        double busy = recent.stream().mapToDouble(Effort::busy).average().orElseThrow();
+        double own = recent.stream().mapToDouble(Effort::own).average().orElseThrow();
+        // One burst of records wakes nobody, and one gap ends no race.
+        boolean isLoaded = hasTimeToSpare
+                ? recent.stream().anyMatch(this::isWorthRacing)
+                : recent.stream().allMatch(this::isWorthRacing);
+        if (hasTimeToSpare && busy > tuning.overloadedShare) {
+            saving.fail();
+        }
+        hasTimeToSpare = isLoaded
+                && !saving.isWaiting()
+                && (hasTimeToSpare || busy < tuning.spareShare && (hasCache || own < tuning.spareShareWithoutCache))
+                && state.record().topology().nodeNames(state.site()).size() >= tuning.leastRacingNodes;
+    }
+
+    private boolean isWorthRacing(Effort effort) {
+        return effort.bytesPerS() * state.record().settings().parts() >= tuning.leastRacedBytesPerS;
+    }
+
+    /** A node that is slow for leading more parts than this one gets no help, which would only pass the burden on. */
+    private boolean holdsUp(Effort leader, List<Effort> team) {
+        double[] others = team.stream()
+                .filter(mate -> !mate.node().equals(leader.node()))
+                .mapToDouble(Effort::own)
+                .sorted()
+                .toArray();
+        long ledHere = team.stream()
+                .filter(mate -> mate.node().equals(state.self()) && !mate.part().equals(part))
+                .count();
+        double burden = ledHere == 0 ? 1 : Math.max(1, (double) (team.size() - others.length) / ledHere);
+        return leader.own() > tuning.holdingUpShare
+                && others.length > 0
+                && leader.own() > tuning.slowerFactor * burden * others[others.length / 2];
+    }
+}
