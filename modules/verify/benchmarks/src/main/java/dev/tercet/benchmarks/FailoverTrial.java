@@ -1,5 +1,6 @@
 package dev.tercet.benchmarks;
 
+import java.util.function.Consumer;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.engine.Engine;
@@ -18,7 +19,8 @@ import java.util.stream.IntStream;
 
 /**
  * Shows what a machine's death costs in timeouts and round trips alone, with no processor time. Each machine of the
- * reference network loses power in a cluster of its own. Arguments name the machines to try, such as d-3.
+ * reference network loses power in a cluster of its own. The arguments are {@code power} or {@code kill}, the nodes of a
+ * site, and the machines to try, such as d-3. Each has a default.
  */
 public final class FailoverTrial {
     private static final int NODES_PER_SITE = 4;
@@ -36,10 +38,12 @@ public final class FailoverTrial {
     }
 
     public static void main(String[] args) {
-        Topology topology = referenceNetwork(NODES_PER_SITE, NODES_PER_SITE);
-        for (String victim : args.length > 0 ? List.of(args) : topology.nodeNames()) {
+        Consumer<Machine> death = args.length > 0 && args[0].equals("kill") ? Machine::kill : Machine::losePower;
+        int nodes = args.length > 1 ? Integer.parseInt(args[1]) : NODES_PER_SITE;
+        Topology topology = referenceNetwork(nodes, nodes);
+        for (String victim : args.length > 2 ? List.of(args).subList(2, args.length) : topology.nodeNames()) {
             try (World world = new World(victim.hashCode(), topology)) {
-                new FailoverTrial(world).run(world.machine(victim));
+                new FailoverTrial(world).run(world.machine(victim), death);
             }
         }
     }
@@ -56,7 +60,7 @@ public final class FailoverTrial {
         return new Topology(sites, halvard.links(), halvard.settings().withParts(parts, 2));
     }
 
-    private void run(Machine victim) {
+    private void run(Machine victim, Consumer<Machine> death) {
         for (Machine machine : world.machines()) {
             Platform platform = machine.boot();
             engines.put(machine.name(), new Engine(platform, world.topology(), machine.name()));
@@ -71,7 +75,7 @@ public final class FailoverTrial {
                 .toList();
         load(entrances, 3_000);
         long usualMillis = stalestMillis;
-        victim.losePower();
+        death.accept(victim);
         load(entrances, 10_000);
         System.out.printf(
                 "%s: T at most %d ms old (%d before), slowest acknowledgement %d ms%n",
