@@ -24,8 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends each request to the nearest voter that answers promptly. It always has a session with the nearest voter of all,
- * the home voter, or is trying to open one. It dials the others only while that one is slow or down. All state belongs
- * to one thread.
+ * the home voter, and with the next, or is trying to open them. That is because a new session takes about five round trips,
+ * just when a failover needs the registry. It dials the others only while the home voter is slow or down. All state
+ * belongs to one thread.
  */
 final class Quorum implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Quorum.class);
@@ -40,6 +41,9 @@ final class Quorum implements AutoCloseable {
     private static final int AWAY_REDIAL_TICKS = 32;
     /** Sessions with the other voters stay open for 10 s, in case the home voter fails again. */
     private static final int AWAY_LINGER_TICKS = 400;
+
+    /** The next voter after the home voter. While that one is well, it is dialled only as often as the others linger. */
+    private static final int NEXT = 1;
 
     private record Call<T>(
             Function<Session, CompletableFuture<T>> request, boolean repeatable, CompletableFuture<T> result) {}
@@ -85,6 +89,18 @@ final class Quorum implements AutoCloseable {
             }
             return found == cluster;
         };
+    }
+
+    /** Gives up the session with this voter as if it had stalled. */
+    void avoid(InetSocketAddress voter) {
+        int index = voters.indexOf(voter);
+        try {
+            if (index >= 0) {
+                thread.execute(() -> hangUp(index));
+            }
+        } catch (RejectedExecutionException closed) {
+            // No session is left.
+        }
     }
 
     /** For a request that may take effect twice: it is sent again if its session is lost. */
@@ -172,12 +188,22 @@ final class Quorum implements AutoCloseable {
         boolean home = voter == 0;
         Session session = sessions[voter];
         if (session == null) {
-            if (tick >= redialTick[voter] && (home || homeTroubleTick == tick)) {
+            boolean isWanted = home
+                    || homeTroubleTick == tick
+                    || (voter == NEXT && tick >= redialTick[voter] + AWAY_LINGER_TICKS);
+            if (tick >= redialTick[voter] && isWanted) {
                 redialTick[voter] = tick + (home ? HOME_REDIAL_TICKS : AWAY_REDIAL_TICKS);
                 sessions[voter] = new Session(voters.get(voter), password, cluster -> isOurs.test(cluster));
             }
-        } else if (session.isLost() || (!home && tick - homeTroubleTick > AWAY_LINGER_TICKS)) {
-            sessions[voter] = null;
+        } else if (session.isLost() || (voter > NEXT && tick - homeTroubleTick > AWAY_LINGER_TICKS)) {
+            hangUp(voter);
+        }
+    }
+
+    private void hangUp(int voter) {
+        Session session = sessions[voter];
+        sessions[voter] = null;
+        if (session != null) {
             session.close();
         }
     }

@@ -178,7 +178,7 @@ public final class Storage implements AutoCloseable {
                 external == null
                         ? new Quorum(voters.nearestFirst(self.name()), credentials.password())
                         : new Quorum(Quorum.addresses(external), Optional.empty()));
-        registry = new ZooRegistry(quorum);
+        registry = new ZooRegistry(quorum, voters::clientAddressOf);
         if (external == null) {
             bearings.follow(heard -> {
                 voters.assume(heard);

@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import java.util.Optional;
 import dev.tercet.model.Topology;
 import dev.tercet.model.Topology.VoterPlace;
 import java.net.InetSocketAddress;
@@ -124,7 +125,16 @@ final class Voters {
                                 ? map.roundTripMs(site, seat.site())
                                 : Double.MAX_VALUE))
                 .map(seat -> seat.holder(present))
-                .map(voter -> InetSocketAddress.createUnresolved(voter.host(), voter.registryPort()))
+                .map(Voters::clientAddress)
                 .toList();
+    }
+
+    /** Empty if the node is no voter. */
+    Optional<InetSocketAddress> clientAddressOf(String node) {
+        return all().stream().filter(voter -> voter.name().equals(node)).findFirst().map(Voters::clientAddress);
+    }
+
+    private static InetSocketAddress clientAddress(Topology.Node voter) {
+        return InetSocketAddress.createUnresolved(voter.host(), voter.registryPort());
     }
 }

@@ -1,5 +1,8 @@
 package dev.tercet.bookkeeper;
 
+import java.net.InetSocketAddress;
+import java.util.function.Function;
+import java.util.Optional;
 import dev.tercet.platform.Registry;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -12,9 +15,20 @@ import org.apache.zookeeper.server.DataTree;
 /** Each document is a znode, and its version is the znode's. */
 final class ZooRegistry implements Registry {
     private final Quorum quorum;
+    private final Function<String, Optional<InetSocketAddress>> addressOfVoter;
 
     ZooRegistry(Quorum quorum) {
+        this(quorum, _ -> Optional.empty());
+    }
+
+    ZooRegistry(Quorum quorum, Function<String, Optional<InetSocketAddress>> addressOfVoter) {
         this.quorum = quorum;
+        this.addressOfVoter = addressOfVoter;
+    }
+
+    @Override
+    public void avoid(String node) {
+        addressOfVoter.apply(node).ifPresent(quorum::avoid);
     }
 
     @Override

@@ -31,4 +31,7 @@ public interface Registry {
 
     /** Returns false, having changed nothing, if the document's version is not the expected one. */
     CompletableFuture<Boolean> write(String key, byte[] bytes, int expectedVersion);
+
+    /** Says that a node seems dead. If it is a voter, no request waits for it, and writes that were sent to it fail. */
+    default void avoid(String node) {}
 }

@@ -7,7 +7,6 @@ import dev.tercet.model.Part;
 import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
-import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
@@ -46,6 +45,7 @@ final class Gossip {
     private final ClusterTuning tuning;
     private final Deadlines deadlines;
     private final Bulletins bulletins;
+    private final Paths paths;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
@@ -61,7 +61,7 @@ final class Gossip {
 
     Gossip(
             Platform platform,
-            Network network,
+            Mesh network,
             ClusterState state,
             Peers peers,
             LinkHealth links,
@@ -72,6 +72,7 @@ final class Gossip {
         this.tuning = platform.tuning().cluster();
         this.deadlines = platform.tuning().deadlines();
         this.bulletins = new Bulletins(platform, network, state);
+        this.paths = network.paths();
         this.state = state;
         this.peers = peers;
         this.links = links;
@@ -90,6 +91,7 @@ final class Gossip {
             while (!state.isRemoved()) {
                 long told = tallied();
                 long toldTerms = laneTerms();
+                int toldDeaths = peers.lookout().verdicts();
                 String speaker = peers.speaker();
                 gossip(speaker);
                 scheduler.sleep(tuning.shortestRoundMillis);
@@ -97,6 +99,7 @@ final class Gossip {
                         .await(
                                 () -> tallied() > told
                                         || laneTerms() != toldTerms
+                                        || peers.lookout().verdicts() != toldDeaths
                                         || !peers.speaker().equals(speaker),
                                 tuning.longestRoundMillis - tuning.shortestRoundMillis);
             }
@@ -244,12 +247,16 @@ final class Gossip {
                         call.handle((_, _) -> true), peers.promptness().patienceMillis())) {
             state.changed().fire();
         }
+        if (peers.isAlive(neighbour) && peers.lookout().givesUp(neighbour, call, () -> peers.heardMillis(neighbour), paths)) {
+            state.changed().fire();
+        }
     }
 
     private void onReply(String node, int site, Reply reply, int roundTripMillis) {
         newestRecordVersion = Math.max(newestRecordVersion, reply.recordVersion);
         clocks.heard(node, site, reply.time, roundTripMillis);
         if (site == state.site()) {
+            peers.lookout().answered(node, roundTripMillis);
             peers.promptness().answered(node, roundTripMillis);
         } else {
             contacts.get(site).replied(roundTripMillis);

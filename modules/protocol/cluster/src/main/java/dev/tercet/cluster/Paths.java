@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import java.util.Comparator;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Backoff;
@@ -39,6 +40,9 @@ final class Paths {
         /** @param relay null to go directly */
         CompletableFuture<?> ping(String node, @Nullable String relay, long timeoutMillis);
     }
+
+    /** @param millis the round trips that it needs */
+    record Probe(CompletableFuture<?> reply, long millis) {}
 
     private final Scheduler scheduler;
     private final Deadlines deadlines;
@@ -85,6 +89,17 @@ final class Paths {
             path.answeredMillis = scheduler.monotonicMillis();
             path.streamedMillis = path.answeredMillis;
         }
+    }
+
+    /** Pings a neighbour through the nearest third node. Without one, the ping goes directly. */
+    Probe probeThroughRelay(String neighbour) {
+        Path path = watch(neighbour);
+        String relay = path.candidates().stream()
+                .min(Comparator.comparingLong(path::roundTripsMillis))
+                .orElse(null);
+        return new Probe(
+                pinger.ping(neighbour, relay, deadlines.nodeSilenceMillis),
+                relay == null ? 0 : path.roundTripsMillis(relay));
     }
 
     boolean isBroken(String node) {
@@ -258,10 +273,13 @@ final class Paths {
 
         /** A new relay must answer promptly, because on a starved link some pings get through by luck, but late. */
         private long promptMillis(String candidate) {
+            return tuning.graceMillis + 2 * roundTripsMillis(candidate);
+        }
+
+        private long roundTripsMillis(String candidate) {
             Topology topology = state.record().topology();
             int stop = topology.siteOf(candidate);
-            return tuning.graceMillis
-                    + 2 * (long) (topology.roundTripMs(state.site(), stop) + topology.roundTripMs(stop, site));
+            return (long) (topology.roundTripMs(state.site(), stop) + topology.roundTripMs(stop, site));
         }
 
         /** A third site relays only between two nodes of one site. {@link LinkHealth} handles links between sites. */

@@ -41,6 +41,7 @@ public final class Peers {
     private final ClusterState state;
     private final Pauses pauses;
     private final Promptness promptness;
+    private final Lookout lookout;
     private final Set<String> crawling = new HashSet<>();
     private final Map<String, Heard> heard = new TreeMap<>();
 
@@ -66,6 +67,7 @@ public final class Peers {
         this.state = state;
         this.pauses = new Pauses(platform.tuning());
         this.promptness = new Promptness(platform);
+        this.lookout = new Lookout(platform, promptness);
         this.listeningSinceMillis = scheduler.monotonicMillis();
         this.lastTickMillis = listeningSinceMillis;
         state.onNewTopology(() -> {
@@ -106,7 +108,7 @@ public final class Peers {
         requireNotAbandoned(scheduler.monotonicMillis());
     }
 
-    /** A neighbour is judged by its silence, and a node at another site by what that site's leader says. */
+    /** A neighbour is judged by its silence and by the {@link Lookout}, and a node at another site by what that site's leader says. */
     public boolean isAlive(String node) {
         Heard last = byName.get(node);
         if (node.equals(state.self())) {
@@ -123,6 +125,16 @@ public final class Peers {
     /** Whether the node is a neighbour that owes this one a reply, and is far later with it than is usual. */
     public boolean hasStalled(String node) {
         return promptness.hasStalled(node);
+    }
+
+    Lookout lookout() {
+        return lookout;
+    }
+
+    /** When the node's last report came, or the least long. */
+    long heardMillis(String node) {
+        Heard last = heard.get(node);
+        return last == null ? Long.MIN_VALUE : last.atMillis;
     }
 
     Promptness promptness() {
@@ -338,9 +350,13 @@ public final class Peers {
         } else {
             crawling.remove(report.node());
         }
+        lookout.hearFrom(report.node());
         Report.SiteSummary summary = report.siteSummary();
         if (summary != null) {
             HeardSummary before = summaries.put(site, new HeardSummary(summary, scheduler.monotonicMillis()));
+            if (before != null && site == state.site() && !report.node().equals(state.self())) {
+                lookout.hearOfDeaths(before.summary.downNodes(), summary.downNodes(), state.self());
+            }
             if (before != null && ageMillis(before.atMillis) >= deadlines.nodeSilenceMillis) {
                 sealedAtLastReturn = heard.values().stream()
                         .flatMap(each -> each.report.lanes().stream())
@@ -388,7 +404,7 @@ public final class Peers {
         String node = last.report.node();
         if (last.site == state.site()) {
             return node.equals(state.self())
-                    || (isRecent(last) && !state.record().isRetired(last.site));
+                    || (isRecent(last) && !lookout.hasGivenUp(node) && !state.record().isRetired(last.site));
         }
         HeardSummary ofSite = summaries.get(last.site);
         return ofSite != null

@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import static java.util.function.Predicate.not;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Offsets;
 import dev.tercet.cluster.AgreedClock;
@@ -237,6 +238,9 @@ final class BatchRouter {
             if (!peers.isAlive(leader)) {
                 throw new TercetException(
                         ErrorCode.NO_REPLY, leader + ", the leader of lane " + name(id) + ", has fallen silent");
+            }
+            if (batch.isRecognisable() && localLeader(id).filter(not(leader::equals)).isPresent()) {
+                throw new TercetException(ErrorCode.NO_REPLY, leader + " has lost lane " + name(id));
             }
             try {
                 scheduler.await(ended, pollMillis);

@@ -69,6 +69,9 @@ final class Lane {
     private long lastConfirmMillis;
     private long withdrawnMillis = Long.MIN_VALUE;
 
+    /** If no neighbour has taken the lane from a slow node by then, none may be able to. */
+    private long handoverUntilMillis = Long.MIN_VALUE;
+
     private record Unconfirmed(long contentHash, Stamper.Append append) {}
 
     /** @param permitted done once this node is known not to have been retired before it took the log over */
@@ -124,6 +127,9 @@ final class Lane {
             CompletableFuture<?> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !hasNewerLeader()) {
                 laggards.observe();
+                if (peers.isPreferred(state.self())) {
+                    handoverUntilMillis = scheduler.monotonicMillis() + tuning.slowConfirmMillis;
+                }
                 gate.observe(health.counted.stamp(), health.counted.stillMillis());
                 coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
                 coarseness.observe(peers.liveReports());
@@ -259,7 +265,7 @@ final class Lane {
             throw new TercetException(
                     ErrorCode.NOT_READY, "a look-up may have denied the batch on its way to lane " + name);
         }
-        requireHome();
+        requireHome(batch);
         long chosen = stamper.choose(batch, epoch);
         if (settings.stampOf(chosen) <= notAfter) {
             return awaitSaved(append(batch, advance, chosen), deadline);
@@ -368,10 +374,13 @@ final class Lane {
         }
     }
 
-    private void requireHome() {
+    private void requireHome(StoredBatch batch) {
         boolean isHome = id.site() == state.site() && !state.record().isRetired(id.site());
         // A neighbour is about to fence the log, which would leave the batch in doubt. The router takes it there.
-        boolean isHandingOver = peers.fitness(state.self()) == Fitness.STOPPING && !peers.isPreferred(state.self());
+        // A slow node stays, so the router can settle any doubt about a batch that it may send again.
+        boolean isHandingOver = !peers.isPreferred(state.self())
+                && (peers.fitness(state.self()) == Fitness.STOPPING
+                        || (!batch.isRecognisable() && scheduler.monotonicMillis() < handoverUntilMillis));
         if (log.isClosed() || !isHome || isHandingOver || permitted.state() != Future.State.SUCCESS) {
             throw new TercetException(ErrorCode.NOT_READY, state.self() + " takes no batches for lane " + name);
         }

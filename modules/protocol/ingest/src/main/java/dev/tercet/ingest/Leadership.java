@@ -1,5 +1,7 @@
 package dev.tercet.ingest;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.LaneReport;
@@ -192,22 +194,29 @@ final class Leadership {
 
     private void lead(LaneId id, Scope scope) {
         long startMillis = scheduler.monotonicMillis();
+        long lastTerm = id.lastReport(peers).map(last -> last.report().term()).orElse(0L);
         CompletableFuture<ReplicatedLog> taken = new CompletableFuture<>();
-        CompletableFuture<Receipts> receipts = scope.async(() -> loadReceipts(id, scope, taken));
+        CompletableFuture<Receipts> receipts = scope.async(() -> loadReceipts(id, scope, lastTerm, taken));
         long rollBytes = Math.min((state.record().settings().backlogMb() << 20) / 8, tuning.maxLedgerBytes);
         long readThrough = peers.readFromLanesThrough();
+        Deque<CompletableFuture<Boolean>> permissions = new ArrayDeque<>();
         ReplicatedLog log = logs.takeOver(
                 scope,
                 id.logKey(),
                 new ReplicatedLog.Rolling(tuning.ledgerMillis, rollBytes),
-                observer(id, scope),
-                end -> checkEnd(id, end, readThrough));
+                observer(id, scope, lastTerm),
+                end -> {
+                    Optional<Loss> loss = checkEnd(id, end, readThrough);
+                    // The last leader is fenced by now. If the site is retired after this check, the survivors'
+                    // takeover either defeats this one, or comes after it and fences it.
+                    permissions.add(scope.async(this::awaitPermission));
+                    return loss;
+                });
         if (standsBack(id)) {
             throw new TercetException(ErrorCode.NOT_READY, "an operator is accepting a loss");
         }
         taken.complete(log);
-        // If the site is retired after this check, the survivors' takeover comes after ours, and fences it.
-        Lane lane = factory.create(id, log, scope.async(this::awaitPermission));
+        Lane lane = factory.create(id, log, permissions.getLast());
         led.put(id, lane);
         feeds.offer(scope, FeedId.lane(id.site(), id.index()), lane.feed());
         state.changed().fire();
@@ -244,18 +253,30 @@ final class Leadership {
     }
 
     /** Retries by itself, since a passing failure here would otherwise cost the lane a second failover. */
-    private Receipts loadReceipts(LaneId id, Scope scope, CompletableFuture<ReplicatedLog> lane) {
+    private Receipts loadReceipts(LaneId id, Scope scope, long laneTerm, CompletableFuture<ReplicatedLog> lane) {
         // A site that only stands in does not fetch them, since the lane will go back.
         ReplicatedLog.Placement placement =
                 id.site() == state.site() ? ReplicatedLog.Placement.AT_HOME : ReplicatedLog.Placement.WITH_SPARE;
         ReplicatedLog.Rolling rolling =
                 new ReplicatedLog.Rolling(tuning.receiptLedgerMillis, tuning.receiptLedgerBytes, placement);
         Consumer<List<String>> waitingFor = waitReporter(id, id.receiptsKey());
+        ReplicatedLog.Observer observer = new ReplicatedLog.Observer() {
+            @Override
+            public void waitsFor(List<String> nodes) {
+                waitingFor.accept(nodes);
+            }
+
+            /** Gossip has only the lane's. This leaves room for takeovers that got no further than the receipts. */
+            @Override
+            public long lastTerm() {
+                return 2 * laneTerm;
+            }
+        };
         ReplicatedLog log = null;
         while (log == null) {
             try {
                 log = logs.takeOver(
-                        scope, id.receiptsKey(), rolling, waitingFor::accept, end -> checkEndOfReceipts(end, lane));
+                        scope, id.receiptsKey(), rolling, observer, end -> checkEndOfReceipts(end, lane));
             } catch (TercetException failed) {
                 scheduler.sleep(retryMillis);
             }
@@ -265,8 +286,13 @@ final class Leadership {
     }
 
     /** Readers come for the interim feed only once this node has reported a wait. The lane's own feed replaces it. */
-    private ReplicatedLog.Observer observer(LaneId id, Scope scope) {
+    private ReplicatedLog.Observer observer(LaneId id, Scope scope, long lastTerm) {
         return new ReplicatedLog.Observer() {
+            @Override
+            public long lastTerm() {
+                return lastTerm;
+            }
+
             @Override
             public void waitsFor(List<String> nodes) {
                 waitReporter(id, id.logKey()).accept(nodes);

@@ -158,7 +158,8 @@ final class Bookies {
                         .thenComparing(links::needsRelay)
                         .thenComparingDouble(node -> siteOf(node)
                                 .map(site -> topology.roundTripMs(state.site(), site))
-                                .orElse(Double.MAX_VALUE)))
+                                .orElse(Double.MAX_VALUE))
+                        .thenComparing(this::isUnfit))
                 .toList();
     }
 
@@ -192,9 +193,9 @@ final class Bookies {
                         && !state.record().isLeaving(copy.node()));
     }
 
-    /** A writer that stops hands the whole log over, so only other nodes count. */
-    boolean isAnyStopping(List<String> nodes) {
-        return nodes.stream().anyMatch(this::isStopping);
+    /** Whether one is slow or stopping. A writer that is hands the whole log over, so only other nodes count. */
+    boolean isAnyUnfit(List<String> nodes) {
+        return nodes.stream().anyMatch(this::isUnfit);
     }
 
     boolean areAtTwoSites(List<String> nodes) {
@@ -301,12 +302,12 @@ final class Bookies {
                 new Partner(site, links.isSuspect(site, nodes.getFirst()) ? nodes.getLast() : nodes.getFirst()));
     }
 
-    /** The site's live nodes with disk space. Those that are hard to reach or about to stop are left out, unless that would leave none. */
+    /** The site's live nodes with disk space. Those that are hard to reach, slow or about to stop are left out, unless that would leave none. */
     private List<String> usable(int site, boolean isLeaving) {
         List<String> nodes = withRoom(site).stream()
                 .filter(node -> isLeaving(node) == isLeaving)
                 .toList();
-        return avoiding(avoiding(nodes, links::isHardToReach), this::isStopping);
+        return avoiding(avoiding(nodes, links::isHardToReach), this::isUnfit);
     }
 
     private static List<String> avoiding(List<String> nodes, Predicate<String> isWorse) {
@@ -314,8 +315,8 @@ final class Bookies {
         return better.isEmpty() ? nodes : better;
     }
 
-    private boolean isStopping(String node) {
-        return !node.equals(state.self()) && peers.fitness(node) == Fitness.STOPPING;
+    private boolean isUnfit(String node) {
+        return !node.equals(state.self()) && peers.fitness(node) != Fitness.FIT;
     }
 
     private List<String> withRoom(int site) {

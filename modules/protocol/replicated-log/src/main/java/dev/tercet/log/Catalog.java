@@ -54,6 +54,7 @@ final class Catalog {
 
     private final Platform platform;
     private final String key;
+    private final long storedTerm;
     private final long term;
     private final long token;
     private final Signal idle;
@@ -68,8 +69,12 @@ final class Catalog {
     private int version;
     private boolean saving;
 
-    /** Reads the document. The first {@link #save} claims it, unless somebody has changed it in between. */
-    Catalog(Platform platform, String key) {
+    /**
+     * Reads the document. The first {@link #save} claims it, unless somebody has changed it in between.
+     *
+     * @param afterTerm this writer's term is higher than both that and the document's
+     */
+    Catalog(Platform platform, String key, long afterTerm) {
         this.platform = platform;
         this.key = key;
         this.idle = new Signal(platform.scheduler());
@@ -77,7 +82,8 @@ final class Catalog {
                 platform.scheduler().await(platform.registry().read(key));
         Document document = decode(stored);
         version = stored.version();
-        term = document.term() + 1;
+        storedTerm = document.term();
+        term = Math.max(storedTerm, afterTerm) + 1;
         token = platform.scheduler().random().nextLong();
         trimmed = document.trimmed();
         document.closed().forEach(segment -> closed.put(segment.number(), segment));
@@ -111,6 +117,11 @@ final class Catalog {
 
     long term() {
         return term;
+    }
+
+    /** That of the writer whose document was read. */
+    long storedTerm() {
+        return storedTerm;
     }
 
     Ledgers.Author author() {

@@ -103,9 +103,16 @@ final class Draft {
         Sent oldest = inFlight.removeFirst();
         inFlightBytes -= oldest.bytes();
         awaitFirstBookie(oldest);
-        if (!Futures.succeeds(platform.scheduler(), oldest.confirmed(), timeoutMillis)) {
-            bookies.reportFailure(copies, writer.laggards());
-            throw new TercetException(ErrorCode.NO_REPLY, "the bookies " + copies + " do not confirm");
+        Scheduler scheduler = platform.scheduler();
+        long untilMillis = scheduler.monotonicMillis() + timeoutMillis;
+        while (!Futures.succeeds(scheduler, oldest.confirmed(), platform.tuning().deadlines().pollMillis)) {
+            List<String> dead = writer.laggards().stream().filter(bookies::isDown).toList();
+            if (oldest.confirmed().isCompletedExceptionally()
+                    || !dead.isEmpty()
+                    || scheduler.monotonicMillis() >= untilMillis) {
+                bookies.reportFailure(copies, dead.isEmpty() ? writer.laggards() : dead);
+                throw new TercetException(ErrorCode.NO_REPLY, "the bookies " + copies + " do not confirm");
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ record FoundSoFar(Platform platform, Bookies bookies, Catalog catalog, Segment l
     /** Empty if the log has gone on in other ledgers, since what was found may then have been dropped. */
     static Optional<ReadableLog> by(List<Tail> tails, Platform platform, Bookies bookies, String key) {
         // This copy of the document is never saved.
-        Catalog catalog = new Catalog(platform, key);
+        Catalog catalog = new Catalog(platform, key, 0);
         List<Segment> open = tails.stream().map(Tail::segment).toList();
         if (open.isEmpty() || !catalog.open().equals(open)) {
             return Optional.empty();

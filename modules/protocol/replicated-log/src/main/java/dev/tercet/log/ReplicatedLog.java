@@ -72,6 +72,11 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
 
         /** Is given a way to read what has been found so far. The last records there may never have been confirmed. */
         default void searches(Supplier<Optional<ReadableLog>> foundSoFar) {}
+
+        /** A guess at the last writer's term, or 0. The takeover is quicker if it is not too low. */
+        default long lastTerm() {
+            return 0;
+        }
     }
 
     /** A closed segment, whose records have marks from the one to the other. */
@@ -304,7 +309,7 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
 
     private void moveIfDue() {
         Segment present = appender.confirmed();
-        boolean failing = appender.isBroken() || appender.isSlow(bookies.timeoutMillis());
+        boolean failing = appender.isBroken() || appender.isSlow(bookies.timeoutMillis()) || lagsAtHome(present);
         if (failing && failedLedger != present.ledger()) {
             failedLedger = present.ledger();
             bookies.reportFailure(present.copies(), appender.laggards());
@@ -319,13 +324,19 @@ public final class ReplicatedLog implements ReadableLog, AutoCloseable {
                 || old
                 || large
                 || bookies.couldAddSpare(present.copies())
-                || ((suspect || bookies.isAnyStopping(present.nodes()))
+                || ((suspect || bookies.isAnyUnfit(present.nodes()))
                         && !bookies.best(List.of()).orElse(present.copies()).equals(present.copies()))) {
             move();
             if (suspect) {
                 platform.counters().increment(Counter.BOOKIE_FAILOVERS);
             }
         }
+    }
+
+    /** Whether a neighbour's disk or this node's own is slower than the whole way to the partner, while there is another. */
+    private boolean lagsAtHome(Segment present) {
+        List<String> laggards = laggards(platform.tuning().log().slowAtHomeMillis);
+        return present.copies().size() > 2 && laggards.size() == 1 && !laggards.contains(partner());
     }
 
     /** Segments grow longer while trimming stands still, so that the document stays small through any outage. */

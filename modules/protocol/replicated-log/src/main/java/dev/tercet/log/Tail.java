@@ -122,6 +122,14 @@ final class Tail {
                 List.copyOf(found.subMap(last + 1, gap).values()));
     }
 
+    /** Whether a bookie that has kept running soon shows where the ledger's records end. */
+    boolean isVouchedForPromptly() {
+        return learned.await(
+                () -> gap > Math.max(Math.max(hint, openingId()), bookmarked)
+                        && !lacking(Ledgers.Presence.ABSENT).isEmpty(),
+                platform.tuning().deadlines().pollMillis);
+    }
+
     Segment segment() {
         return segment;
     }

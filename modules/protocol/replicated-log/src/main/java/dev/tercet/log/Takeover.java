@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  * Makes this node a log's writer, in five round trips: read the document; claim it and fence its open ledgers; read
  * their tails; copy the tail to a new ledger, which was created meanwhile; list that ledger.
  *
- * <p>Fencing stops the old writer's appends, and the claim stops it from moving to a ledger that is not fenced.
+ * <p>Fencing stops the old writer's appends, and the claim stops it from moving to a ledger that is not fenced. Listing
+ * the new ledger would fail after such a move in any case, so the claim only ensures that the takeover ends.
+ *
+ * <p>A node that knows the old writer's term therefore tries a <i>shortcut</i> first. It creates the ledger while it reads
+ * the document, and leaves the claim out if a bookie nearby vouches for the end. That asks the registry only twice in a row.
  */
 final class Takeover {
     record Result(Catalog catalog, Ledgers.Writer writer, Segment segment, Bookmark.Keeper bookmark) {}
@@ -30,6 +34,9 @@ final class Takeover {
     private final ReplicatedLog.Observer observer;
     private final Function<ReplicatedLog.End, Optional<Loss>> checkEnd;
     private @Nullable Draft unlisted;
+
+    /** The new ledger, while the shortcut is being tried. */
+    private @Nullable CompletableFuture<Draft> early;
 
     Takeover(
             Platform platform,
@@ -45,31 +52,49 @@ final class Takeover {
 
     /** Retries if the old writer won the compare-and-set, as it may while it moves to a new ledger. Gives up if the term has changed, because another node is then taking over. */
     Result run(Scope parent, String key) {
-        CompletableFuture<Registry.Document> bookmark = platform.registry().read(Bookmark.key(key));
-        Catalog catalog = new Catalog(platform, key);
-        while (true) {
-            try {
-                return attempt(parent, key, catalog, scheduler.await(bookmark));
-            } catch (TercetException failure) {
-                if (failure.code() != ErrorCode.FENCED) {
-                    throw failure;
-                }
-                long term = catalog.term();
-                catalog = new Catalog(platform, key);
-                if (catalog.term() != term) {
-                    throw failure;
+        try (Scope scope = parent.child()) {
+            CompletableFuture<Registry.Document> bookmark = platform.registry().read(Bookmark.key(key));
+            // A writer deletes only the unlisted ledgers of earlier terms, so the old one spares this, and the next does not.
+            Ledgers.Author old = new Ledgers.Author(key, observer.lastTerm());
+            early = old.term() > 0 ? startDraft(scope, old, List.of()) : null;
+            Catalog catalog = new Catalog(platform, key, old.term());
+            if (catalog.storedTerm() > old.term()) {
+                leaveShortcut();
+            }
+            while (true) {
+                try {
+                    return attempt(parent, catalog, scheduler.await(bookmark), early == null ? catalog.author() : old);
+                } catch (TercetException failure) {
+                    if (failure.code() != ErrorCode.FENCED) {
+                        throw failure;
+                    }
+                    long term = catalog.storedTerm();
+                    catalog = new Catalog(platform, key, old.term());
+                    if (catalog.storedTerm() != term) {
+                        throw failure;
+                    }
+                    leaveShortcut();
                 }
             }
+        } finally {
+            discardDraft();
         }
     }
 
-    private Result attempt(Scope parent, String key, Catalog catalog, Registry.Document bookmark) {
+    private Result attempt(
+            Scope parent,
+            Catalog catalog,
+            Registry.Document bookmark,
+            Ledgers.Author author) {
+        String key = author.log();
         try (Scope scope = parent.child()) {
-            CompletableFuture<Draft> early = scope.async(() -> unlisted = draft(catalog));
+            CompletableFuture<Draft> draft = early != null ? early : startDraft(scope, author, oldWriters(catalog));
             List<Tail> tails = catalog.open().stream()
                     .map(open -> new Tail(platform, scope, bookies, open, Bookmark.of(bookmark)))
                     .toList();
-            catalog.save();
+            if (early == null || tails.size() != 1 || !tails.getFirst().isVouchedForPromptly()) {
+                catalog.save();
+            }
             observer.searches(() -> FoundSoFar.by(tails, platform, bookies, key));
             Tail.End end = settle(catalog, tails);
             // A loss is saved with the new ledger, whose nodes the next takeover would otherwise blame for it.
@@ -77,8 +102,8 @@ final class Takeover {
                 catalog.note(loss);
                 catalog.excuseThrough(loss.through());
             });
-            Futures.succeeds(scheduler, early, Scheduler.FOREVER);
-            Segment segment = copy(end, catalog);
+            Futures.succeeds(scheduler, draft, Scheduler.FOREVER);
+            Segment segment = copy(end, author, oldWriters(catalog));
             Ledgers.Writer writer = Objects.requireNonNull(unlisted).writer();
             catalog.setOpen(List.of(end.confirmed().next(segment.ledger(), segment.copies())));
             unlisted = null;
@@ -131,11 +156,11 @@ final class Takeover {
                 .toList();
     }
 
-    private Segment copy(Tail.End end, Catalog catalog) {
+    private Segment copy(Tail.End end, Ledgers.Author author, List<String> suspects) {
         while (true) {
             try {
                 if (unlisted == null) {
-                    unlisted = draft(catalog);
+                    unlisted = new Draft(platform, bookies, author, suspects);
                 }
                 Segment segment = end.confirmed().next(unlisted.writer().id(), unlisted.copies());
                 unlisted.append(Entry.opening(end.confirmed()));
@@ -153,10 +178,20 @@ final class Takeover {
     }
 
     /** The old writer's node has probably died. If not, the log soon moves to give it the spare. */
-    private Draft draft(Catalog catalog) {
-        List<String> oldWriters =
-                catalog.open().stream().map(open -> open.nodes().getFirst()).toList();
-        return new Draft(platform, bookies, catalog.author(), oldWriters);
+    private static List<String> oldWriters(Catalog catalog) {
+        return catalog.open().stream().map(open -> open.nodes().getFirst()).toList();
+    }
+
+    private CompletableFuture<Draft> startDraft(Scope scope, Ledgers.Author author, List<String> suspects) {
+        return scope.async(() -> unlisted = new Draft(platform, bookies, author, suspects));
+    }
+
+    private void leaveShortcut() {
+        if (early != null) {
+            Futures.succeeds(scheduler, early, Scheduler.FOREVER);
+            discardDraft();
+            early = null;
+        }
     }
 
     private void discardDraft() {

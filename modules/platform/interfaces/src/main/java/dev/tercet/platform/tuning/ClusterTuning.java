@@ -35,6 +35,18 @@ public final class ClusterTuning extends DerivedSection {
     /** It also gets this many times as long as the neighbours' replies usually take. */
     public final int stallFactor = 4;
 
+    /** A neighbour that stalls for so many of those times in a row is dead. A failover takes about as long. */
+    public final int waitsUntilDead = 4;
+
+    /** One that refuses a call is dead once it has also been silent for this long, and so has missed a round. */
+    public final long missedReportMillis = longestRoundMillis + 50;
+
+    /** It counts as dead for at least this long, since another node may still forward its last report. */
+    public final long verdictMillis = longestBroadcastMillis + longestRoundMillis;
+
+    /** For this long after a neighbour has been slow to answer, a stall does not make it dead. */
+    public final long excuseMillis = 4 * deadlines.freshMillis;
+
     /** How often a node times its own machine. */
     public final long pulseMillis = 100;
 

@@ -5,6 +5,9 @@ public final class LogTuning extends DerivedSection {
     /** Bookies that confirm or return nothing for this long are left. It doubles while the next ones are slow too. */
     public final long slowMillis = deadlines.nodeSilenceMillis;
 
+    /** One of a site's two copies is left after this long, if the other and the partner have confirmed. No link is to blame then. */
+    public final long slowAtHomeMillis = slowMillis / 3;
+
     /**
      * Bookies that keep confirming get this much longer for any one append. On a lossy link the odd append is slow, and
      * a failover, which starts on cold connections, costs far more.
