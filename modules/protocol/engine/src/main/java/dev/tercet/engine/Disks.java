@@ -18,6 +18,9 @@ import java.util.Optional;
  * @param spareBytes what moves leave free on every disk
  */
 record Disks(Peers peers, long spareBytes) {
+    /** Beside each so many bytes of replicas, a move leaves one free, since their logs, layers and rewrites come and go. */
+    private static final int BYTES_PER_SLACK = 5;
+
     /** The largest graph, and a tally, whose files take about as much as its memory. */
     long bytesOf(Part part) {
         return graphBytes(part)
@@ -66,14 +69,27 @@ record Disks(Peers peers, long spareBytes) {
         Map<Part, Long> partBytes = new HashMap<>();
         record.layout().allParts().forEach(part -> partBytes.put(part, bytesOf(part)));
         Map<String, Long> roomBytes = new HashMap<>();
-        for (Report report : peers.liveReports()) {
-            long heldBytes =
-                    report.graphs().stream().mapToLong(GraphReport::diskBytes).sum()
-                            + report.tallies().stream()
-                                    .mapToLong(TallyReport::memoryBytes)
-                                    .sum();
-            roomBytes.put(report.node(), Math.min(freeBytes(report.node()), Long.MAX_VALUE - heldBytes) + heldBytes);
-        }
+        peers.liveReports().forEach(report -> roomBytes.put(report.node(), roomBytes(report)));
         return new Sizes(partBytes, roomBytes);
+    }
+
+    /** What new replicas on the node may take. It is less than {@link #freeBytes}, and negative if the node is down. */
+    long roomForMore(String node) {
+        return peers.report(node)
+                .filter(_ -> peers.isAlive(node))
+                .map(report -> roomBytes(report) - heldBytes(report))
+                .orElse(-1L);
+    }
+
+    /** What all its replicas may take. */
+    private long roomBytes(Report report) {
+        long heldBytes = heldBytes(report);
+        long allBytes = Math.min(freeBytes(report.node()), Long.MAX_VALUE - heldBytes) + heldBytes;
+        return allBytes - Math.max(0, allBytes) / (BYTES_PER_SLACK + 1);
+    }
+
+    private static long heldBytes(Report report) {
+        return report.graphs().stream().mapToLong(GraphReport::diskBytes).sum()
+                + report.tallies().stream().mapToLong(TallyReport::memoryBytes).sum();
     }
 }

@@ -47,17 +47,35 @@ final class MoveObstacles {
 
     Optional<String> toStarting(Part part, String node) {
         List<Part> copying = copyingByNode.getOrDefault(node, List.of());
-        long promisedBytes = copying.stream()
-                .mapToLong(other -> disks.bytesLeft(other, node))
-                .sum();
         if (!copies.peers().isAlive(node)) {
             return Optional.of(node + ", which is down");
         } else if (copying.size() >= tuning.engine().fillingPerNode) {
             return Optional.of("its turn at " + node);
         }
-        return disks.bytesOf(part) + promisedBytes > disks.freeBytes(node)
+        return disks.bytesOf(part) + promisedBytes(node) > disks.roomForMore(node)
                 ? Optional.of("room on the disk of " + node)
                 : Optional.empty();
+    }
+
+    /**
+     * Whether a replica that is filling should stop, and give its room back: it is no longer wanted, or the node's disk
+     * would fill before its last copy ends. It goes on in any case if the others are not good copies at two sites.
+     */
+    boolean callsOff(Move move, String node, List<String> replicas) {
+        boolean overflows =
+                copyingByNode.getOrDefault(node, List.of()).reversed().indexOf(move.part()) == 0
+                        && copies.peers().isAlive(node)
+                        && promisedBytes(node) > disks.freeBytes(node);
+        return (overflows || !move.goal().contains(node))
+                && copies.areAtTwoSites(
+                        move.part(),
+                        replicas.stream().filter(other -> !other.equals(node)).toList());
+    }
+
+    private long promisedBytes(String node) {
+        return copyingByNode.getOrDefault(node, List.of()).stream()
+                .mapToLong(part -> disks.bytesLeft(part, node))
+                .sum();
     }
 
     Optional<String> toCompleting(Part part, String node) {

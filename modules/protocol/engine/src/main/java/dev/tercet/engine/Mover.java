@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * Takes every move one step further: adds replicas to nodes that have time and room for them, notes which new replicas
- * are complete, and drops the old ones of a part whose goal is reached. It keeps nothing between steps.
+ * are complete, calls off those that should not go on, and drops the old ones of a part whose goal is reached. It keeps nothing between steps.
  */
 final class Mover {
     private final Copies copies;
@@ -41,8 +41,11 @@ final class Mover {
                 replicas.put(move.part(), move.goal());
             } else {
                 List<String> added = start(move);
-                replicas.put(move.part(), concat(record.replicas(move.part()), added));
-                unfinished.put(move.part(), new Move(move.part(), move.goal(), concat(move.filling(), added)));
+                List<String> kept = withoutCalledOff(move);
+                List<String> filling =
+                        move.filling().stream().filter(kept::contains).toList();
+                replicas.put(move.part(), concat(kept, added));
+                unfinished.put(move.part(), new Move(move.part(), move.goal(), concat(filling, added)));
             }
         }
         Layout layout = record.layout().withReplicas(part -> replicas.getOrDefault(part, record.replicas(part)));
@@ -64,6 +67,16 @@ final class Mover {
                 .filter(node -> obstacles.toCompleting(move.part(), node).isPresent())
                 .toList();
         return new Move(move.part(), move.goal(), incomplete);
+    }
+
+    private List<String> withoutCalledOff(Move move) {
+        List<String> kept = new ArrayList<>(record.replicas(move.part()));
+        for (String node : move.filling()) {
+            if (obstacles.callsOff(move, node, kept)) {
+                kept.remove(node);
+            }
+        }
+        return kept;
     }
 
     private boolean isReached(Move move) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.HostedParts;
+import dev.tercet.cluster.Move;
+import dev.tercet.fakes.DiskOperation;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -14,8 +16,13 @@ import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -25,6 +32,8 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class MoveTest {
     private static final long GIVE_UP_MILLIS = Tuning.SHIPPED.engine().giveUpMillis;
+
+    private static final long SPARE_BYTES = Tuning.SHIPPED.engine().spareDiskBytes;
 
     private final Cluster cluster = new Cluster(5, Topologies.of(List.of(2, 3, 2), Settings.DEFAULT.withParts(4, 1)));
     private final World world = cluster.world;
@@ -140,6 +149,66 @@ class MoveTest {
         cluster.start(away);
         world.runFor(20_000);
         assertThat(held).allMatch(part -> hasFiles(away, part));
+    }
+
+    @Test
+    void theCopiesForADeadNodeStopAsSoonAsItReturns() {
+        Machine away = world.machine("b-3");
+        List<Part> held = cluster.record().partsOf(away.name());
+        away.losePower();
+        Move copy = awaitACopy();
+        world.machine(copy.filling().getFirst()).pause();
+        // None of its replicas catches up until the test lets it.
+        AtomicBoolean isStuck = new AtomicBoolean(true);
+        Platform platform = away.boot();
+        Disk disk = new WatchedDisk(platform.disk(), (operation, path) -> {
+            while (isStuck.get() && operation == DiskOperation.APPEND && path.startsWith(HostedParts.GRAPHS + "/")) {
+                platform.scheduler().block(100);
+            }
+        });
+        cluster.start(away.name(), platform.withDisk(disk), cluster.configurationOf(away));
+
+        cluster.await(_ -> cluster.record().replicas(copy.part()).size() == 4, 10_000);
+        assertThat(cluster.record().replicas(copy.part())).contains(away.name());
+        isStuck.set(false);
+        world.machine(copy.filling().getFirst()).resume();
+        cluster.awaitWhole();
+        assertThat(cluster.record().partsOf(away.name())).containsAll(held);
+        assertNothingIsLost();
+    }
+
+    @Test
+    void aCopyThatWouldFillItsDiskIsCalledOffUntilThereIsRoom() {
+        world.machine("b-3").losePower();
+        Move copy = awaitACopy();
+        Machine tight = world.machine(copy.filling().getFirst());
+        tight.fillDisk(SPARE_BYTES - 1);
+
+        world.runFor(10_000);
+        assertThat(cluster.record().replicas(copy.part())).doesNotContain(tight.name());
+        assertThat(hasFiles(tight, copy.part())).isFalse();
+        assertThat(cluster.status().moves())
+                .anyMatch(move -> ("room on the disk of " + tight.name()).equals(move.waitsFor()));
+        tight.freeDisk();
+        cluster.awaitWhole();
+        assertNothingIsLost();
+    }
+
+    @Test
+    void aMoveLeavesAFifthOfWhatANodeHoldsFree() {
+        Machine machine = world.machine("b-1");
+        machine.fillDisk(SPARE_BYTES + (60L << 30));
+        world.runFor(1_000);
+        Disks disks = new Disks(cluster.call("a-1", Engine::membership).peers(), SPARE_BYTES);
+        assertThat(disks.roomForMore("b-1")).isBetween((50L << 30) - machine.fileBytes(), 50L << 30);
+    }
+
+    private Move awaitACopy() {
+        Supplier<Optional<Move>> copy = () -> cluster.record().pending().moves().stream()
+                .filter(move -> !move.filling().isEmpty())
+                .findFirst();
+        cluster.await(_ -> copy.get().isPresent(), 120_000);
+        return copy.get().orElseThrow();
     }
 
     @Test
