@@ -188,9 +188,8 @@ final class Quorum implements AutoCloseable {
         boolean home = voter == 0;
         Session session = sessions[voter];
         if (session == null) {
-            boolean isWanted = home
-                    || homeTroubleTick == tick
-                    || (voter == NEXT && tick >= redialTick[voter] + AWAY_LINGER_TICKS);
+            boolean isWanted =
+                    home || homeTroubleTick == tick || (voter == NEXT && tick >= redialTick[voter] + AWAY_LINGER_TICKS);
             if (tick >= redialTick[voter] && isWanted) {
                 redialTick[voter] = tick + (home ? HOME_REDIAL_TICKS : AWAY_REDIAL_TICKS);
                 sessions[voter] = new Session(voters.get(voter), password, cluster -> isOurs.test(cluster));

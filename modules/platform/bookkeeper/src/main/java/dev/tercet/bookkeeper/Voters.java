@@ -1,6 +1,5 @@
 package dev.tercet.bookkeeper;
 
-import java.util.Optional;
 import dev.tercet.model.Topology;
 import dev.tercet.model.Topology.VoterPlace;
 import java.net.InetSocketAddress;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +131,10 @@ final class Voters {
 
     /** Empty if the node is no voter. */
     Optional<InetSocketAddress> clientAddressOf(String node) {
-        return all().stream().filter(voter -> voter.name().equals(node)).findFirst().map(Voters::clientAddress);
+        return all().stream()
+                .filter(voter -> voter.name().equals(node))
+                .findFirst()
+                .map(Voters::clientAddress);
     }
 
     private static InetSocketAddress clientAddress(Topology.Node voter) {

@@ -1,12 +1,12 @@
 package dev.tercet.bookkeeper;
 
-import java.net.InetSocketAddress;
-import java.util.function.Function;
-import java.util.Optional;
 import dev.tercet.platform.Registry;
+import java.net.InetSocketAddress;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.curator.framework.api.CuratorEvent;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.server.DataNode;

@@ -247,7 +247,8 @@ final class Gossip {
                         call.handle((_, _) -> true), peers.promptness().patienceMillis())) {
             state.changed().fire();
         }
-        if (peers.isAlive(neighbour) && peers.lookout().givesUp(neighbour, call, () -> peers.heardMillis(neighbour), paths)) {
+        if (peers.isAlive(neighbour)
+                && peers.lookout().givesUp(neighbour, call, () -> peers.heardMillis(neighbour), paths)) {
             state.changed().fire();
         }
     }

@@ -1,14 +1,14 @@
 package dev.tercet.cluster;
 
-import java.util.concurrent.Future;
-import dev.tercet.platform.Registry;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClusterTuning;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 
 /**

@@ -1,6 +1,5 @@
 package dev.tercet.cluster;
 
-import java.util.Comparator;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Backoff;
@@ -12,6 +11,7 @@ import dev.tercet.platform.tuning.Deadlines;
 import dev.tercet.platform.tuning.LinkTuning;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -404,7 +404,9 @@ public final class Peers {
         String node = last.report.node();
         if (last.site == state.site()) {
             return node.equals(state.self())
-                    || (isRecent(last) && !lookout.hasGivenUp(node) && !state.record().isRetired(last.site));
+                    || (isRecent(last)
+                            && !lookout.hasGivenUp(node)
+                            && !state.record().isRetired(last.site));
         }
         HeardSummary ofSite = summaries.get(last.site);
         return ofSite != null

@@ -50,7 +50,9 @@ class LookoutTest {
         world.runFor(3_000);
         for (int pause = 0; pause < 5; pause++) {
             victim.pause();
-            cluster.throughout(900, () -> assertThat(cluster.at("a-1").peers().isAlive("a-9")).isTrue());
+            cluster.throughout(
+                    900,
+                    () -> assertThat(cluster.at("a-1").peers().isAlive("a-9")).isTrue());
             victim.resume();
             world.runFor(2_000);
         }
@@ -62,8 +64,10 @@ class LookoutTest {
         world.machine("a-1").pause();
         world.runFor(1_700);
         world.machine("a-1").resume();
-        cluster.throughout(3_000, () -> assertThat(cluster.at("a-8").peers().liveNodes(0))
-                .contains("a-2", "a-3", "a-4", "a-5", "a-6", "a-7", "a-9"));
+        cluster.throughout(
+                3_000,
+                () -> assertThat(cluster.at("a-8").peers().liveNodes(0))
+                        .contains("a-2", "a-3", "a-4", "a-5", "a-6", "a-7", "a-9"));
     }
 
     private void assertDead() {

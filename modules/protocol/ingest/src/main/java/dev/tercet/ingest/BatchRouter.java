@@ -1,6 +1,7 @@
 package dev.tercet.ingest;
 
 import static java.util.function.Predicate.not;
+
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Offsets;
 import dev.tercet.cluster.AgreedClock;
@@ -239,7 +240,8 @@ final class BatchRouter {
                 throw new TercetException(
                         ErrorCode.NO_REPLY, leader + ", the leader of lane " + name(id) + ", has fallen silent");
             }
-            if (batch.isRecognisable() && localLeader(id).filter(not(leader::equals)).isPresent()) {
+            if (batch.isRecognisable()
+                    && localLeader(id).filter(not(leader::equals)).isPresent()) {
                 throw new TercetException(ErrorCode.NO_REPLY, leader + " has lost lane " + name(id));
             }
             try {

@@ -1,7 +1,5 @@
 package dev.tercet.ingest;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.LaneReport;
@@ -21,6 +19,8 @@ import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.tuning.IngestTuning;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -275,8 +275,7 @@ final class Leadership {
         ReplicatedLog log = null;
         while (log == null) {
             try {
-                log = logs.takeOver(
-                        scope, id.receiptsKey(), rolling, observer, end -> checkEndOfReceipts(end, lane));
+                log = logs.takeOver(scope, id.receiptsKey(), rolling, observer, end -> checkEndOfReceipts(end, lane));
             } catch (TercetException failed) {
                 scheduler.sleep(retryMillis);
             }

@@ -105,8 +105,10 @@ final class Draft {
         awaitFirstBookie(oldest);
         Scheduler scheduler = platform.scheduler();
         long untilMillis = scheduler.monotonicMillis() + timeoutMillis;
-        while (!Futures.succeeds(scheduler, oldest.confirmed(), platform.tuning().deadlines().pollMillis)) {
-            List<String> dead = writer.laggards().stream().filter(bookies::isDown).toList();
+        while (!Futures.succeeds(
+                scheduler, oldest.confirmed(), platform.tuning().deadlines().pollMillis)) {
+            List<String> dead =
+                    writer.laggards().stream().filter(bookies::isDown).toList();
             if (oldest.confirmed().isCompletedExceptionally()
                     || !dead.isEmpty()
                     || scheduler.monotonicMillis() >= untilMillis) {

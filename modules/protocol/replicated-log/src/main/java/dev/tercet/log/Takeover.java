@@ -54,7 +54,8 @@ final class Takeover {
     Result run(Scope parent, String key) {
         try (Scope scope = parent.child()) {
             CompletableFuture<Registry.Document> bookmark = platform.registry().read(Bookmark.key(key));
-            // A writer deletes only the unlisted ledgers of earlier terms, so the old one spares this, and the next does not.
+            // A writer deletes only the unlisted ledgers of earlier terms, so the old one spares this, and the next
+            // does not.
             Ledgers.Author old = new Ledgers.Author(key, observer.lastTerm());
             early = old.term() > 0 ? startDraft(scope, old, List.of()) : null;
             Catalog catalog = new Catalog(platform, key, old.term());
@@ -81,11 +82,7 @@ final class Takeover {
         }
     }
 
-    private Result attempt(
-            Scope parent,
-            Catalog catalog,
-            Registry.Document bookmark,
-            Ledgers.Author author) {
+    private Result attempt(Scope parent, Catalog catalog, Registry.Document bookmark, Ledgers.Author author) {
         String key = author.log();
         try (Scope scope = parent.child()) {
             CompletableFuture<Draft> draft = early != null ? early : startDraft(scope, author, oldWriters(catalog));

@@ -1,6 +1,5 @@
 package dev.tercet.benchmarks;
 
-import java.util.function.Consumer;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.engine.Engine;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
