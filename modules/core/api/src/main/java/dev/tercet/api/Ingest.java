@@ -67,6 +67,9 @@ public interface Ingest {
     /** @param through the batch can no longer be saved with this stamp or an earlier one */
     record Unsaved(long through) implements Fate {}
 
+    /** @param unlistedThrough a batch that is found {@link Unsaved} may have been saved if it was first sent by this stamp */
+    record Finding(Fate fate, OptionalLong unlistedThrough) {}
+
     /** @param possible see {@link #mayHaveSavedAfter} */
     record LaterBatches(boolean possible) {}
 
@@ -103,6 +106,11 @@ public interface Ingest {
      * @param spentMillis the time that a batch has already used, if the look-up is made on its behalf
      */
     Fate lookUp(String site, String producer, long sequence, long spentMillis);
+
+    /** The same, but it also answers for a batch that its site cannot tell from other producers' forgotten ones. */
+    default Finding find(String site, String producer, long sequence) {
+        return new Finding(lookUp(site, producer, sequence, 0), unlistedThrough());
+    }
 
     /**
      * False only if every lane has confirmed that no batch or erasure so far has a later stamp. Fails with NOT_READY if

@@ -38,6 +38,7 @@ final class ControlPlane implements Operations {
     private final long lateMillis;
     private final long newRulesMillis;
     private final TokenRegistry tokens;
+    private final QuotaClerk clerk;
     private final Revocations revocations;
     private final DraftKeys draftKeys;
     private final Finalizer finalizer;
@@ -78,6 +79,7 @@ final class ControlPlane implements Operations {
                 platform.registry(),
                 clock::nowMillis,
                 () -> state.record().format());
+        clerk = new QuotaClerk(platform, membership, tokens);
         revocations = new Revocations(state, clock, editor);
         draftKeys = new DraftKeys(platform, membership);
         finalizer = new Finalizer(platform, membership, editor);
@@ -101,6 +103,7 @@ final class ControlPlane implements Operations {
         this.lateMillis = other.lateMillis;
         this.newRulesMillis = other.newRulesMillis;
         this.tokens = other.tokens;
+        this.clerk = other.clerk;
         this.revocations = other.revocations;
         this.draftKeys = other.draftKeys;
         this.finalizer = other.finalizer;
@@ -249,7 +252,7 @@ final class ControlPlane implements Operations {
 
     @Override
     public long reserveRecords(Token token, long wanted) {
-        return tokens.reserveRecords(token, wanted);
+        return clerk.reserve(token, wanted);
     }
 
     @Override

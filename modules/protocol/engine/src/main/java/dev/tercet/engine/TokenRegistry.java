@@ -107,13 +107,17 @@ final class TokenRegistry {
         return changeReserved(token, used -> {
             long granted = Math.min(wanted, Objects.requireNonNullElse(token.recordsPerDay(), Long.MAX_VALUE) - used);
             if (granted <= 0) {
-                throw new TercetException(
-                        ErrorCode.QUOTA_EXCEEDED,
-                        "the token of " + token.name() + " has used its quota of " + token.recordsPerDay()
-                                + " records a day; the quota starts again at midnight UTC");
+                throw exhausted(token);
             }
             return granted;
         });
+    }
+
+    static TercetException exhausted(Token token) {
+        return new TercetException(
+                ErrorCode.QUOTA_EXCEEDED,
+                "the token of " + token.name() + " has used its quota of " + token.recordsPerDay()
+                        + " records a day; the quota starts again at midnight UTC");
     }
 
     /** Those that were reserved yesterday could have been spent today as well. */

@@ -8,8 +8,10 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
+import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import java.util.ArrayList;
 import java.util.List;
@@ -338,6 +340,33 @@ class TokensTest {
         assertThat(grants).map(grant -> grant.getNow(0L)).containsOnly(5L);
         cluster.world.runFor(5_000);
         assertThat(at("a-1", Operations::tokens)).hasSize(200);
+    }
+
+    /** A batch waits 2.5 s for its node's share. The quota lasts for all nodes but the last. */
+    @Test
+    void norDoTheNodesThatGetOneTokensFirstBatches() {
+        try (Cluster large = new Cluster(5, Topologies.of(5, 4, Settings.DEFAULT.withParts(1, 1))).startAll()) {
+            Token token = new Token("id", "feed", Role.INGEST, 0, null, 190L);
+            List<Operations> nodes = large.world.machines().stream()
+                    .map(machine -> large.call(machine.name(), Engine::operations))
+                    .toList();
+            List<CompletableFuture<Long>> grants = IntStream.range(0, nodes.size())
+                    .mapToObj(node -> large.world
+                            .machines()
+                            .get(node)
+                            .start(() -> nodes.get(node).reserveRecords(token, 10)))
+                    .toList();
+
+            large.world.runFor(1_250);
+            assertThat(grants).allMatch(CompletableFuture::isDone);
+            assertThat(grants)
+                    .filteredOn(CompletableFuture::isCompletedExceptionally)
+                    .hasSize(1);
+            assertThat(grants.stream()
+                            .mapToLong(grant -> grant.exceptionally(_ -> 0L).join())
+                            .sum())
+                    .isEqualTo(190);
+        }
     }
 
     private void fillTheRevocations(String format, long issuedUpTo) {

@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
@@ -13,8 +14,11 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Tuning;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out what became of a batch, by asking the leader of its lane at whichever site that is. */
@@ -24,8 +28,21 @@ final class BatchLookup {
     /**
      * @param stamp null if the batch is not saved
      * @param through the stamp of the lane's last confirmed seal at that moment
+     * @param unlistedThrough null, unless the batch may be a forgotten one. It was then first sent by this stamp.
      */
-    record Answer(@Nullable Long stamp, long through) {}
+    record Answer(
+            @Nullable Long stamp,
+            long through,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long unlistedThrough) {
+        Ingest.Fate fate() {
+            return stamp == null ? new Ingest.Unsaved(through) : new Ingest.Saved(stamp);
+        }
+    }
+
+    /** An earlier release would take an answer with a doubt for a denial. */
+    private static final int DOUBTS_FORMAT = 11;
 
     private static final Rpc<Question, Answer> STAMP_OF = new Rpc<>("lane-stamp-of", Question.class, Answer.class);
 
@@ -58,21 +75,44 @@ final class BatchLookup {
     }
 
     Ingest.Fate lookUp(String site, String producer, long sequence, long spentMillis) {
+        Answer answer = ask(site, producer, sequence, spentMillis);
+        if (answer.unlistedThrough != null) {
+            throw forgotten();
+        }
+        return answer.fate();
+    }
+
+    Ingest.Finding find(String site, String producer, long sequence) {
+        Answer answer = ask(site, producer, sequence, 0);
+        LongStream own = Stream.ofNullable(answer.unlistedThrough).mapToLong(Long::longValue);
+        return new Ingest.Finding(
+                answer.fate(),
+                LongStream.concat(own, unlistedThrough().stream()).max());
+    }
+
+    static TercetException forgotten() {
+        return new TercetException(
+                ErrorCode.HISTORY_GONE,
+                "its site cannot tell, because it may have forgotten this batch; a receipt is kept for two hours."
+                        + " To be sure that it is saved, send it again");
+    }
+
+    private Answer ask(String site, String producer, long sequence, long spentMillis) {
         ClusterRecord record = state.record();
         LaneId id = new LaneId(
                 record.topology().site(site),
                 BatchId.laneOf(producer, sequence, record.settings().lanesPerSite()));
         Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis - spentMillis);
-        Answer answer = ask(new Question(id, BatchId.of(producer, sequence), sequence), deadline);
-        return answer.stamp == null ? new Ingest.Unsaved(answer.through) : new Ingest.Saved(answer.stamp);
+        return ask(new Question(id, BatchId.of(producer, sequence), sequence), deadline);
     }
 
     /** See {@link Ingest#unlistedThrough}. The first epoch ends up to one epoch before the backup's watermark. */
     OptionalLong unlistedThrough() {
-        ClusterRecord record = state.record();
-        return inherited.areIncomplete()
-                ? OptionalLong.of(record.settings().stampOf(record.firstEpoch() + 1) - 1)
-                : OptionalLong.empty();
+        return inherited.areIncomplete() ? OptionalLong.of(restoredThrough()) : OptionalLong.empty();
+    }
+
+    private long restoredThrough() {
+        return state.record().settings().stampOf(state.record().firstEpoch() + 1) - 1;
     }
 
     private Answer ask(Question question, Deadline deadline) {
@@ -119,11 +159,18 @@ final class BatchLookup {
         Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis);
         Answer answer = leadership.lane(question.lane).lookUp(question.batch, question.sequence, deadline);
         String site = state.record().topology().siteName(question.lane.site());
-        if (answer.stamp == null && inherited.mayInclude(site, question.batch, question.sequence)) {
+        if (answer.stamp == null && inherited.mayInclude(site, question.batch, question.sequence, true)) {
             throw new TercetException(
                     ErrorCode.HISTORY_GONE,
                     "this batch may be in the backup from which the cluster was restored, which has no receipts."
                             + " To be sure that it is saved, send it again");
+        }
+        if (answer.stamp == null && inherited.mayInclude(site, question.batch, question.sequence, false)) {
+            long unlisted = Math.max(restoredThrough(), Objects.requireNonNullElse(answer.unlistedThrough, 0L));
+            answer = new Answer(null, answer.through, unlisted);
+        }
+        if (answer.unlistedThrough != null && state.record().format() < DOUBTS_FORMAT) {
+            throw forgotten();
         }
         if (answer.stamp == null && question.lane.site() == state.site()) {
             leadership.confirmNotRetired();

@@ -41,12 +41,12 @@ final class BatchRuns {
                 .toList();
     }
 
-    static boolean include(byte[] runs, long producer, long sequence) {
+    static boolean include(byte[] runs, long producer, long sequence, boolean byName) {
         for (ByteBuffer in = ByteBuffer.wrap(runs); in.hasRemaining(); ) {
             long owner = in.getLong();
             long first = in.getLong();
             long last = in.getLong();
-            boolean isOwn = first == WHOLE_SLOT ? (char) owner == (char) producer : owner == producer;
+            boolean isOwn = first == WHOLE_SLOT ? !byName && (char) owner == (char) producer : owner == producer;
             if (isOwn && first <= sequence && sequence <= last) {
                 return true;
             }

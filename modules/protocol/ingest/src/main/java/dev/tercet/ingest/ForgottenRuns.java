@@ -56,12 +56,17 @@ final class ForgottenRuns {
     }
 
     boolean mayInclude(long producer, long sequence) {
+        return includes(producer, sequence) || inexact.mayInclude(producer, sequence);
+    }
+
+    /** Among the runs alone. */
+    boolean includes(long producer, long sequence) {
         TreeMap<Long, Long> runs = byProducer.get(producer);
         // A receipt of format 5 has no sequence, and may stand for any below its producer's later ones.
         Map.Entry<Long, Long> run = runs == null
                 ? null
                 : runs.containsKey(BatchId.NO_SEQUENCE) ? runs.lastEntry() : runs.floorEntry(sequence);
-        return (run != null && sequence <= run.getValue()) || inexact.mayInclude(producer, sequence);
+        return run != null && sequence <= run.getValue();
     }
 
     /** Adds all that it {@link #mayInclude}. */

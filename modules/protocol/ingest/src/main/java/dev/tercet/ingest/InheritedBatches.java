@@ -47,13 +47,14 @@ public final class InheritedBatches {
         }
     }
 
-    boolean mayInclude(String site, BatchId batch, long sequence) {
+    /** @param byName whether only this producer's own batches count, and not those that it cannot be told from */
+    boolean mayInclude(String site, BatchId batch, long sequence, boolean byName) {
         for (int number = 0; number < pieces(); number++) {
             Origin origin = origins().get(number);
             if (origin.site().equals(site) && origin.lane() == batch.laneOf(sequence, origin.lanes())) {
                 Piece piece = piece(number);
                 consulted.put(number, piece);
-                if (BatchRuns.include(piece.runs(), batch.producer(), sequence)) {
+                if (BatchRuns.include(piece.runs(), batch.producer(), sequence, byName)) {
                     return true;
                 }
             }

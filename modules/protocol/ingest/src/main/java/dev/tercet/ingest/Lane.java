@@ -328,14 +328,10 @@ final class Lane {
         if (receipt.isEmpty() && !receipts().isComplete()) {
             throw new TercetException(ErrorCode.NOT_READY, "all copies of some receipts of its lane are lost");
         }
-        if (receipt.isEmpty() && receipts().mayHaveForgotten(batch, sequence)) {
-            throw new TercetException(
-                    ErrorCode.HISTORY_GONE,
-                    "lane " + name + " cannot tell, because it may have forgotten this batch; a receipt is kept for"
-                            + " two hours. To be sure that it is saved, send it again");
-        }
         return new BatchLookup.Answer(
-                receipt.map(found -> settings.stampOf(found.epoch())).orElse(null), settings.stampOf(feed.sealed()));
+                receipt.map(found -> settings.stampOf(found.epoch())).orElse(null),
+                settings.stampOf(feed.sealed()),
+                receipt.isPresent() ? null : receipts().unlistedThrough(batch, sequence));
     }
 
     private boolean isResend(@Nullable BatchId batch) {

@@ -184,6 +184,11 @@ public final class Lanes implements Ingest {
     }
 
     @Override
+    public Finding find(String site, String producer, long sequence) {
+        return lookup.find(site, producer, sequence);
+    }
+
+    @Override
     public OptionalLong unlistedThrough() {
         return lookup.unlistedThrough();
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,6 +67,7 @@ final class Receipts {
     private final long firstMark;
     private long lostThrough = ReplicatedLog.NO_MARK;
     private long trimmedBelow = ReplicatedLog.NO_MARK;
+    private long forgottenBelow;
     private long firstUnsaved;
     private long savedThrough = ReplicatedLog.NO_MARK;
     private long savedMillis;
@@ -172,9 +174,28 @@ final class Receipts {
         return lostThrough == ReplicatedLog.NO_MARK;
     }
 
-    /** Whether a batch without a receipt may have had one that has expired. */
-    boolean mayHaveForgotten(BatchId id, long sequence) {
-        return forgotten.mayInclude(id.producer(), sequence);
+    /**
+     * For a batch without a receipt: null if it never had one, and otherwise a stamp by which it would have been sent. It
+     * is an hour after the last forgotten epoch, for a resend that a new process has taken for the first.
+     *
+     * @throws TercetException HISTORY_GONE if its receipt is known to have expired
+     */
+    @Nullable
+    Long unlistedThrough(BatchId id, long sequence) {
+        if (forgotten.includes(id.producer(), sequence)) {
+            throw BatchLookup.forgotten();
+        }
+        if (!forgotten.mayInclude(id.producer(), sequence)) {
+            return null;
+        }
+        long last = Math.max(forgottenBelow, log.trimmedMark() + 1);
+        long epoch = last + tuning.keepReceiptsMillis / 2 / settings.epochMs();
+        for (Pause pause : pauses) {
+            if (pause.from < epoch && pause.to > last) {
+                epoch += pause.to - Math.max(pause.from, last);
+            }
+        }
+        return settings.stampOf(epoch);
     }
 
     /** All batches through a sealed epoch, and all forgotten ones. The lane goes on meanwhile. */
@@ -244,6 +265,7 @@ final class Receipts {
     private void forgetBelow(long epoch) {
         pauses.removeIf(pause -> pause.to < epoch);
         table.forgetBelow(epoch, forgotten);
+        forgottenBelow = Math.max(forgottenBelow, epoch);
         if (epoch > lostThrough + 1) {
             lostThrough = ReplicatedLog.NO_MARK;
         }

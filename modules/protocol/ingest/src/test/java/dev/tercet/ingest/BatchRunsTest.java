@@ -25,7 +25,7 @@ class BatchRunsTest {
         for (int trial = 0; trial < 2_000; trial++) {
             long producer = producers[random.nextInt(producers.length)];
             long sequence = random.nextInt(7);
-            assertThat(pieces.stream().anyMatch(piece -> BatchRuns.include(piece.runs(), producer, sequence)))
+            assertThat(pieces.stream().anyMatch(piece -> BatchRuns.include(piece.runs(), producer, sequence, false)))
                     .isEqualTo(forgotten.mayInclude(producer, sequence));
         }
     }

@@ -142,7 +142,7 @@ class GoldenBytesTest {
                 new BatchLookup.Question(LANE, ID, 7),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368bf6870726f64756365723b4a7093ff118ef8"
                         + "916562617463683b4123dd8a060a3aa6ff6873657175656e636507ff");
-        message(new BatchLookup.Answer(null, 700), "bf657374616d70f6677468726f7567681902bcff");
+        message(new BatchLookup.Answer(null, 700, null), "bf657374616d70f6677468726f7567681902bcff");
     }
 
     private static void message(Object message, String hex) {

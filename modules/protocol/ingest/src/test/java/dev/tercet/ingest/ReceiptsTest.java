@@ -19,17 +19,20 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReceiptsTest {
+    private static final long HOUR_MILLIS = 3_600_000;
     private static final int CAPACITY = Tuning.SHIPPED.ingest().maxReceipts;
 
     @Test
@@ -66,17 +69,6 @@ class ReceiptsTest {
         assertThat(table.hasRoomFor(BatchId.of("modest", 0), BatchId.senderOf("shared")))
                 .as("room for the other producer")
                 .isTrue();
-    }
-
-    @Test
-    @KnownBug(page = "receipts-under-many-names", failsWith = "has used this sequence for other records")
-    void anotherTokenCannotUseUpAProducersSequences() {
-        try (Cluster cluster = new Cluster(1, Topologies.of(3, 1))) {
-            cluster.save("a-1", new Ingest.Batch("p", 0, Edges.wrap(1, 2), "honest"));
-            var _ = Cluster.failureOf(() -> cluster.save("a-1", new Ingest.Batch("p", 1, Edges.wrap(1, 3), "thief")));
-            assertThat(cluster.save("a-1", new Ingest.Batch("p", 1, Edges.wrap(1, 4), "honest")))
-                    .isPositive();
-        }
     }
 
     @Test
@@ -281,14 +273,47 @@ class ReceiptsTest {
                 .containsExactly(true, false);
     }
 
+    /** No bounded memory can tell these from a new name or a new sequence, but the asker knows when it sent its batch. */
     @Test
-    @KnownBug(page = "unsaved-batch-gets-410", failsWith = "doubts a batch that was never saved")
-    void anUnsavedBatchIsDeniedAfterManyWithRandomSequences() {
-        ForgottenRuns forgotten = new ForgottenRuns(2);
-        new SplittableRandom(1).longs(100_000, 100, Long.MAX_VALUE).forEach(sequence -> forgotten.add(1, sequence));
-        assertThat(forgotten.mayInclude(1, 17))
-                .as("the lane doubts a batch that was never saved")
-                .isFalse();
+    void aRecentBatchIsDeniedAfterAYearOfNewNamesAndRandomSequences() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 1, new Settings(null, 1, null, null, null)))) {
+            SplittableRandom random = new SplittableRandom(1);
+            long epoch = Settings.DEFAULT.epochAt(cluster.world.nowMillis() - 3 * HOUR_MILLIS);
+            byte[] old = Receipts.encode(IntStream.range(0, 365 * 24 * 60 + 100_000)
+                    .mapToObj(minute -> {
+                        long sequence = minute < 100_000 ? random.nextLong(100, Long.MAX_VALUE) : 0;
+                        BatchId id = BatchId.of(minute < 100_000 ? "random" : "run-" + minute, sequence);
+                        return new ReceiptTable.Receipt(id, 0, epoch, (char) 0, sequence);
+                    })
+                    .toList());
+            Machine machine = cluster.world.machine("a-1");
+            machine.run(() -> {
+                ReplicatedLog log = ReplicatedLog.takeOver(
+                        machine.platform(),
+                        cluster.nodes.get("a-1").membership(),
+                        machine.platform().scope(),
+                        new LaneId(0, 0).receiptsKey(),
+                        new ReplicatedLog.Rolling(HOUR_MILLIS, 1 << 30),
+                        _ -> {},
+                        _ -> Optional.empty());
+                machine.platform().scheduler().await(log.append(log.mark(), old));
+            });
+            cluster.boot(machine);
+            cluster.world.runFor(20_000);
+
+            Lanes lanes = cluster.nodes.get("a-1").lanes();
+            for (Map.Entry<String, Long> batch :
+                    Map.of("new", 0L, "random", 17L, "run-100000", 0L).entrySet()) {
+                Ingest.Finding finding = machine.call(() -> lanes.find("a", batch.getKey(), batch.getValue()));
+                assertThat(finding.fate()).isInstanceOf(Ingest.Unsaved.class);
+                assertThat(cluster.world.nowMillis() - finding.unlistedThrough().orElseThrow())
+                        .as("the age up to which %s is denied", batch)
+                        .isBetween(HOUR_MILLIS - 1_000, HOUR_MILLIS + 30_000);
+            }
+            assertThat(Cluster.failureOf(() -> machine.call(() -> lanes.lookUp("a", "run-100000", 0, 0))))
+                    .as("for an asker who does not know that")
+                    .isEqualTo(ErrorCode.HISTORY_GONE);
+        }
     }
 
     private static int fill(ReceiptTable table, String producer, long epoch) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Saves batches, and looks up whether one was saved. */
 final class IngestEndpoints {
@@ -30,6 +31,9 @@ final class IngestEndpoints {
 
     /** A false date could hide a ring, so an ordinary producer's calls may be only this much older than their stamp. */
     private static final long ORDINARY_DELAY_MILLIS = 300_000;
+
+    /** A producer's name that begins so goes on with a token's name, and only tokens of that name may send under it. */
+    private static final String OWNED = "token:";
 
     private static final long MINUTE_MILLIS = 60_000;
 
@@ -95,6 +99,7 @@ final class IngestEndpoints {
         Parameters given = exchange.parameters();
         String producer = given.has("producer") ? given.name("producer") : null;
         long sequence = producer != null || given.has("sequence") ? sequence(given) : 0;
+        requireOwn(producer, exchange.token());
         long notAfter = given.has("not_after") ? given.integer("not_after", 0, Long.MAX_VALUE) : Ingest.ANY_TIME;
         boolean isBackfill = given.flag("backfill");
         if (isBackfill && exchange.token().role() == Role.INGEST) {
@@ -145,6 +150,15 @@ final class IngestEndpoints {
                 audit.backfilled(exchange.token(), exchange.client(), receipt.records());
             }
             return receipt;
+        }
+    }
+
+    private static void requireOwn(@Nullable String producer, Token token) {
+        String own = OWNED + token.name() + ":";
+        if (producer != null && producer.startsWith(OWNED) && !producer.startsWith(own)) {
+            throw new TercetException(
+                    ErrorCode.FORBIDDEN,
+                    "this producer's name belongs to another token; those of this one begin with " + own);
         }
     }
 
@@ -233,10 +247,11 @@ final class IngestEndpoints {
         String site = given.name("site");
         String producer = given.name("producer");
         long sequence = sequence(given);
-        switch (fateOf(exchange.token(), site, producer, sequence)) {
+        Ingest.Finding finding = find(exchange.token(), site, producer, sequence);
+        switch (finding.fate()) {
             case Ingest.Saved saved -> exchange.reply(saved);
             case Ingest.Unsaved(long through) -> {
-                OptionalLong unlisted = ingest.unlistedThrough();
+                OptionalLong unlisted = finding.unlistedThrough();
                 exchange.fail(
                         unlisted.isPresent()
                                 ? Problem.doubt(through, unlisted.getAsLong())
@@ -246,9 +261,9 @@ final class IngestEndpoints {
     }
 
     /** Overload is what leaves outcomes unknown, so look-ups have their own quota. Their replies are 200, 404, 410 or 503. */
-    private Ingest.Fate fateOf(Token token, String site, String producer, long sequence) {
+    private Ingest.Finding find(Token token, String site, String producer, long sequence) {
         try (Quota.Share _ = lookUps.take(token.id(), 1)) {
-            return ingest.lookUp(site, producer, sequence, 0);
+            return ingest.find(site, producer, sequence);
         } catch (TercetException e) {
             throw e.code() == ErrorCode.BUFFERS_FULL ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
         }

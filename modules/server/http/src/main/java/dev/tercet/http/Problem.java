@@ -51,7 +51,7 @@ record Problem(
 
     /** Only the asker knows when it first sent the batch, so it is told from when on this is a denial. */
     static Problem doubt(long through, long unlistedThrough) {
-        String detail = "the cluster was restored from a backup that does not list its batches. If this batch was first"
+        String detail = "the cluster has no exact list of its older batches. If this batch was first"
                 + " sent after the stamp " + unlistedThrough + ", it is not saved. Otherwise nobody can tell";
         Problem plain = of(410, ErrorCode.HISTORY_GONE, detail);
         return new Problem(

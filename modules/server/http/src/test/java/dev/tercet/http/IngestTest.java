@@ -68,6 +68,17 @@ class IngestTest extends Served {
         assertThat(get("/v1/batches/oslo/p/3").field("through")).isEqualTo("999750");
     }
 
+    @ParameterizedTest
+    @CsvSource({"token:kari:p, 200", "token:ola:p, 403", "token:karin:p, 403", "token:kari, 403", "ola, 200"})
+    void anotherTokenCannotUseUpTheSequencesOfANameThatHasAnOwner(String producer, int status) throws IOException {
+        try (Wiretap wire = connect()) {
+            assertThat(wire.post("/v1/edges?sequence=1&producer=" + producer, token(Role.INGEST), BINARY, binary(1))
+                            .status())
+                    .isEqualTo(status);
+        }
+        assertThat(cluster.saved).hasSize(status == 200 ? 1 : 0);
+    }
+
     @Test
     void aClusterWhoseBackupListedNoBatchesDeniesNoneFromBeforeIt() throws IOException {
         cluster.unlistedThrough = OptionalLong.of(500);

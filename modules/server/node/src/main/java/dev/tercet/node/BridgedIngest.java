@@ -61,6 +61,12 @@ record BridgedIngest(Bridge bridge) implements Ingest {
     }
 
     @Override
+    public Finding find(String site, String producer, long sequence) {
+        return bridge.callWithin(
+                TUNING.lastReplyMillis, backend -> backend.ingest().find(site, producer, sequence));
+    }
+
+    @Override
     public Fate lookUp(String site, String producer, long sequence, long spentMillis) {
         long startNanos = System.nanoTime();
         return bridge.callWithin(
