@@ -38,6 +38,7 @@ final class Feed {
     private final String siteName;
     private final List<NodeClient> nodes;
     private final List<NodeClient> others;
+    private final Balancer balancer;
     private final Recorder recorder;
     private final String runId =
             HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
@@ -56,6 +57,7 @@ final class Feed {
         siteName = load.spec().sites().get(site).name();
         nodes = cluster.stream().filter(node -> siteName.equals(node.site())).toList();
         others = cluster.stream().filter(node -> !siteName.equals(node.site())).toList();
+        balancer = new Balancer(nodes);
         if (nodes.isEmpty()) {
             throw new TercetException(ErrorCode.NOT_FOUND, "no node is known at " + siteName);
         }
@@ -170,17 +172,23 @@ final class Feed {
 
         /** Returns whether the outcome is settled. */
         private boolean send(byte[] body) {
-            switch (any(nodes).send(producer, sequence, body)) {
+            NodeClient node = balancer.next();
+            switch (node.send(producer, sequence, body)) {
                 case Attempt.Acknowledged saved -> {
                     stamp = saved.stamp();
                     outcome = History.Outcome.SAVED;
                 }
-                case Attempt.Unknown _ -> outcome = History.Outcome.IN_DOUBT;
+                case Attempt.Unknown _ -> {
+                    outcome = History.Outcome.IN_DOUBT;
+                    balancer.leaveOut(node);
+                }
                 case Attempt.Refused refused
                 when !refused.isTemporary() -> throw new TercetException(refused.code(), refused.detail());
                 case Attempt.Refused refused -> {
                     // A node that cannot be reached has refused nothing.
-                    if (refused.status() != 0) {
+                    if (refused.status() == 0) {
+                        balancer.leaveOut(node);
+                    } else {
                         refusals++;
                         recorder.refused();
                     }

@@ -1,0 +1,98 @@
+#!/usr/bin/env python3
+"""Kills and restarts nodes of a local cluster under a steady load, and prints what producers and analysts feel of each.
+
+The cluster comes from --checkout. The load, the questions and the recount come from this one.
+"""
+import argparse
+import gzip
+import json
+import math
+import os
+import runpy
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parents[2]
+sys.path[:0] = [str(HERE / "bin"), str(HERE / "clients/python")]
+SUITE = runpy.run_path(str(HERE / "bin/suite"))
+DEAD_S, RETURNED_S = 10, 25
+# The batches of the last seconds before a fault are still on their way when it comes.
+EARLY_S = 2
+
+
+def ask(folder: Path, site: str, finished: threading.Event, waits: list[tuple[float, float]]) -> None:
+    """One analyst with our Python client, which is given the nodes of one site. A question that fails has waited for ever."""
+    import tercet
+
+    client = tercet.Client.from_cluster(folder, site)
+    while not finished.wait(0.1):
+        asked = time.time()
+        try:
+            client.count()
+            waits.append((asked, time.time() - asked))
+        except tercet.TercetError:
+            waits.append((asked, math.inf))
+
+
+def trouble(cluster: Any, victims: list[str], start: float) -> None:
+    for turn, victim in enumerate(victims):
+        time.sleep(max(0, start + turn * (DEAD_S + RETURNED_S) - time.time()))
+        os.kill(next(node["pid"] for node in cluster.nodes() if node["name"] == victim), signal.SIGKILL)
+        time.sleep(DEAD_S)
+        SUITE["tercet"](cluster.checkout, f"cluster start {cluster.folder} {victim}")
+
+
+def report(history: Path, victims: list[str], first_death: float, waits: list[tuple[float, float]]) -> None:
+    with gzip.open(history) as file:
+        lines = [json.loads(line) for line in file]
+    phases = [("calm", first_death - DEAD_S)]
+    for turn, victim in enumerate(victims):
+        death = first_death + turn * (DEAD_S + RETURNED_S)
+        phases += [(f"{victim} dies", death - EARLY_S), ("it returns", death + DEAD_S)]
+    for (name, begin), (_, end) in zip(phases, [*phases[1:], ("", math.inf)]):
+        p99_s, refusals = SUITE["service"](lines, begin, end)
+        slowest_s = max((wait for asked, wait in waits if begin <= asked < end), default=math.inf)
+        print(f"{name}: p99 {p99_s:.2f} s, {refusals} refusals, slowest question {slowest_s:.1f} s")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("victims", nargs="+", help="the nodes that die, one after another")
+    parser.add_argument("--checkout", type=Path, default=HERE)
+    parser.add_argument("--rate", required=True, help="records a second")
+    parser.add_argument("--sites", nargs="*", default=[], help="default: all five")
+    parser.add_argument("--warm-up", type=int, default=40, help="seconds before the first death")
+    arguments = parser.parse_args()
+    folder = Path(tempfile.mkdtemp(prefix="tercet-deaths"))
+    cluster, history = SUITE["Cluster"](arguments.checkout, folder / "cluster"), folder / "load.jsonl.gz"
+    sites = f"--topology {SUITE['describe_sites'](SUITE['Run'](sites=tuple(arguments.sites)), folder)}"
+    seconds = arguments.warm_up + len(arguments.victims) * (DEAD_S + RETURNED_S)
+    waits: list[tuple[float, float]] = []
+    try:
+        SUITE["tercet"](cluster.checkout, f"cluster up {cluster.folder} {sites}")
+        start = time.time() + 5
+        words = (f"load -c {cluster.folder} {sites} --history {history} --rate {arguments.rate} --seconds {seconds}"
+                 f" --start-at {int(1000 * start)}")
+        with subprocess.Popen(SUITE["command"](HERE, words), stdout=subprocess.DEVNULL):
+            for site in {node["site"] for node in cluster.nodes() if node["name"] in arguments.victims}:
+                threading.Thread(target=ask, args=(cluster.folder, site, cluster.finished, waits), daemon=True).start()
+            trouble(cluster, arguments.victims, start + arguments.warm_up)
+    finally:
+        cluster.finished.set()
+        SUITE["tercet"](cluster.checkout, f"cluster down {cluster.folder}")
+        for data in cluster.folder.glob("*/files"):
+            shutil.rmtree(data.parent)
+    report(history, arguments.victims, start + arguments.warm_up, waits)
+    print(f"The logs and the history are in {folder}.")
+    return subprocess.run(SUITE["command"](HERE, f"verify {history} --depth sample")).returncode
+
+
+if __name__ == "__main__":
+    sys.exit(main())
