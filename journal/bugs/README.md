@@ -48,7 +48,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A takeover stopped reading the spare that it had waited for, and acknowledged batches vanished](takeover-left-the-returning-spare.md)
 - [At a site that was cut off, a batch's reply took 10 s](three-deadlines-for-one-batch.md)
 - [Two bad disks could end a lane's log while its spare was down](two-old-disks-beside-an-absent-spare.md)
-- [A look-up cannot always tell that a batch is unsaved](unsaved-batch-gets-410.md) (**open**)
+- [A look-up cannot always tell that a batch is unsaved](unsaved-batch-gets-410.md)
 - [Acknowledged edges vanished while status said fresh and redundant](vanished-ledger.md)
 - [A slow node replied to a large batch after 5.8 s](weighing-had-no-deadline.md)
 - [A dated Kafka source sent more batches than a site keeps receipts for](dated-source-used-up-the-receipts.md)
@@ -247,6 +247,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A change of plan on a small graph goes more slowly than it need](small-change-of-plan-is-slow.md) (**open**)
 - [A node removed itself and told nobody](leaver-told-nobody.md)
 - [After a retirement under load, moves showed nothing left and did not end](moves-with-nothing-left.md) (**open**)
+- [Moves filled the disks of healthy nodes](moves-filled-healthy-disks.md)
 - [A node deleted every folder that the registry did not name](old-generation-deleted-on-sight.md)
 - [One full disk kept T frozen after a retirement](one-twin-holds-up-a-recount.md)
 - [An order for other triples always came second](order-that-always-came-second.md)
@@ -519,6 +520,7 @@ Each page says how a bug showed, what caused it, how it was fixed and which test
 - [A stranger ended a node with unfinished heads of requests](heads-of-many-pieces.md)
 - [A relay overwrote a saved ledger entry in spite of TLS](plain-bytes-under-tls.md)
 - [One token could block a lane's named batches for two hours](receipts-under-many-names.md) (**open**)
+- [A token's first batches were refused with `no_quorum`](first-batches-waited-for-their-quota.md)
 - [A renewed sign-in escaped `revoke-older`](renewal-escaped-revoke-older.md)
 - [A full list of revocations stayed full for good](revocations-stayed-full.md)
 - [Revocations made the cluster's record grow without a bound](revocations-without-a-bound.md)

@@ -9,9 +9,9 @@ Only the receipts of the last two seconds before a failover are counted for nobo
 
 **Test.** `ReceiptsTest.aTokenLeavesRoomForOtherTokensWhateverNamesItUses`, `aProducerLeavesRoomForTheOthersOnItsToken` and `theNextLeaderKnowsWhoseTheReceiptsAre`.
 
-**Still open.** A client that keeps changing its name blocks the others on its own token, and any ingest token can use up another producer's sequences. No batch is lost, since the refusal is explicit. Our clients' default names are random, so no other token knows them.
+**Still open.** A client that keeps changing its name blocks the others on its own token, if it sends 270 batches a second to a lane for two hours. No batch is lost, since the refusal is explicit. That has no cure within one token, since a lane cannot tell a new name from a new producer.
 
-The first half has no cure within one token, since a lane cannot tell a new name from a new producer. For the second we designed three, and built none:
+**Another token's names.** Any ingest token could also use up another producer's sequences. Our clients' default names are random, so no other token knows them. For chosen names we first designed three cures, and built none:
 
 | Cure | Why not |
 |---|---|
@@ -19,8 +19,9 @@ The first half has no cure within one token, since a lane cannot tell a new name
 | It belongs to that token only while it is in use. | A thief who takes the name during a pause then blocks all of the producer's batches, and not only some sequences. |
 | Other content from another token is saved as a batch of its own. | A look-up names only the producer and sequence, so it would call one token's unsaved batch saved. Two programs that share a name by mistake would no longer be told. A batch could also pass for a resend, and so escape its quota and the limit on costs. |
 
-No cure fits the released API. It lets one producer use several tokens, such as one for live calls and one for old ones, and promises a 409 for other content under any of them.
-A lane gets the very same requests from such a producer as from a producer and a thief, so it cannot refuse only the thief. That would take the token's name in a batch's address, or tokens that list their producers.
-In `ReceiptsTest`, `aProducerThatKeepsChangingItsNameLeavesRoomOnItsToken` and `anotherTokenCannotUseUpAProducersSequences` are expected to fail.
+No cure fits the names that are in use. The API lets one producer use several tokens, such as one for live calls and one for old ones, and promises a 409 for other content under any of them.
+A lane gets the very same requests from such a producer as from a producer and a thief, so it cannot refuse only the thief.
+So a name now says whose it is: one that begins with `token:NAME:` is taken only from tokens named NAME. A replaced token and a second one for backfills have the same name, a look-up needs nothing new, and nothing is stored. Tokens that list their producers would protect a name only if every other token had such a list.
+`IngestTest.anotherTokenCannotUseUpTheSequencesOfANameThatHasAnOwner` replaced a test that asked this for any name. `ReceiptsTest.aProducerThatKeepsChangingItsNameLeavesRoomOnItsToken` is expected to fail.
 
 **Cost.** The receipts' records have version 2, and version 1 is still read. A receipt takes two more bytes of heap. The message that hands a batch to its leader has changed.

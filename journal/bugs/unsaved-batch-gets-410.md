@@ -8,10 +8,17 @@ A site had forgotten a producer's sequence 900000. That producer's sequence 17 w
 
 **Fix.** A lane keeps the forgotten sequences exactly, as runs without a gap (`ForgottenRuns`). A producer that counts needs one run, and one more for each gap.
 
-**Still open** beyond 32,768 runs in a lane. The producers with the most runs are then reduced to their highest sequence, as before. That matters to one whose sequences are random, and to a new one after tens of thousands of other names. What format 7 had forgotten stays reduced too.
-No bounded memory can be exact: random sequences take several bytes each, however they are stored, and a lane runs for ever. It would take keeping every receipt on disk for good, or a new parameter by which the asker says when it sent the batch. Neither was built.
-Meanwhile, let sequences rise, and settle such a batch by sending it again. After a retirement it must go to another site, and gets a new stamp.
+**That wore out** beyond 32,768 runs in a lane, which an `ingest` every minute reaches in 23 days. The producers with the most runs are then reduced to their highest sequence, as before, and new names share their slots.
+No bounded memory can be exact: random sequences take several bytes each, however they are stored, and a lane runs for ever.
 
-**Test.** `LanePromisesTest.aLookUpDeniesAnUnsavedBatchWhoseSequenceIsBelowAForgottenOne`. `ReceiptsTest.anUnsavedBatchIsDeniedAfterManyWithRandomSequences` is expected to fail.
+**Second fix.** The asker knows when it first sent the batch, and the lane knows up to which epoch it has forgotten. So such a 410 now has `unlisted_through`, as that of a restored cluster has, and for a batch that was first sent later it is a denial. Our clients already read that field, so none changed. It needs format 11.
+The stamp is an hour after the last forgotten epoch, which leaves an hour to ask. The other hour covers a resend by a new process, which takes its own attempt for the first. A batch that is known by its name to be forgotten still gets the plain 410.
+
+| Other cure | Why not |
+|---|---|
+| A parameter by which the asker says when it sent the batch | It gives the same answers, but every client would have to change |
+| Keep every receipt on disk for good | It grows without a bound |
+
+**Test.** `LanePromisesTest.aLookUpDeniesAnUnsavedBatchWhoseSequenceIsBelowAForgottenOne`, and `ReceiptsTest.aRecentBatchIsDeniedAfterAYearOfNewNamesAndRandomSequences`. That replaced a test which asked the bounded memory itself to be exact.
 
 **Cost.** A new kind of record in the receipts' log (format 8), of up to 0.8 MB every ten minutes, and up to 7 MB of heap for each lane.
