@@ -266,7 +266,7 @@ final class Leadership {
                 waitingFor.accept(nodes);
             }
 
-            /** Gossip has only the lane's. This leaves room for takeovers that got no further than the receipts. */
+            // Gossip has only the lane's. This leaves room for takeovers that got no further than the receipts.
             @Override
             public long lastTerm() {
                 return 2 * laneTerm;

@@ -269,11 +269,12 @@ class AdmissionTest {
 
     /** The pause lasts so long for each batch of one epoch, which makes T about 5 s old in both cases. */
     @ParameterizedTest
-    @CsvSource({"100, 2500", "250, 800"})
+    @CsvSource({"100, 2500", "250, 1200"})
     void aPauseThatGossipCannotExplainRefusesNothing(int epochMs, int pauseMillis) {
         try (Cluster cluster = new Cluster(11, Topologies.of(3, 2, Settings.DEFAULT.withEpochs(epochMs, 2)))) {
             Senders senders = new Senders(cluster, 4_000, 1);
             senders.offer(12, "a-1", 10, "b-1", 10);
+            cluster.worstLagMillis = 0;
             cluster.millisPerBatch = pauseMillis;
             senders.offer(1, "a-1", 10, "b-1", 10);
             cluster.millisPerBatch = 0;

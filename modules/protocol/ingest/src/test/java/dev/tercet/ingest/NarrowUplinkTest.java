@@ -85,13 +85,15 @@ class NarrowUplinkTest {
         }
     }
 
-    /** What was stamped after the narrowing takes 20 s on such a link. */
+    /** What was stamped after the narrowing takes 20 s on such a link. Only some timings show the bug. */
     @Test
     @KnownBug(page = "uplink-that-all-but-closes", failsWith = "T catches up")
     void onceItsLoadHasEndedTheWatermarkMovesOnThoughItStaysNarrow() {
-        try (Cluster cluster = wide()) {
-            narrowUnderLoad(cluster, 0.5, 50, 20_000);
-            cluster.awaitFresh();
+        for (int seed = 1; seed <= 8; seed++) {
+            try (Cluster cluster = wide(seed)) {
+                narrowUnderLoad(cluster, 0.5, 50, 20_000);
+                cluster.awaitFresh();
+            }
         }
     }
 
@@ -178,7 +180,11 @@ class NarrowUplinkTest {
     }
 
     private static Cluster wide() {
-        return new Cluster(1, Topologies.of(3, 1, new Settings(null, 1, null, null, null)));
+        return wide(1);
+    }
+
+    private static Cluster wide(long seed) {
+        return new Cluster(seed, Topologies.of(3, 1, new Settings(null, 1, null, null, null)));
     }
 
     private static Cluster narrow() {
