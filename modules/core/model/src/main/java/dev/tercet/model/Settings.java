@@ -31,7 +31,7 @@ public record Settings(
         Integer shardsPerPart,
         Long retentionS,
         Long erasureS) {
-    public static final int MAX_PARTS = 64;
+    public static final int MAX_PARTS = 256;
 
     /** Of all the parts of one duty. */
     public static final int MAX_SHARDS = 4096;

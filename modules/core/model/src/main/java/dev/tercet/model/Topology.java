@@ -24,6 +24,9 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
 
     private static final long BASE_HEAP_MB = 96;
 
+    private static final int SMALL_SITE_NODES = 4;
+    private static final int LARGE_SITE_NODES = 16;
+
     /** However few parts a node leads, it must also read and encode the largest batches. */
     public static final long LEAST_HEAP_MB = 352;
 
@@ -162,10 +165,21 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         return usableMb * 8 / 7;
     }
 
-    /** The parts of each duty. By default there are enough for the largest site to double, and then some. */
+    /** The parts of each duty. */
     public int parts() {
         int largest = sites.stream().mapToInt(site -> site.nodes().size()).max().orElse(0);
-        return settings.parts() > 0 ? settings.parts() : Math.clamp(2L * largest, 4, settings.mostParts());
+        return settings.parts() > 0 ? settings.parts() : Math.min(partsFor(largest), settings.mostParts());
+    }
+
+    /**
+     * An epoch's messages grow with the square of the parts, and so does the chance that it meets a slow machine. So a
+     * small site has two parts for each node and can grow, while a large one has a pair of nodes race for each part.
+     */
+    public static int partsFor(int nodes) {
+        if (nodes <= SMALL_SITE_NODES) {
+            return Math.max(4, 2 * nodes);
+        }
+        return nodes < LARGE_SITE_NODES ? nodes : Math.ceilDiv(nodes, 2);
     }
 
     /** The same sites and nodes, at the addresses that the other topology gives them, where it has them. */

@@ -79,7 +79,7 @@ class TopologyFileTest {
                 .hasMessageContaining("parts times shards_per_part must be at most 4096");
         Topology.Site site = good.sites().getFirst();
         Topology large = new Topology(
-                List.of(site.withNodes(Collections.nCopies(30, site.nodes().getFirst()))),
+                List.of(site.withNodes(Collections.nCopies(40, site.nodes().getFirst()))),
                 List.of(),
                 good.settings().withParts(0, 256));
         assertThat(large.parts()).isEqualTo(16);

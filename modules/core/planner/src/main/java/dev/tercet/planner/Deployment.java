@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The least that a plan needs to run. Every figure includes all replicas.
  *
+ * @param machinesToRace with which both replicas at a duty's home can compute all the time, which hides slow machines
  * @param parts a good value for the setting of that name
  * @param daysUntilFull until the first site runs out of anything, if edges keep coming at the given rate; null if none do
  * @param settled what retention leads to; null if it is off
@@ -17,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 public record Deployment(
         List<Site> sites,
         int machines,
+        int machinesToRace,
         int parts,
         long edgesWhenFull,
         @Nullable Double daysUntilFull,
         @Nullable Settled settled) {
     private static final double SECONDS_PER_DAY = 86_400;
+
+    /** They cost little, and let the smallest sites grow eightfold. */
+    private static final int LEAST_PARTS = 8;
 
     /** @param edges the new edges of one window. Those that are called again stay longer, so the graph is at least this large. */
     public record Settled(long edges, int machines) {}
@@ -56,10 +61,12 @@ public record Deployment(
         List<Site> settled = sites(topology, forecast, new Goal(settledEdges, goal.newEdgesPerDay, goal.machine));
         // The parts are fixed for life, so they must also do for the machines that are added as the graph grows.
         List<Site> whenFull = sites(topology, forecast, new Goal(edgesWhenFull, goal.newEdgesPerDay, goal.machine));
-        int parts = Math.max(4 * largest(sites), Math.max(largest(whenFull), largest(settled)));
+        int grown = Math.max(largest(whenFull), largest(settled));
+        int parts = Math.max(Math.max(LEAST_PARTS, Topology.partsFor(largest(sites))), Math.ceilDiv(grown, 2));
         return new Deployment(
                 sites,
                 machines(sites),
+                machines(sites(topology, forecast, goal, true)),
                 Math.min(parts, topology.settings().mostParts()),
                 edgesWhenFull,
                 goal.newEdgesPerDay > 0 ? (double) (edgesWhenFull - goal.edges) / goal.newEdgesPerDay : null,
@@ -80,10 +87,14 @@ public record Deployment(
     }
 
     private static List<Site> sites(Topology topology, Forecast forecast, Goal goal) {
+        return sites(topology, forecast, goal, false);
+    }
+
+    private static List<Site> sites(Topology topology, Forecast forecast, Goal goal, boolean races) {
         return IntStream.range(0, topology.sites().size())
                 .filter(site ->
                         forecast.tallied().get(site) > 0 || forecast.shares().get(site) > 0)
-                .mapToObj(site -> new SiteNeeds(topology, forecast, goal, site).size())
+                .mapToObj(site -> new SiteNeeds(topology, forecast, goal, site, races).size())
                 .toList();
     }
 

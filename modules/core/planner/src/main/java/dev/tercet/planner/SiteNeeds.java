@@ -43,6 +43,9 @@ final class SiteNeeds {
     /** They count as used up at this share, since rewrites and moves need some room. */
     private static final double FULL = 0.9;
 
+    /** At a smaller site a twin computes only once its leader is slow. */
+    private static final int LEAST_RACING_MACHINES = 4;
+
     private static final int MOST_MACHINES = 10_000;
     private static final long MOST_EDGES = 1L << 56;
     private static final double SECONDS_PER_DAY = 86_400;
@@ -50,6 +53,7 @@ final class SiteNeeds {
     private final Topology topology;
     private final Forecast forecast;
     private final int index;
+    private final boolean races;
     private final Topology.Site site;
     private final Goal goal;
     private final Machine machine;
@@ -61,13 +65,18 @@ final class SiteNeeds {
     /** Of one replica of each part that the site holds. */
     private final double hotFileBytes;
 
+    /** Of the replicas that compute. */
+    private final double computedFileBytes;
+
     private final double diskBytes;
     private final double memoryBytes;
 
-    SiteNeeds(Topology topology, Forecast forecast, Goal goal, int index) {
+    SiteNeeds(Topology topology, Forecast forecast, Goal goal, int index, boolean races) {
         this.topology = topology;
         this.forecast = forecast;
         this.index = index;
+        this.races = races;
+        int leaders = races ? 2 : 1;
         this.site = topology.sites().get(index);
         this.goal = goal;
         this.machine = goal.machine();
@@ -80,16 +89,18 @@ final class SiteNeeds {
         double share = forecast.shares().get(index);
         double allChangesPerS = (hasRetention ? 2 : 1) * goal.newEdgesPerDay() / SECONDS_PER_DAY;
         // The share includes the shadows, which leave the computing to their home sites once it costs reads.
-        lookupsPerS = share / 2 * recordsPerS;
-        changesPerS = share / 2 * allChangesPerS;
+        lookupsPerS = leaders * share / 2 * recordsPerS;
+        changesPerS = leaders * share / 2 * allChangesPerS;
         lookupMicros = MICROS_PER_LOOKUP + (hasRetention ? RETENTION_MICROS_PER_LOOKUP : 0);
 
         double numbers = Math.min(2.0 * goal.edges(), NUMBERS_PER_SUBSCRIBER * subscribers);
         double rows = Math.min(2.0 * goal.edges(), ROWS_PER_NUMBER * numbers);
         double bytesPerEdge = FILE_BYTES_PER_EDGE + (hasRetention ? FILE_BYTES_PER_AGE : 0);
         hotFileBytes = share * (bytesPerEdge * goal.edges() + FILE_BYTES_PER_ROW * rows);
+        computedFileBytes = leaders * hotFileBytes / 2;
         double talliedShare = forecast.tallied().get(index) / Math.max(1, subscribers);
-        memoryBytes = talliedShare * numbers * TALLY_BYTES_PER_NUMBER + DELTA_SHARE * hotFileBytes;
+        memoryBytes =
+                talliedShare * numbers * TALLY_BYTES_PER_NUMBER + DELTA_SHARE * (hotFileBytes / 2 + computedFileBytes);
 
         // A site keeps its own lanes' backlog twice and, at worst, that of two sites that it is the partner of.
         long backlogBytes = 4 * settings.lanesPerSite() * (settings.backlogMb() << 20);
@@ -103,7 +114,7 @@ final class SiteNeeds {
     }
 
     Deployment.Site size() {
-        int machines = Hosting.REPLICAS_AT_A_SITE;
+        int machines = races ? LEAST_RACING_MACHINES : Hosting.REPLICAS_AT_A_SITE;
         String limit = "replicas";
         while (machines < MOST_MACHINES && shortage(machines, USABLE_AT_GOAL).isPresent()) {
             limit = shortage(machines, USABLE_AT_GOAL).orElseThrow();
@@ -138,7 +149,7 @@ final class SiteNeeds {
     }
 
     private SiteNeeds holding(long edges) {
-        return new SiteNeeds(topology, forecast, new Goal(edges, goal.newEdgesPerDay(), machine), index);
+        return new SiteNeeds(topology, forecast, new Goal(edges, goal.newEdgesPerDay(), machine), index, races);
     }
 
     /** What is needed beyond the usable share of so many machines. Memory may be used up, since its rest is only a cache. */
@@ -161,7 +172,7 @@ final class SiteNeeds {
 
     /** A lookup needs a half page, and a change the whole pages of two rows. No page is taken to be hotter than another. */
     private double readsPerS(int machines) {
-        double cached = Math.clamp(cacheBytes(machines) / Math.max(1, hotFileBytes / 2), 0, 1);
+        double cached = Math.clamp(cacheBytes(machines) / Math.max(1, computedFileBytes), 0, 1);
         return lookupsPerS * Math.max(0, 1 - cached / HALF_PAGE_SHARE) + (cached < 1 ? 2 * changesPerS : 0);
     }
 

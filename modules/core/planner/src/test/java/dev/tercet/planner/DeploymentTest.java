@@ -57,6 +57,14 @@ class DeploymentTest {
     }
 
     @Test
+    void racingTakesMoreMachinesButUnderTwiceAsManyWhereReadsAreScarce() {
+        Deployment deployment = size(EDGES, 1_800, 50_000);
+
+        assertThat(deployment.machinesToRace()).isBetween(deployment.machines() + 1, 2 * deployment.machines());
+        assertThat(size(EDGES / 1_000, 1_800, 50_000).machinesToRace()).isEqualTo(5 * 4);
+    }
+
+    @Test
     void whateverIsScarcestSetsTheNumberOfMachines() {
         assertThat(size(EDGES, 100, 500_000).sites())
                 .allMatch(site -> site.limit().equals("disk"));

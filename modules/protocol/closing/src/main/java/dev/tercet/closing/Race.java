@@ -21,7 +21,7 @@ import java.util.Queue;
  * processor time and its cache. So they race only
  *
  * <ul>
- *   <li>while the team has time to spare, at a site large enough to have a straggler most of the time, or
+ *   <li>while most of the team's leaders have time to spare, at a site large enough to have a straggler, or
  *   <li>while the other replica is much slower than its team mates, whose machines then have nothing better to do.
  * </ul>
  *
@@ -31,6 +31,12 @@ final class Race {
     /** Before this format, a team heeded only the first leader of each part. */
     private static final int FORMAT = 11;
 
+    /**
+     * @param faster what the part's faster leader did
+     * @param usualOwn the share of its time in which the team's median leader worked itself
+     */
+    private record Spell(Effort faster, double usualOwn) {}
+
     private final Scheduler scheduler;
     private final ClosingTuning tuning;
     private final ClusterState state;
@@ -39,8 +45,7 @@ final class Race {
     private final Efforts efforts;
     private final Backoff saving;
 
-    /** Of the part's faster leader, in the latest spells. */
-    private final Queue<Effort> recent = new ArrayDeque<>();
+    private final Queue<Spell> recent = new ArrayDeque<>();
 
     private boolean hasTimeToSpare;
     private Optional<String> loadedTwin = Optional.empty();
@@ -87,7 +92,7 @@ final class Race {
                     team.stream().filter(effort -> effort.part().equals(part)).toList();
             twins.stream()
                     .min(Comparator.comparingDouble(Effort::busy))
-                    .ifPresent(faster -> reviewSpareTime(faster, hasCache));
+                    .ifPresent(faster -> reviewSpareTime(new Spell(faster, usualOwn(team)), hasCache));
             Optional<Effort> twin = twins.stream()
                     .filter(effort -> !effort.node().equals(state.self()))
                     .findFirst();
@@ -102,44 +107,50 @@ final class Race {
         }
     }
 
-    private void reviewSpareTime(Effort latest, boolean hasCache) {
+    /** A team that is always busy, though most of its leaders only wait, has stragglers, and needs the race most. */
+    private void reviewSpareTime(Spell latest, boolean hasCache) {
         recent.add(latest);
         if (recent.size() <= tuning.spareSpells) {
             return;
         }
         recent.remove();
-        double busy = recent.stream().mapToDouble(Effort::busy).average().orElseThrow();
-        double own = recent.stream().mapToDouble(Effort::own).average().orElseThrow();
-        // One burst of records wakes nobody, and one gap ends no race.
-        boolean isLoaded = hasTimeToSpare
-                ? recent.stream().anyMatch(this::isWorthRacing)
-                : recent.stream().allMatch(this::isWorthRacing);
-        if (hasTimeToSpare && busy > tuning.overloadedShare) {
+        double busy = recent.stream()
+                .mapToDouble(spell -> spell.faster.busy())
+                .average()
+                .orElseThrow();
+        double own = recent.stream().mapToDouble(Spell::usualOwn).average().orElseThrow();
+        long loaded =
+                recent.stream().map(Spell::faster).filter(this::isWorthRacing).count();
+        if (hasTimeToSpare && busy > tuning.overloadedShare && own > tuning.overworkedShare) {
             saving.fail();
         }
-        hasTimeToSpare = isLoaded
+        // One burst of records wakes nobody, and one gap ends no race.
+        boolean begins =
+                loaded == recent.size() && own < (hasCache ? tuning.spareShare : tuning.spareShareWithoutCache);
+        hasTimeToSpare = (hasTimeToSpare ? loaded > 0 : begins)
                 && !saving.isWaiting()
-                && (hasTimeToSpare || busy < tuning.spareShare && (hasCache || own < tuning.spareShareWithoutCache))
                 && state.record().topology().nodeNames(state.site()).size() >= tuning.leastRacingNodes;
     }
 
     private boolean isWorthRacing(Effort effort) {
-        return effort.bytesPerS() * state.record().settings().parts() >= tuning.leastRacedBytesPerS;
+        return effort.busy() > tuning.holdingUpShare
+                || effort.bytesPerS() * state.record().settings().parts() >= tuning.leastRacedBytesPerS;
     }
 
     /** A node that is slow for leading more parts than this one gets no help, which would only pass the burden on. */
     private boolean holdsUp(Effort leader, List<Effort> team) {
-        double[] others = team.stream()
-                .filter(mate -> !mate.node().equals(leader.node()))
-                .mapToDouble(Effort::own)
-                .sorted()
-                .toArray();
+        List<Effort> others =
+                team.stream().filter(mate -> !mate.node().equals(leader.node())).toList();
         long ledHere = team.stream()
                 .filter(mate -> mate.node().equals(state.self()) && !mate.part().equals(part))
                 .count();
-        double burden = ledHere == 0 ? 1 : Math.max(1, (double) (team.size() - others.length) / ledHere);
+        double burden = ledHere == 0 ? 1 : Math.max(1, (double) (team.size() - others.size()) / ledHere);
         return leader.own() > tuning.holdingUpShare
-                && others.length > 0
-                && leader.own() > tuning.slowerFactor * burden * others[others.length / 2];
+                && !others.isEmpty()
+                && leader.own() > tuning.slowerFactor * burden * usualOwn(others);
+    }
+
+    private static double usualOwn(List<Effort> efforts) {
+        return efforts.stream().mapToDouble(Effort::own).sorted().toArray()[efforts.size() / 2];
     }
 }

@@ -2,7 +2,6 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -18,9 +17,6 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class StragglersTest {
     private static final long GOAL_MILLIS = 2_000;
-
-    /** The age that T may have in an overload. Six seeds of the world gave a p99 of 3.5 to 9.8 s. */
-    private static final long BOUND_MILLIS = 15_000;
 
     private static final long WARM_UP_MILLIS = 15_000;
     private static final long TIMED_MILLIS = 30_000;
@@ -50,7 +46,6 @@ class StragglersTest {
     }
 
     @Test
-    @KnownBug(page = "t-waits-for-the-slowest-machine", failsWith = "the goal for the p99")
     void soDoHostsThatAreSlowStallAndDie() {
         SteadyLoad.Service service = exactServiceWhile(() -> {
             world.machine("a-4").setSlowness(7 * USUAL_SLOWNESS);
@@ -71,7 +66,6 @@ class StragglersTest {
         });
 
         System.out.println(service);
-        assertThat(service.p99Millis()).as("today's bound").isLessThanOrEqualTo(BOUND_MILLIS);
         assertThat(service.p99Millis()).as("the goal for the p99").isLessThanOrEqualTo(GOAL_MILLIS);
         assertThat(service.refusals()).isZero();
     }

@@ -106,7 +106,7 @@ final class MemoryShares {
         return couldCacheAll;
     }
 
-    /** Whether the replica could compute too, and no lookup on this node would need a read. */
+    /** Whether the replica could compute too, without taking cache that another's lookups need. */
     boolean couldCacheToo(Replica replica) {
         return (replica.isStoring() || follows(replica) ? replica.files.bytes() : 0) <= spareFileBytes;
     }
@@ -142,7 +142,9 @@ final class MemoryShares {
         sizedForBytes = graphBytes();
         double allCacheBytes = graphBytes() - reservedBytes - heldBytes;
         couldCacheAll = computingFileBytes + followingFileBytes <= LEAST_USED_SHARE * allCacheBytes;
-        spareFileBytes = allCacheBytes / LEAST_CACHE_PER_FILE_BYTE - computingFileBytes;
+        spareFileBytes = computingFileBytes == 0
+                ? Double.MAX_VALUE
+                : allCacheBytes / LEAST_CACHE_PER_FILE_BYTE - computingFileBytes;
         boolean onlyFollows = computingFileBytes == 0 && followingFileBytes > 0;
         adjustExtraShare(
                 computingFileBytes > allCacheBytes,

@@ -223,6 +223,8 @@ final class PlanCommand implements Runnable {
                 + "At least %d machines of %d cores, %d GiB of memory and %d GiB of disk are needed for %s edges, replicas included.\n"
                         .formatted(deployment.machines(), machineCores, machineGib, machineDiskGib, Words.number(edges))
                 + "By the estimate, at most half of their cores, disks and reads are then in use.\n"
+                + "With %d machines, two of them can count each part all the time, so that a slow one delays nothing.\n"
+                        .formatted(deployment.machinesToRace())
                 + "The first site to be full is %s, which runs out of %s at %s edges%s.\n"
                         .formatted(
                                 deployment.firstFull().name(),
@@ -238,8 +240,8 @@ final class PlanCommand implements Runnable {
     private static String parts(Deployment deployment, Settings settings) {
         int given = settings.parts();
         return "Set \"parts\": %d in the settings before the first start, so that the sites can grow to %d machines each."
-                        .formatted(deployment.parts(), deployment.parts())
-                + (given > 0 && given < deployment.largestSite()
+                        .formatted(deployment.parts(), 2 * deployment.parts())
+                + (given > 0 && 2 * given < deployment.largestSite()
                         ? "\nWarning: the file has \"parts\": %d, which cannot keep a site of %d machines busy. These sizes need more parts."
                                 .formatted(given, deployment.largestSite())
                         : "");

@@ -43,7 +43,7 @@ record Layout(Topology topology, boolean isolatable) {
     private static int parts(ClusterOptions options, Settings settings, List<Topology.Site> sites) {
         int largest = sites.stream().mapToInt(site -> site.nodes().size()).max().orElse(0);
         int chosen = options.parts() > 0 ? options.parts() : settings.parts();
-        return chosen > 0 ? chosen : Math.clamp(largest, 2, settings.mostParts());
+        return chosen > 0 ? chosen : Math.clamp(Math.min(largest, Topology.partsFor(largest)), 2, settings.mostParts());
     }
 
     Layout movedTo(Block block) {

@@ -92,17 +92,20 @@ public final class ClosingTuning extends DerivedSection {
     /** At a smaller site a twin races only for a slow leader. Few machines rarely have a straggler, and all would pay. */
     public final int leastRacingNodes = shrink(4, 3);
 
-    /** So it does in a duty with fewer records than about 5,000 a second, which even a crawling machine keeps up with. */
+    /** So it does in a duty with fewer records than about 5,000 a second, as long as its team is mostly idle. */
     public final long leastRacedBytesPerS = shrink(40_000L, 1L);
 
-    /** Otherwise twins race once their team has been busy for less than this share of its time. */
-    public final double spareShare = 0.6;
+    /** Otherwise twins race once the median leader works for less than this share of its time, which the race may double. */
+    public final double spareShare = 0.35;
 
-    /** If the cache is too small for both, a leader must also work for less than this, since it may then take four times as long. */
+    /** The same if the race takes cache that lookups need, since a leader may then take four times as long. */
     public final double spareShareWithoutCache = 0.15;
 
-    /** They stop when it is busy for more than this share, since the race may be what takes the time. */
+    /** They stop when the team is busy for more than this share of its time. */
     public final double overloadedShare = 0.93;
+
+    /** But only if the median leader works for more than this share. Otherwise the race is not what takes the time. */
+    public final double overworkedShare = 0.45;
 
     /** Both are measured over so many spells, which outlast the backlog of a lane's failover. */
     public final int spareSpells = 5;
