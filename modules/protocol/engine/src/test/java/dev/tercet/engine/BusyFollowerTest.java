@@ -70,6 +70,7 @@ class BusyFollowerTest {
             wasRedundant |= cluster.status().redundant();
         }
 
+        assertThat(oldestMillis).as("the age of T, which the bug leaves fresh").isLessThan(15_000);
         assertThat(wasRedundant).as("redundant in the last minute").isTrue();
     }
 

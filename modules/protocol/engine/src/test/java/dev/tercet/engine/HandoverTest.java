@@ -69,6 +69,9 @@ class HandoverTest {
         long work = cluster.node("b-1").work();
         cluster.grow(40);
 
+        assertThat(world.nowMillis() - cluster.status().watermark())
+                .as("the age of T, which the bug leaves fresh")
+                .isLessThan(15_000);
         assertThat(cluster.node("b-1").work()).as("the work of its team mate").isGreaterThan(work);
     }
 

@@ -112,9 +112,12 @@ class HealedCutTest {
 
             cluster.world.cutSite(1);
             cluster.world.runFor(10_000);
-            assertThat(catchThrowable(() -> localWatermark(cluster)))
-                    .as("a local answer during the second cut")
-                    .isNull();
+            Throwable refusal = catchThrowable(() -> localWatermark(cluster));
+            // The bug ends once the site has caught up.
+            cluster.world.heal();
+            cluster.awaitWhole();
+            assertThat(localWatermark(cluster)).isGreaterThan(frozen);
+            assertThat(refusal).as("a local answer during the second cut").isNull();
         }
     }
 

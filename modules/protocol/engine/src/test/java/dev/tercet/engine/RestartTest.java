@@ -96,7 +96,12 @@ class RestartTest {
         world.machines(1).forEach(cluster::start);
         world.runFor(1_000);
 
-        assertThat(localCount()).as("a local answer during the cut").contains(before);
+        Optional<Answers.Count> duringTheCut = localCount();
+        // The bug ends with the cut.
+        world.heal();
+        world.runFor(15_000);
+        assertThat(localCount()).as("today's bound").isPresent();
+        assertThat(duringTheCut).as("a local answer during the cut").contains(before);
     }
 
     private Optional<Answers.Count> localCount() {

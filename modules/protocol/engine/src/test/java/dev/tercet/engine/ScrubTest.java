@@ -9,7 +9,10 @@ import dev.tercet.model.Part;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -75,25 +78,33 @@ class ScrubTest {
             record.machine().kill();
             DiskFaults disk = record.machine().disk();
             // A replica may take its twin's newer file of a shard without reading its own, so each shard is damaged.
+            Map<String, byte[]> damaged = new TreeMap<>();
             PermanentRecord.allFiles(record.machine(), record.part()).stream()
                     .filter(path -> path.matches("graphs/.*/shards/\\d+-\\d+"))
-                    .forEach(path -> disk.flipBit(path, disk.read(path).length / 2));
+                    .forEach(path -> {
+                        disk.flipBit(path, disk.read(path).length / 2);
+                        damaged.put(path, disk.read(path));
+                    });
+            assertThat(damaged).hasSizeGreaterThan(1);
             cluster.world.runFor(5_000);
 
             cluster.start(record.machine());
-            List<Status.Scrub> shown = new ArrayList<>();
+            List<Status.Scrub> verified = new ArrayList<>();
             for (int tick = 0; tick < ticks; tick++) {
                 cluster.world.runFor(100);
                 Status.Node node = cluster.node("b-2");
                 node.scrubs().stream()
                         .filter(scrub -> node.up() && scrub.name().equals("graphs/1-0"))
-                        .forEach(shown::add);
+                        .filter(scrub -> scrub.problem() == null)
+                        .forEach(verified::add);
+                if (!verified.isEmpty()) {
+                    assertThat(disk.files())
+                            .as("the damaged files of a replica that is shown as verified")
+                            .noneMatch(path -> Arrays.equals(damaged.get(path), disk.read(path)));
+                }
             }
 
-            assertThat(shown)
-                    .filteredOn(scrub -> scrub.problem() == null)
-                    .isNotEmpty()
-                    .allMatch(scrub -> scrub.timesDamaged() > 0);
+            assertThat(verified).isNotEmpty().allMatch(scrub -> scrub.timesDamaged() > 0);
         }
     }
 }

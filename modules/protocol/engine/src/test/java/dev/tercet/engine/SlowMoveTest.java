@@ -159,7 +159,10 @@ class SlowMoveTest {
         assertThat(world.nowMillis() - cluster.status().watermark())
                 .as("the age of T")
                 .isLessThan(FRESH_MILLIS);
-        assertThat(cluster.status().redundant()).as("redundant under load").isTrue();
+        boolean wasRedundant = cluster.status().redundant();
+        // The bug lasts only as long as the load.
+        cluster.await(Status::redundant, 120_000);
+        assertThat(wasRedundant).as("redundant under load").isTrue();
     }
 
     private void start(int sites, int nodes, int parts) {

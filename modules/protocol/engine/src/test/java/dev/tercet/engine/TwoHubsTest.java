@@ -22,6 +22,7 @@ class TwoHubsTest {
             long few = largestPieceAfterJoining(cluster, 1_000_000, 2_000);
             long many = largestPieceAfterJoining(cluster, 1_100_000, 8_000);
 
+            assertThat(many).as("today's bound, which is linear").isLessThan(5 * few);
             assertThat(many).as("the largest piece of credits").isLessThan(2 * few);
         }
     }

@@ -127,6 +127,8 @@ class UnpacedWorkTest {
         long stamp = saveStar(0, contacts);
         cluster.await(status -> status.watermark() >= stamp + 30_000, 600_000);
 
+        assertThat(edgesAt(stamp + 5_000)).as("the edges within their window").isEqualTo(contacts);
+        assertThat(edgesAt(stamp + 30_000)).as("the edges after their slack").isZero();
         for (long at = stamp, before = contacts, left; at < stamp + 30_000; before = left) {
             at += 500;
             left = edgesAt(at);

@@ -39,6 +39,7 @@ class ReceiptsOverNarrowLinksTest {
             }
             return cluster.world.nowMillis() - beganMillis;
         });
+        assertThat(waitedMillis).as("what the bug costs, which is 27 s").isLessThan(40_000);
         assertThat(waitedMillis).as("the wait for a named batch").isLessThan(15_000);
     }
 

@@ -31,6 +31,8 @@ class SlowTakeoverTest {
     @Test
     @KnownBug(page = "slow-neighbours-fenced-each-other", failsWith = "acknowledged a batch within 15 s")
     void alsoIfSyncsTakeUpToThreeSeconds() {
+        // This is today's bound.
+        assertEveryLaneAcknowledges(2, 3_000, 60);
         assertEveryLaneAcknowledges(2, 3_000, 15);
     }
 

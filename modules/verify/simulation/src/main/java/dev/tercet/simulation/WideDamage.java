@@ -9,6 +9,7 @@ import dev.tercet.cluster.Report;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.fakes.Machine;
 import dev.tercet.platform.FolderCheck;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +68,7 @@ final class WideDamage {
         Optional<Long> durable = cluster.membershipOf(keeper)
                 .flatMap(node -> node.peers().report(keeper.name()))
                 .flatMap(report -> durable(report, record));
-        if (durable.isPresent() && durable.get() < archivable()) {
+        if (durable.isPresent() && durable.get() < Math.min(archivable(), durableAtTwoSites(record))) {
             keeper.disk().files().stream()
                     .filter(path -> StoredFiles.recordOf(path).equals(Optional.of(record)))
                     .forEach(keeper.disk()::writeBack);
@@ -83,6 +84,26 @@ final class WideDamage {
                 .mapToLong(node -> new Frontier(node.state(), node.peers()).durable() - slack)
                 .max()
                 .orElse(0);
+    }
+
+    /**
+     * The best that any node has heard of two sites. It does not rest on {@link Frontier}, so that a wrong frontier loses
+     * the copy, as it would in earnest.
+     */
+    private long durableAtTwoSites(String record) {
+        Map<Integer, Long> bySite = new HashMap<>();
+        for (Machine holder : cluster.world.machines()) {
+            cluster.liveMachines().stream()
+                    .flatMap(machine -> cluster.membershipOf(machine).stream())
+                    .flatMap(node -> node.peers().report(holder.name()).stream())
+                    .flatMap(report -> durable(report, record).stream())
+                    .forEach(epoch -> bySite.merge(holder.site(), epoch, Math::max));
+        }
+        return bySite.values().stream()
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0L);
     }
 
     /** Empty unless the name is that of a whole graph or tally. */
